@@ -187,6 +187,14 @@ pub(crate) const MIN_SEGMENT_CHANGES: usize = 256;
 pub(crate) const SEGMENTS_PER_HISTORY: usize = 16;
 /// It goes by what the history holds now, but may always have this many.
 pub(crate) const LEAST_SEGMENT_BYTES: usize = 16 << 10;
+/// Until a history holds this much...
+pub(crate) const SMALL_HISTORY_BYTES: usize = 4 << 20;
+/// ...its segments are between these sizes...
+pub(crate) const SMALL_SEGMENT_BYTES: (usize, usize) = (4 << 10, 64 << 10);
+/// ...and hold about this fraction of what is kept of their tables.
+pub(crate) const SEGMENTS_PER_TABLE: usize = 8;
+/// A history keeps a replaced row as its difference from the next, if they share this many bytes.
+pub(crate) const LEAST_SHARED_BYTES: usize = 64;
 /// Indexes on a segment. A query that needs another reads all of it.
 pub(crate) const MAX_SEGMENT_INDEXES: usize = 8;
 

@@ -12,7 +12,7 @@ use super::segment::{Segment, Time};
 use super::step::{Event, Step};
 use crate::limits::{
     LEAST_SEGMENT_BYTES, MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY,
-    SPARE_HISTORY_DIVISOR,
+    SEGMENTS_PER_TABLE, SMALL_HISTORY_BYTES, SMALL_SEGMENT_BYTES, SPARE_HISTORY_DIVISOR,
 };
 
 /// What has happened to one world since some position, under one schema.
@@ -25,6 +25,14 @@ pub struct History {
     tables: BTreeMap<TableId, VecDeque<Arc<Segment>>>,
     /// For each table, the position of the latest change that is no longer kept.
     forgotten: BTreeMap<TableId, Position>,
+}
+
+/// The size of a table's next segment in a small history. The allocator keeps far more than it lends of large
+/// blocks, and of blocks whose sizes all differ.
+fn small_segment_bytes(segments: &VecDeque<Arc<Segment>>) -> usize {
+    let share = segments.iter().map(|it| it.size()).sum::<usize>() / SEGMENTS_PER_TABLE;
+    let (least, most) = SMALL_SEGMENT_BYTES;
+    1 << share.clamp(least, most).ilog2()
 }
 
 impl History {
@@ -80,19 +88,21 @@ impl History {
             self.push(time, &step);
             time.events += u32::from(step.as_event().is_some());
         }
-        if self.boundaries.len() > MAX_HISTORY_ENTRIES {
+        let is_too_long = self.boundaries.len() > MAX_HISTORY_ENTRIES;
+        if is_too_long {
             self.boundaries.pop_front();
         }
-        self.shrink(self.max_bytes, to);
+        if is_too_long || self.bytes > self.max_bytes || self.boundaries.len() == 1 {
+            self.shrink(self.max_bytes, to);
+        }
     }
 
     /// [Shrinks](Self::shrink), and ends each segment that is large beside `bytes`. Only whole ones are
     /// forgotten, so one that went on filling would keep its old changes for as long as it got new ones.
     pub fn age(&mut self, bytes: usize, through: Position) {
-        for segments in self.tables.values_mut() {
-            let open = segments.back_mut().and_then(Arc::get_mut);
-            if let Some(open) = open.filter(|it| it.size() >= bytes / SEGMENTS_PER_HISTORY) {
-                open.close();
+        for segment in self.tables.values_mut().flatten().filter_map(Arc::get_mut) {
+            if segment.size() >= bytes / SEGMENTS_PER_HISTORY {
+                segment.close();
             }
         }
         self.count_bytes();
@@ -167,7 +177,6 @@ impl History {
     fn push(&mut self, time: Time, step: &Step<'_>) {
         // A segment's offsets are 32 bits wide.
         let most_bytes = (self.max_bytes / SEGMENTS_PER_HISTORY).min(1 << 30);
-        // Large allocations are costly to keep, so a small history is made of small segments.
         let segment_bytes = (self.bytes / SEGMENTS_PER_HISTORY)
             .max(LEAST_SEGMENT_BYTES)
             .min(most_bytes);
@@ -175,10 +184,17 @@ impl History {
         // One that is being read is copied only while it is small.
         let is_closed = |last: &Arc<Segment>| {
             let is_read = !last.is_unique();
-            last.is_full(segment_bytes) || is_read && last.len() >= MIN_SEGMENT_CHANGES
+            !last.has_room_for(step) || is_read && last.len() >= MIN_SEGMENT_CHANGES
         };
         if segments.back().is_none_or(is_closed) {
-            segments.push_back(Arc::default());
+            let max_bytes = match self.bytes < SMALL_HISTORY_BYTES {
+                true => small_segment_bytes(segments).min(most_bytes),
+                false => segment_bytes,
+            };
+            let full = segments.back().filter(|it| !it.has_room_for(step));
+            let next = Segment::new(max_bytes, full.map(|it| &**it));
+            self.bytes += next.size();
+            segments.push_back(Arc::new(next));
         }
         let segment = Arc::make_mut(segments.back_mut().expect("there is one with room"));
         self.bytes = self.bytes.saturating_sub(segment.size());
@@ -190,13 +206,19 @@ impl History {
     fn table_to_forget(&self, bytes: usize, through: Position) -> Option<TableId> {
         let mut segments = Vec::new();
         for (&table, own) in &self.tables {
-            segments.extend(own.iter().map(|it| (it.last_position(), table, it.size())));
+            segments.extend(
+                own.iter()
+                    .map(|it| (it.last_position(), table, it.used_bytes())),
+            );
         }
         segments.sort_by_key(|&(position, ..)| position);
 
-        let (mut left, mut spare) = (self.bytes, BTreeMap::<_, usize>::new());
+        // What segments have taken and not filled comes out of the spare room.
+        let mut left: usize = segments.iter().map(|&(.., size)| size).sum();
+        let mut spare = BTreeMap::<_, usize>::new();
         for (position, table, size) in segments {
-            if position > through || left <= bytes - bytes / SPARE_HISTORY_DIVISOR {
+            let is_latest = left <= bytes - bytes / SPARE_HISTORY_DIVISOR;
+            if position > through || is_latest && !spare.is_empty() {
                 break;
             }
             left = left.saturating_sub(size);
@@ -243,11 +265,23 @@ mod tests {
     }
 
     #[test]
+    fn a_small_history_is_made_of_small_segments_and_counts_them_all() {
+        let mut history = history_of(32 * BYTES, &[(0, 700)]);
+        let largest = history.tables[&TableId(0)].iter().map(|it| it.size()).max();
+        assert!(largest < Some(SMALL_SEGMENT_BYTES.1 / 4 * 5), "{largest:?}");
+
+        let counted = history.bytes();
+        history.count_bytes();
+        assert_eq!(counted, history.bytes());
+    }
+
+    #[test]
     fn quiet_tables_take_none_of_the_latest_changes_from_a_busy_one() {
         let rows = [(0, 1000), (1, 100), (2, 100), (3, 100), (4, 100)];
         let history = history_of(History::with_spare_room(BYTES), &rows);
         let as_one_table = history_of(BYTES, &rows.map(|(_, length)| (0, length)));
-        assert!(positions_kept(&history, 0) >= positions_kept(&as_one_table, 0));
+        let kept = [&history, &as_one_table].map(|it| positions_kept(it, 0));
+        assert!(kept[0] >= kept[1], "{kept:?}");
     }
 
     #[test]

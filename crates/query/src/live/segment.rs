@@ -1,6 +1,10 @@
 //! A run of one table's recent changes. Adding one is a copy. Indexes are built only when a client
 //! resumes, and then serve everyone who comes after it.
+//!
+//! Most updates alter little of their row. So the row before is *abridged*: it lacks the ends that it shares with the
+//! row after. Such rows are also made whole only when a client resumes.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use reprise_types::{Error, Position, Table, TableId};
@@ -9,14 +13,21 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::anchor::{Anchor, Mark, Shape};
 use super::step::Step;
 use crate::Budget;
-use crate::limits::{MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
+use crate::limits::{LEAST_SHARED_BYTES, MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
 use crate::plan::{Filter, RowRef};
+
+/// Only a job that is vital to the world reads a segment, so its copy is rebuilt after this panic.
+const CORRUPTED: &str =
+    "memory is corrupted: a change that was kept for resuming views does not match its checksum";
 
 #[derive(Clone, Default)]
 pub(super) struct Segment {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
+    max_bytes: usize,
+    last_position: Position,
     is_closed: bool,
+    whole_rows: OnceLock<WholeRows>,
     /// Whichever thread first needs one builds it.
     indexes: [OnceLock<Index>; MAX_SEGMENT_INDEXES],
 }
@@ -37,8 +48,18 @@ struct Entry {
     time: Time,
     /// Where its key, its row before and its row after start, and where the last of them ends.
     bounds: [u32; 4],
-    /// Of those bytes, which may be kept for long before a client is given them.
-    checksum: u64,
+    /// How many bytes the row before lacks at its start, and at its end.
+    shared: [u16; 2],
+    /// Of both, since they may be kept for long before a client is given them.
+    checksum: u32,
+}
+
+/// The abridged rows of a segment, made whole.
+#[derive(Clone, Default)]
+struct WholeRows {
+    bytes: Vec<u8>,
+    /// For each entry, where its row is and that row's checksum.
+    rows: Vec<(Range<usize>, u64)>,
 }
 
 #[derive(Clone)]
@@ -66,22 +87,42 @@ impl Time {
 }
 
 impl Segment {
+    /// One that follows a full segment is likely to fill up too, so it gets as much room at once.
+    pub(super) fn new(max_bytes: usize, full: Option<&Self>) -> Self {
+        let (entries, bytes) = full.map_or((0, 0), |it| (it.len(), it.bytes.len()));
+        Self {
+            entries: Vec::with_capacity(entries + entries / 8),
+            bytes: Vec::with_capacity(bytes.next_power_of_two().min(max_bytes)),
+            max_bytes,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn push(&mut self, time: Time, step: &Step<'_>) {
         if self.indexes[0].get().is_some() {
             self.indexes = Default::default();
         }
+        if self.whole_rows.get().is_some() {
+            self.whole_rows = OnceLock::new();
+        }
+        let (before, after) = (
+            step.before.unwrap_or_default(),
+            step.after.unwrap_or_default(),
+        );
+        let shared = shared_ends(before, after);
+        let before = &before[shared[0].into()..before.len() - usize::from(shared[1])];
+
         let mut bounds = [self.bytes.len() as u32; 4];
-        for (end, part) in bounds[1..]
-            .iter_mut()
-            .zip([Some(step.key), step.before, step.after])
-        {
-            self.bytes.extend_from_slice(part.unwrap_or_default());
+        for (end, part) in bounds[1..].iter_mut().zip([step.key, before, after]) {
+            self.bytes.extend_from_slice(part);
             *end = self.bytes.len() as u32;
         }
-        let checksum = xxh3_64(&self.bytes[bounds[0] as usize..]);
+        let checksum = checksum(&self.bytes[bounds[0] as usize..], shared);
+        self.last_position = time.position;
         self.entries.push(Entry {
             time,
             bounds,
+            shared,
             checksum,
         });
     }
@@ -103,31 +144,31 @@ impl Segment {
     /// A stored row has a key, so it is never empty. An event may be.
     fn parts(&self, place: u32) -> [Option<&[u8]>; 3] {
         let entry = &self.entries[place as usize];
-        let bounds = entry.bounds.map(|bound| bound as usize);
-        // Only a job that is vital to the world reads these, so its copy is then rebuilt.
-        assert!(
-            xxh3_64(&self.bytes[bounds[0]..bounds[3]]) == entry.checksum,
-            "memory is corrupted: a change that was kept for resuming views does not match its checksum"
-        );
-        let is_event = bounds[0] == bounds[1];
-        std::array::from_fn(|part| {
-            let bytes = &self.bytes[bounds[part]..bounds[part + 1]];
-            (!bytes.is_empty() || (is_event && part == 2)).then_some(bytes)
-        })
+        let [key, mut before, after] = entry.parts(&self.bytes);
+        if entry.is_abridged() {
+            let whole_rows = self.whole_rows.get_or_init(|| WholeRows::of(self));
+            before = whole_rows.get(place);
+        }
+        [
+            (!key.is_empty()).then_some(key),
+            (!before.is_empty()).then_some(before),
+            (!after.is_empty() || key.is_empty()).then_some(after),
+        ]
     }
 
     pub(super) fn last_position(&self) -> Position {
-        self.entries
-            .last()
-            .map_or(Position(0), |entry| entry.time.position)
+        self.last_position
     }
 
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub(super) fn is_full(&self, max_bytes: usize) -> bool {
-        self.is_closed || self.entries.len() >= MAX_SEGMENT_CHANGES || self.bytes.len() >= max_bytes
+    pub(super) fn has_room_for(&self, step: &Step<'_>) -> bool {
+        let [before, after] = [step.before, step.after].map(|it| it.map_or(0, <[u8]>::len));
+        !self.is_closed
+            && self.entries.len() < MAX_SEGMENT_CHANGES
+            && self.bytes.len() + step.key.len() + before + after <= self.max_bytes
     }
 
     /// Makes it full, and gives back its spare room.
@@ -135,6 +176,14 @@ impl Segment {
         self.is_closed = true;
         self.entries.shrink_to_fit();
         self.bytes.shrink_to_fit();
+    }
+
+    /// The same as [`size`](Self::size), less the room that it has not filled.
+    pub(super) fn used_bytes(&self) -> usize {
+        let spare_entries = self.entries.capacity() - self.entries.len();
+        self.size()
+            - spare_entries * size_of::<Entry>()
+            - (self.bytes.capacity() - self.bytes.len())
     }
 
     /// The memory that it holds.
@@ -147,6 +196,7 @@ impl Segment {
             .sum();
         self.bytes.capacity()
             + self.entries.capacity() * size_of::<Entry>()
+            + self.whole_rows.get().map_or(0, WholeRows::size)
             + marks * size_of::<(Mark, u32)>()
     }
 
@@ -218,9 +268,124 @@ impl Segment {
     }
 }
 
+impl Entry {
+    fn is_abridged(&self) -> bool {
+        self.shared != [0, 0]
+    }
+
+    /// Its key and its two rows, as they are kept.
+    fn parts<'a>(&self, bytes: &'a [u8]) -> [&'a [u8]; 3] {
+        let bounds = self.bounds.map(|bound| bound as usize);
+        let found = checksum(&bytes[bounds[0]..bounds[3]], self.shared);
+        assert!(found == self.checksum, "{CORRUPTED}");
+        std::array::from_fn(|part| &bytes[bounds[part]..bounds[part + 1]])
+    }
+}
+
+impl WholeRows {
+    fn of(segment: &Segment) -> Self {
+        let (mut bytes, mut rows) = (Vec::new(), Vec::with_capacity(segment.len()));
+        for entry in &segment.entries {
+            let start = bytes.len();
+            if entry.is_abridged() {
+                let [_, middle, after] = entry.parts(&segment.bytes);
+                let [head, tail] = entry.shared.map(usize::from);
+                for part in [&after[..head], middle, &after[after.len() - tail..]] {
+                    bytes.extend_from_slice(part);
+                }
+            }
+            rows.push((start..bytes.len(), xxh3_64(&bytes[start..])));
+        }
+        bytes.shrink_to_fit();
+        Self { bytes, rows }
+    }
+
+    fn get(&self, place: u32) -> &[u8] {
+        let (range, checksum) = &self.rows[place as usize];
+        let row = &self.bytes[range.clone()];
+        assert!(xxh3_64(row) == *checksum, "{CORRUPTED}");
+        row
+    }
+
+    fn size(&self) -> usize {
+        self.bytes.capacity() + size_of_val(&self.rows[..])
+    }
+}
+
+fn checksum(bytes: &[u8], [head, tail]: [u16; 2]) -> u32 {
+    xxh3_64(bytes) as u32 ^ (u32::from(head) << 16 | u32::from(tail))
+}
+
+/// How much two rows have in common at their starts and at their ends, in whole words. It is nothing if that is little.
+fn shared_ends(before: &[u8], after: &[u8]) -> [u16; 2] {
+    const WORD: usize = 8;
+
+    let most = before.len().min(after.len()).min(u16::MAX.into());
+    if most < LEAST_SHARED_BYTES {
+        return [0, 0];
+    }
+    let is_same = |(before, after): &(&[u8; WORD], &[u8; WORD])| before == after;
+    let heads = (before.as_chunks().0.iter()).zip(after.as_chunks().0);
+    let head = heads.take(most / WORD).take_while(is_same).count();
+    let tails = (before.as_rchunks().1.iter().rev()).zip(after.as_rchunks().1.iter().rev());
+    let tail = tails.take(most / WORD - head).take_while(is_same).count();
+    match (head + tail) * WORD >= LEAST_SHARED_BYTES {
+        true => [head, tail].map(|words| (words * WORD) as u16),
+        false => [0, 0],
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn update<'a>(before: &'a [u8], after: &'a [u8]) -> Step<'a> {
+        Step {
+            table: TableId(0),
+            key: &[1],
+            before: Some(before),
+            after: Some(after),
+        }
+    }
+
+    #[test]
+    fn a_replaced_row_is_read_back_whole_wherever_it_differs_from_the_next() {
+        let mut rows = Vec::new();
+        for length in [1, 63, 64, 71, 72, 200, 70_000] {
+            rows.push(vec![0; length]);
+            for place in [0, length / 3, length - 1] {
+                rows.push(Vec::from_iter((0..length).map(|it| u8::from(it == place))));
+            }
+        }
+        let mut segment = Segment::default();
+        for (before, after) in rows.iter().flat_map(|a| rows.iter().map(move |b| (a, b))) {
+            segment.push(Time::NOW, &update(before, after));
+            let read = segment.step(TableId(0), segment.len() as u32 - 1);
+            assert!(read.before == Some(before) && read.after == Some(after));
+            if segment.len() == 8 {
+                segment = Segment::new(1 << 20, Some(&segment));
+            }
+        }
+    }
+
+    #[test]
+    fn an_update_of_one_column_takes_little_more_than_its_row() {
+        let (mut segment, mut after) = (Segment::default(), [0; 200]);
+        after[20] = 1;
+        segment.push(Time::NOW, &update(&[0; 200], &after));
+        assert_eq!(segment.bytes.len(), 1 + 8 + 200);
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_row_that_was_made_whole_is_checked_each_time_that_it_is_read() {
+        let mut segment = Segment::default();
+        segment.push(Time::NOW, &update(&[0; 200], &[0; 208]));
+        segment.step(TableId(0), 0);
+
+        segment.whole_rows.get_mut().unwrap().bytes[2] ^= 1;
+        segment.step(TableId(0), 0);
+    }
 
     #[test]
     #[should_panic = "memory is corrupted"]
