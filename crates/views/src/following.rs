@@ -163,7 +163,11 @@ impl Following {
         (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
-        if self.rows.is_due_to_restart(&ran, feeds.len(), tuning) {
+        let is_batching = self.place.process.waiting_writes.is_batching();
+        if self
+            .rows
+            .is_due_to_restart(&ran, feeds.len(), tuning, is_batching)
+        {
             if !self.has_waiting_views() {
                 self.rows.want_only(feeds.tables());
             }

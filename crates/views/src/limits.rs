@@ -8,6 +8,9 @@ pub(crate) const MIRROR_DIVISOR: usize = 16;
 pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
 /// ...so that a small, busy world does not keep copying its leaves.
 pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
+/// While the node is batching, a mirror that takes less than this lasts this much longer.
+pub(crate) const SMALL_MIRROR_BYTES: usize = 4 << 20;
+pub(crate) const SMALL_MIRROR_LIFETIME: Duration = Duration::from_secs(7);
 
 /// All of a node's live queries have one part in this many of its memory...
 pub(crate) const FEED_ROOM_DIVISOR: u64 = 8;
@@ -39,6 +42,8 @@ pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
 /// ...of the changes that are older than this, which is longer than a failover.
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
+/// While a node is batching, a world's rows count in that for one part in this many of their weight.
+pub(crate) const BATCHING_HISTORY_DIVISOR: usize = 8;
 /// How often that is seen to, while the world changes.
 pub(crate) const AGEING_INTERVAL: Duration = Duration::from_millis(500);
 /// A world that changes has buffers, a log and pages that the allocator keeps. They were measured at about this...

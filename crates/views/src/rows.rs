@@ -15,7 +15,9 @@ use reprise_store::{Mirror, Tables};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, TableId};
 
-use crate::limits::{MAX_MIRROR_BYTES, MIRROR_DIVISOR, MIRROR_RESTART_GAP};
+use crate::limits::{
+    MAX_MIRROR_BYTES, MIRROR_DIVISOR, MIRROR_RESTART_GAP, SMALL_MIRROR_BYTES, SMALL_MIRROR_LIFETIME,
+};
 
 #[derive(Default)]
 pub(super) struct Rows {
@@ -66,11 +68,19 @@ impl Rows {
 
     /// Whether to start again. Each feed may keep a leaf or so hot, which the world's thread would
     /// only have to copy again.
-    pub(super) fn is_due_to_restart(&mut self, ran: &Ran, feeds: usize, tuning: &Tuning) -> bool {
+    pub(super) fn is_due_to_restart(
+        &mut self,
+        ran: &Ran,
+        feeds: usize,
+        tuning: &Tuning,
+        is_batching: bool,
+    ) -> bool {
         let share = match ran.waiting_since < self.spared_until {
             true => MAX_MIRROR_BYTES,
             false => MAX_MIRROR_BYTES.min(ran.world_bytes / MIRROR_DIVISOR),
         };
+        let is_young = ran.waiting_since < self.spared_until + SMALL_MIRROR_LIFETIME;
+        let share = share.max(SMALL_MIRROR_BYTES * usize::from(is_batching && is_young));
         let allowance = share + feeds * tuning.mirror_bytes_per_feed;
         let undone = |it: &Mirror| ran.undone_bytes.saturating_sub(it.tables().undone_bytes());
         let is_due =
@@ -114,6 +124,8 @@ impl Rows {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use reprise_store::Store;
     use reprise_types::{Field, Index, Position, Schema, Table, TableKind, Type, Visibility};
 
@@ -148,15 +160,33 @@ mod tests {
     }
 
     fn is_due(rows: &mut Rows, store: &Store) -> bool {
+        is_due_after(Duration::ZERO, false, rows, store)
+    }
+
+    fn is_due_after(wait: Duration, is_batching: bool, rows: &mut Rows, store: &Store) -> bool {
         let ran = Ran {
             changes: Arc::default(),
             notices: Vec::new(),
             position: Position(1),
-            waiting_since: rows.spared_until,
+            waiting_since: rows.spared_until + wait,
             world_bytes: store.tables().logical_bytes() as usize,
             undone_bytes: store.tables().undone_bytes(),
         };
-        rows.is_due_to_restart(&ran, 1, &Tuning::default())
+        rows.is_due_to_restart(&ran, 1, &Tuning::default(), is_batching)
+    }
+
+    #[test]
+    fn a_small_mirror_lasts_longer_while_the_node_is_batching() {
+        let (mut store, rows) = (full_store(), &mut Rows::default());
+        rows.want([TABLE].into_iter());
+        rows.restart(store.freeze(), &mut Vec::new());
+        for id in (0..ROWS).step_by(1000) {
+            store.update(TABLE, &row(2 * id, ROWS)).unwrap();
+            store.rollback();
+        }
+
+        assert!(!is_due_after(Duration::ZERO, true, rows, &store));
+        assert!(is_due_after(SMALL_MIRROR_LIFETIME, true, rows, &store));
     }
 
     #[test]
