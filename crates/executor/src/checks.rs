@@ -16,7 +16,7 @@ use reprise_world::outside::Outside;
 use reprise_world::{Footprint, Hashes, World};
 
 use crate::limits::{KEPT_TRAIL, MAX_OPEN_ROUNDS, MAX_TRAIL};
-use reprise_store::KEPT_CHANGES;
+use reprise_store::free_unusual_room;
 
 pub(crate) struct Checks {
     hash_quorum: HashQuorum,
@@ -122,7 +122,7 @@ impl Checks {
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
         let room = MAX_TRAIL.saturating_sub(self.trail.len());
         self.trail.extend(footprints.drain(..).take(room));
-        footprints.shrink_to(KEPT_CHANGES);
+        free_unusual_room(footprints);
     }
 
     /// Takes a check from the entry at `index`, after that entry's inputs have run.

@@ -28,7 +28,7 @@ mod tree;
 pub use audit::Audit;
 pub use checkpoint::Checkpoint;
 pub use entries::{Entries, IndexEntry};
-pub use limits::KEPT_CHANGES;
+pub use limits::free_unusual_room;
 pub use migrate::{Frontier, Functions, Migration};
 pub use mirror::Mirror;
 pub use partial_index::IndexPredicate;

@@ -37,5 +37,14 @@ pub(crate) const TRAIL_STOPS: usize = 55;
 pub(crate) const WARM_LEVELS: usize = 2;
 /// The most that is fetched of one place: a whole leaf of a usual index.
 pub(crate) const MAX_STOP_BYTES: usize = 2047;
-/// A list of changes keeps the room for this many. Otherwise each world would keep what its largest import took.
-pub const KEPT_CHANGES: usize = 1 << 11;
+/// A list of changes keeps its room only if that is for no more than this many.
+const KEPT_CHANGES: usize = 1 << 11;
+
+/// Frees the spare room of a list of changes that has been unusually long. Otherwise each world would keep what its
+/// largest import took.
+#[inline]
+pub fn free_unusual_room<T>(list: &mut Vec<T>) {
+    if list.capacity() > KEPT_CHANGES {
+        list.shrink_to_fit();
+    }
+}

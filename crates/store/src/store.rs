@@ -6,7 +6,7 @@ use std::sync::Arc;
 use reprise_types::upgrade::Plan;
 use reprise_types::{IndexId, Revision, Schema, TableId, probe};
 
-use crate::limits::KEPT_CHANGES;
+use crate::limits::free_unusual_room;
 use crate::partial_index::PartialIndex;
 use crate::table::{Scratch, StoredTable};
 use crate::tree::{Aids, Generation, Hints};
@@ -224,7 +224,7 @@ impl Store {
     #[inline]
     pub fn commit(&mut self, changes: &mut Vec<Change>) {
         changes.append(&mut self.changes);
-        self.changes.shrink_to(KEPT_CHANGES);
+        free_unusual_room(&mut self.changes);
         self.old_counters.clear();
         self.index_growth = 0;
     }
@@ -243,7 +243,7 @@ impl Store {
                 stored.reindex(&change.key, (after, before), now, scratch);
             }
         }
-        self.changes.shrink_to(KEPT_CHANGES);
+        free_unusual_room(&mut self.changes);
         for (table, counter) in self.old_counters.drain(..).rev() {
             if !probe::planted("skip-counter-undo") {
                 self.tables.tables[usize::from(table.0)].counter = counter;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use reprise_sandbox::{Event, Finished};
 use reprise_store::Change;
-use reprise_store::KEPT_CHANGES;
+use reprise_store::free_unusual_room;
 use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
@@ -229,7 +229,7 @@ impl Output {
     /// Drops everything that names a table or a reducer by its id.
     fn forget_schema(&mut self) {
         self.changes.clear();
-        self.changes.shrink_to(KEPT_CHANGES);
+        free_unusual_room(&mut self.changes);
         self.events.clear();
         self.runs.clear();
         self.costs.clear();
