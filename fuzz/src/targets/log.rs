@@ -20,6 +20,7 @@ const OWNER: Owner = Owner {
 };
 const OPTIONS: LogOptions = LogOptions {
     segment_bytes: 600,
+    padding_bytes: 0,
     nonce: 1,
 };
 const MAGIC: &[u8] = b"RepriLog";

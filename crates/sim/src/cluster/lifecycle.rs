@@ -181,6 +181,7 @@ impl Simulation {
         };
         let options = LogOptions {
             segment_bytes: self.settings.segment_bytes,
+            padding_bytes: self.settings.segment_bytes % 2 * 2048,
             nonce,
         };
         Log::open(Arc::new(disk.clone()), mark, owner, options)

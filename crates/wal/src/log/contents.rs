@@ -62,7 +62,10 @@ impl Contents {
         };
         let (world, live) = (self.worlds.entry(world).or_default(), &mut self.live);
         match item {
-            Item::Record(record) => world.apply(record.body, place, live),
+            Item::Record(record) => match world.extend(record.body, place, live) {
+                Some(body) => world.apply(body, place, live),
+                None => return,
+            },
             Item::Summary(_, summary) => {
                 (world.summary, world.nonce, world.has_abandoned) = (*summary, None, false);
                 (world.archived, world.asleep) = (None, None);

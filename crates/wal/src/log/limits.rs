@@ -2,6 +2,12 @@
 
 /// A segment takes no more frames once it is this long, unless the options say otherwise.
 pub(super) const SEGMENT_BYTES: u64 = 64 << 20;
+/// The zeros that are written ahead of the frames, unless the options say otherwise...
+pub(super) const PADDING_BYTES: u64 = 128 << 10;
+/// ...if they would hold this many frames like the last...
+pub(super) const LEAST_FRAMES_PER_PADDING: u64 = 8;
+/// ...and one part in this many of the segment has been written.
+pub(super) const UNPADDED_DIVISOR: u64 = 32;
 /// Segment files are created this many at a time, to share one sync of the folder.
 pub(super) const SEGMENTS_PER_FOLDER_SYNC: u64 = 16;
 /// Old entries are carried forward only to free this many times their size.

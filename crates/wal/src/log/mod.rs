@@ -42,6 +42,8 @@ use crate::{CORRUPT_ENTRY, Folder, Mark, Owner, Record, RecordBody, Recovered, R
 pub struct LogOptions {
     /// A segment takes no more frames once it is this long.
     pub segment_bytes: u64,
+    /// How many zeros at a time are written ahead of small frames, which makes their flushes cheaper.
+    pub padding_bytes: u64,
     /// A random number, new each time that the log is opened.
     pub nonce: u64,
 }
@@ -51,6 +53,7 @@ impl LogOptions {
     pub fn new(nonce: u64) -> Self {
         Self {
             segment_bytes: limits::SEGMENT_BYTES,
+            padding_bytes: limits::PADDING_BYTES,
             nonce,
         }
     }
@@ -270,9 +273,25 @@ impl Log {
         if !self.unwritten.is_empty() {
             let written = self.segments.append(&self.unwritten);
             written.map_err(LogError::from_write)?;
+            let frame_bytes = self.unwritten.len() as u64;
             self.unwritten.clear();
+            self.pad_after(frame_bytes)?;
         }
         Ok(())
+    }
+
+    /// Padding doubles what is written, so it is only for a steady stream of small frames.
+    fn pad_after(&mut self, frame_bytes: u64) -> Result<(), LogError> {
+        let (bytes, written) = (self.options.padding_bytes, self.segments.appended_bytes());
+        if frame_bytes * limits::LEAST_FRAMES_PER_PADDING > bytes
+            || written < Some(self.options.segment_bytes / limits::UNPADDED_DIVISOR)
+        {
+            return Ok(());
+        }
+        match self.segments.pad(bytes).map_err(LogError::from_write) {
+            Err(LogError::Full) => Ok(()),
+            result => result,
+        }
     }
 
     /// Turns the pending records into a frame. If the disk is full, those very bytes are tried

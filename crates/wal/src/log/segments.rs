@@ -19,6 +19,8 @@ pub(super) struct Segments {
     /// None until the first roll. A file from an earlier run may end in anything, so it is never
     /// appended to.
     file: Option<Box<dyn File>>,
+    /// Where the zeros that follow that file's frames end, if there are any.
+    padded_to: u64,
 }
 
 impl Segments {
@@ -28,6 +30,7 @@ impl Segments {
             sizes,
             ready_through: 0,
             file: None,
+            padded_to: 0,
         }
     }
 
@@ -73,6 +76,7 @@ impl Segments {
         assert!(next <= self.ready_through, "a spare is ready");
         self.file = Some(self.folder.open(&segment_name(next))?);
         self.sizes.insert(next, 0);
+        self.padded_to = 0;
         Ok(())
     }
 
@@ -87,6 +91,19 @@ impl Segments {
         file.write_at(*size, bytes)?;
         *size += bytes.len() as u64;
         Ok(())
+    }
+
+    /// Writes so many zeros after the frames, once they have used up the last. The flush of a frame that makes its file
+    /// no longer need not write the file's length too. To recovery, zeros are a torn frame like any other.
+    pub(super) fn pad(&mut self, bytes: u64) -> io::Result<()> {
+        match self.file.as_ref().zip(self.appended_bytes()) {
+            Some((file, size)) if size >= self.padded_to => {
+                probe::reached("disk: zeros are written ahead of the log");
+                self.padded_to = size + bytes;
+                file.write_at(size, &vec![0; bytes as usize])
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {

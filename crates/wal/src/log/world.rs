@@ -25,9 +25,31 @@ pub(super) struct World {
     pub(super) entries: BTreeMap<u64, Held>,
     /// The epochs of entries that a recap has named, and that recovery has not seen.
     pub(super) unseen: BTreeMap<u64, Epoch>,
+    /// The entry that was held most lately, unless any may have been dropped since. It saves each recap a search.
+    latest: Option<EntryId>,
 }
 
 impl World {
+    /// Applies a record to a settled world if it only extends the log or commits some of it, and so leaves the world
+    /// settled. Any other is given back.
+    pub(super) fn extend(
+        &mut self,
+        body: RecordBody,
+        place: Place,
+        live: &mut LiveBytes,
+    ) -> Option<RecordBody> {
+        match body {
+            RecordBody::Entries { first, entries }
+                if first.0.checked_sub(1) == Some(self.last.0) =>
+            {
+                self.hold_after(self.last, entries, place, live)
+            }
+            RecordBody::Commit(index) if index <= self.last => self.commit = self.commit.max(index),
+            body => return Some(body),
+        }
+        None
+    }
+
     pub(super) fn apply(&mut self, body: RecordBody, place: Place, live: &mut LiveBytes) {
         if body.rewrites(self.last) {
             self.summary.rewritten = place.sequence;
@@ -83,12 +105,16 @@ impl World {
     }
 
     pub(super) fn progress(&self) -> Progress {
-        let last = self.entries.get(&self.last.0);
-        Progress {
-            last: EntryId {
+        let search = || {
+            let last = self.entries.get(&self.last.0);
+            EntryId {
                 epoch: last.map_or(self.summary.base.1, |held| held.entry.epoch),
                 index: self.last,
-            },
+            }
+        };
+        let last = self.latest.filter(|it| it.index == self.last);
+        Progress {
+            last: last.unwrap_or_else(search),
             uncommitted: self.last.0 - self.commit.0,
         }
     }
@@ -114,7 +140,11 @@ impl World {
     }
 
     pub(super) fn hold(&mut self, index: u64, entry: Entry, place: Place, live: &mut LiveBytes) {
-        let segment = place.segment;
+        let (segment, epoch) = (place.segment, entry.epoch);
+        self.latest = Some(EntryId {
+            epoch,
+            index: LogIndex(index),
+        });
         let held = Held { entry, segment };
         self.last = self.last.max(LogIndex(index));
         live.add(&held);
@@ -125,12 +155,14 @@ impl World {
 
     pub(super) fn forget_entries(&mut self, live: &mut LiveBytes) {
         self.entries.values().for_each(|held| live.subtract(held));
+        self.latest = None;
         self.entries.clear();
         self.unseen.clear();
     }
 
     /// Restores `trimmed <= base <= commit <= last`, and drops the entries outside those bounds.
     pub(super) fn settle(&mut self, live: &mut LiveBytes) {
+        self.latest = None;
         let Summary { base, trimmed, .. } = &mut self.summary;
         if base.0 <= trimmed.0 {
             *trimmed = *base;

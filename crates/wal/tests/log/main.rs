@@ -21,6 +21,7 @@ fn open_as(disk: &disk::Disk, owner: Owner, bytes: u64) -> Result<(Log, Recovere
     thread_local!(static OPENINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(1) });
     let options = LogOptions {
         segment_bytes: bytes,
+        padding_bytes: bytes % 2 * 2048,
         nonce: OPENINGS.replace(OPENINGS.get() + 1),
     };
     let disk = Arc::new(disk.clone());
