@@ -18,6 +18,7 @@ mod copy;
 mod host;
 mod limits;
 mod outside;
+mod pass;
 mod peers;
 mod replicator;
 mod state;
@@ -34,6 +35,7 @@ use reprise_sandbox::Runtime;
 use reprise_types::BootId;
 use reprise_wal::{Folder, Recovered};
 
+pub use pass::{PASS_INTERVAL, Pass};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,

@@ -187,6 +187,8 @@ pub(crate) const LIGHT_WORLD_DIVISOR: u32 = 4;
 pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// A light world runs on a gateway's shard for this long after it last had changes for that gateway.
 pub(crate) const HOME_LIFETIME: Duration = Duration::from_secs(2);
+/// The turns that may wait for the thread that replays light worlds. Any more go to the pools.
+pub(crate) const MAX_QUEUED_REPLAYS: usize = 8;
 /// A turn that seems to have lasted this long is timed by its thread's own clock.
 pub(crate) const LONG_TURN: Duration = Duration::from_micros(300);
 /// A shard goes on without a turn that has lasted this long.
@@ -194,12 +196,6 @@ pub(crate) const SHARD_OVERRUN: Duration = Duration::from_millis(3);
 /// Its world then stays off the shards for this many times as long as the turn took, up to a bound.
 pub(crate) const OVERRUN_EXILE_FACTOR: u32 = 100;
 pub(crate) const MAX_EXILE: Duration = Duration::from_secs(10);
-/// While a node is batching, each shard begins a pass at most this often.
-pub(crate) const PASS_INTERVAL: Duration = Duration::from_millis(1);
-/// The time that a pass gives to its worlds' turns. Those that are left go to the pool.
-pub(crate) const TURNS_PER_PASS: Duration = Duration::from_micros(1500);
-/// While a node is batching, the time that a pass gives to writes before it looks for calls again.
-pub(crate) const WRITES_PER_PASS: Duration = Duration::from_micros(600);
 /// A gateway gets new worlds before the next one does until it has one part in this many of its full load.
 pub(crate) const GATEWAY_LOTS: usize = 12;
 /// The places in the table of worlds' gateways. Worlds that share a place share a gateway.
@@ -207,7 +203,7 @@ pub(crate) const WORLD_HOMES: usize = 4096;
 /// How often a shard considers whether to split, or to join another.
 pub(crate) const SHARD_REVIEW: Duration = Duration::from_millis(100);
 /// The share of a core that a shard is filled to, and at which it splits, while its node is batching...
-pub(crate) const BATCHING_SHARD_LOAD: (f64, f64) = (0.45, 0.65);
+pub(crate) const BATCHING_SHARD_LOAD: (f64, f64) = (0.6, 0.8);
 /// ...and while it is not.
 pub(crate) const PROMPT_SHARD_LOAD: (f64, f64) = (0.08, 0.2);
 /// However long its thread waits for a core, a shard's load is at least this much of the time that it is awake.

@@ -77,11 +77,17 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
-    let metrics = gauges.actors.clone();
+    let (metrics, node) = (gauges.actors.clone(), addresses.clone());
     tokio.spawn(async move {
         loop {
             tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
-            reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
+            let has_only_light_work =
+                node.waiting_writes.is_batching() && node.executors.pinned_cores() == 0;
+            reprise_heap::set_mode(match metrics.heavy_copies.get() {
+                _ if has_only_light_work => reprise_heap::Mode::Dense,
+                0 => reprise_heap::Mode::Lean,
+                _ => reprise_heap::Mode::Fast,
+            });
         }
     });
     tokio.block_on(async {
@@ -152,6 +158,7 @@ fn start_threads(
             shared_pool("views", threads(limits::VIEW_THREADS))?,
             cores.clone(),
         ),
+        replay: shared_pool("executor", 1)?,
         jobs: Jobs::new(job_pool.clone(), job_width),
         readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
         token_reads: Jobs::new(job_pool, job_width),
@@ -169,22 +176,9 @@ fn start_threads(
         disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
-    let credentials = Credentials {
-        cluster: settings.config.cluster,
-        node: settings.config.node,
-        secret: settings.config.auth.secret,
-        other_secret: settings
-            .config
-            .auth
-            .also_accepted
-            .as_ref()
-            .map(|it| it.secret),
-        is_confined: settings.config.auth.is_confined(),
-        tls: settings.defences.peer_tls.clone(),
-    };
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {
         replicator: node.replicator,
-        network: Network::new(reactor, listener, credentials)?,
+        network: Network::new(reactor, listener, credentials(settings))?,
         log: writer,
         router: Router::new(addresses.clone()),
         generation,
@@ -200,6 +194,22 @@ fn start_threads(
     };
     Shards::start(parts, addresses.waiting_writes.clone(), cores, on_failure)?;
     Ok(addresses)
+}
+
+fn credentials(settings: &Settings) -> Credentials {
+    Credentials {
+        cluster: settings.config.cluster,
+        node: settings.config.node,
+        secret: settings.config.auth.secret,
+        other_secret: settings
+            .config
+            .auth
+            .also_accepted
+            .as_ref()
+            .map(|it| it.secret),
+        is_confined: settings.config.auth.is_confined(),
+        tls: settings.defences.peer_tls.clone(),
+    }
 }
 
 /// One for each core, within bounds.

@@ -16,6 +16,8 @@ const MOST_SEEDS: u64 = 2000;
 const RARE_PATHS: &[&str] = &[
     "client: an invitation is taken up",
     "node: a copy takes a short turn",
+    "node: an attestation waits for company",
+    "disk: zeros are written ahead of the log",
     "node: a primary gathers a small world's players",
     "node: a standby replica leaves entries for later",
     "client: call repeated",

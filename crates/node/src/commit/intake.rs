@@ -20,6 +20,7 @@ use super::delivery::Delivery;
 use super::in_flight_inputs::InFlightInputs;
 use super::pace::Pace;
 use super::scheduling::{Ready, Scheduling};
+use super::standby::Company;
 use crate::commit::scheduler::Grant;
 use crate::host::context::Context;
 use crate::limits::{
@@ -37,6 +38,7 @@ pub(crate) struct Intake {
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
     pace: Pace,
+    company: Company,
 }
 
 impl Intake {
@@ -104,15 +106,18 @@ impl Intake {
             self.deferred.clear();
         }
         let is_handing_over = group.is_primary() && !group.takes_entries();
-        let is_idle = self.is_empty()
+        let is_idle = self.inputs.is_empty()
             && self.deferred.is_empty()
             && self
                 .scheduling
                 .as_ref()
-                .is_none_or(|it| it.scheduler.is_idle());
+                .is_none_or(|it| it.scheduler.is_idle())
+            && (self.checks.is_empty()
+                || (self.company).is_awaited(&self.checks, group, delivery, context));
         if is_idle || is_handing_over || !self.is_due(context) {
             return;
         }
+        self.company = Company::default();
 
         self.in_flight.drop_repeats(&mut self.inputs);
         if group.is_primary() {

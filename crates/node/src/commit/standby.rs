@@ -113,8 +113,42 @@ impl Standby {
     }
 }
 
+/// Has attestations wait a little for an entry that is needed anyway, while the node is batching.
+#[derive(Default)]
+pub(crate) struct Company {
+    awaited_until: Option<Moment>,
+}
+
+impl Company {
+    /// Whether these checks, which no input is waiting beside, should not be logged yet.
+    pub(crate) fn is_awaited(
+        &mut self,
+        checks: &[Check],
+        group: &Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let progress = delivery.progress();
+        let may_wait = context.host.activity.is_batching()
+            && group.is_primary()
+            && context.world != WorldId::DIRECTORY
+            && progress.outside.news() == 0
+            && !progress.checks.is_disputed
+            && checks.iter().all(is_routine);
+        let latest = context.now() + context.tuning().peer_retry;
+        let waits = may_wait && !context.has_come(*self.awaited_until.get_or_insert(latest));
+        if waits {
+            reached("node: an attestation waits for company");
+        }
+        waits
+    }
+}
+
+fn is_routine(check: &Check) -> bool {
+    matches!(check, Check::Attest(_))
+}
+
 fn is_urgent(entry: &Entry) -> bool {
-    let is_routine = |check: &Check| matches!(check, Check::Attest(_));
     !(1..=MAX_DEFERRED_BYTES).contains(&entry.data.len())
         || !Batch::peek_checks(&entry.data).iter().all(is_routine)
 }

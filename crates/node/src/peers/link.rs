@@ -7,6 +7,9 @@ use reprise_types::{FoundingId, Moment, wire};
 use super::Link;
 use crate::peers::message::{Body, Envelope};
 
+/// Enough for an acknowledgement, or for an entry with a few calls.
+const USUAL_MESSAGE_BYTES: usize = 320;
+
 impl Link {
     pub(super) fn new(random: &mut impl Rng, now: Moment) -> Self {
         Self {
@@ -51,7 +54,7 @@ impl Link {
         sequence: u64,
         body: Body,
     ) -> Vec<u8> {
-        wire::encode(&Envelope {
+        let envelope = Envelope {
             from: process.config.node,
             boot: process.boot,
             founding,
@@ -60,6 +63,9 @@ impl Link {
             previous: std::mem::replace(&mut self.sent, sequence),
             hears_you: self.heard_at.is_some(),
             body,
-        })
+        };
+        let mut bytes = Vec::with_capacity(USUAL_MESSAGE_BYTES);
+        wire::write(&mut bytes, &envelope);
+        bytes
     }
 }

@@ -319,7 +319,8 @@ impl Peers {
     pub(crate) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
         let is_due = now.steady >= self.next_ping;
         if is_due {
-            self.next_ping = now.steady + self.process.config.tuning.ping_interval;
+            self.next_ping =
+                now.steady + until_next_ping(now, self.process.config.tuning.ping_interval);
         }
         for (&peer, link) in &mut self.links {
             if std::mem::take(&mut link.owes_ping) || is_due {
@@ -442,5 +443,31 @@ impl Peers {
     pub(crate) fn vetted_calendar(&self, peer: NodeId, now: Moment) -> Option<Reading> {
         let trust = self.links.get(&peer)?.health.calendar;
         Some(trust.reading(self.calendar(peer, now)?))
+    }
+}
+
+/// Nodes whose calendars agree ping each other at the same moments, so an idle one wakes once for all of its peers.
+/// Whatever its calendar does, a node waits between half of the interval and all of it.
+fn until_next_ping(now: Now, interval: Duration) -> Duration {
+    let late_us = now.wall.0.rem_euclid(interval.as_micros().max(1) as i64);
+    (interval - Duration::from_micros(late_us as u64)).max(interval / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_start_at_any_time_soon_ping_together_and_never_late() {
+        let (steady, interval) = (Moment(0), Duration::from_millis(20));
+        for start in (-30_000..30_000).step_by(700) {
+            let mut wall = Timestamp(start);
+            for _ in 0..2 {
+                let wait = until_next_ping(Now { steady, wall }, interval);
+                assert!((interval / 2..=interval).contains(&wait));
+                wall = wall + wait;
+            }
+            assert_eq!(wall.0 % 20_000, 0);
+        }
     }
 }

@@ -156,7 +156,7 @@ impl Executors {
                 running = running.take().and_then(|running| slot.serve(running));
                 running.is_some()
             });
-            addresses.place(&load, Turn { task, pool });
+            addresses.place(world, &load, Turn { task, pool });
         }
     }
 }

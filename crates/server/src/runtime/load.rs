@@ -70,8 +70,12 @@ impl Load {
     /// The gateway whose shard should take its next turn, if any should.
     pub(crate) fn home(&self, now: Moment) -> Option<GatewayId> {
         let (gateway, told_at) = self.home?;
-        (self.is_light() && now >= self.exiled_until && now < told_at + HOME_LIFETIME)
-            .then_some(gateway)
+        (self.has_brief_turns(now) && now < told_at + HOME_LIFETIME).then_some(gateway)
+    }
+
+    /// Whether other worlds may be made to wait for its next turn.
+    pub(crate) fn has_brief_turns(&self, now: Moment) -> bool {
+        self.is_light() && now >= self.exiled_until
     }
 
     pub(crate) fn set_home(&mut self, gateway: GatewayId, now: Moment) {

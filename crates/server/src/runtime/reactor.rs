@@ -90,7 +90,11 @@ fn poll_registries(handles: &[&Handle], timeout: Option<Duration>) -> io::Result
 /// Elsewhere a thread cannot wait for several reactors, so it looks at them all after a short sleep.
 #[cfg(not(unix))]
 fn poll_registries(handles: &[&Handle], timeout: Option<Duration>) -> io::Result<Vec<usize>> {
-    std::thread::sleep(timeout.unwrap_or(Duration::MAX).min(limits::PASS_INTERVAL));
+    std::thread::sleep(
+        timeout
+            .unwrap_or(Duration::MAX)
+            .min(reprise_node::PASS_INTERVAL),
+    );
     Ok((0..handles.len()).collect())
 }
 

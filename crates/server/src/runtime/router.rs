@@ -13,11 +13,13 @@ use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::front::clients::Mail;
+use crate::limits::MAX_QUEUED_REPLAYS;
 use crate::runtime::clock;
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
 use crate::runtime::load::{Load, TurnTimer};
 use crate::runtime::mailbox::Mailbox;
+use crate::runtime::pool::Pool;
 use crate::runtime::shards::Turn;
 use crate::runtime::supervisor::{Supervisor, panic_message};
 use crate::runtime::views::Views;
@@ -29,6 +31,8 @@ pub(crate) struct Addresses {
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
     pub(crate) views: Views,
+    /// One thread for the light worlds that have no players here, while the node is batching.
+    pub(crate) replay: Pool,
     pub(crate) unsent: MemoryPool,
     pub(crate) jobs: Jobs,
     pub(crate) readers: Readers,
@@ -41,10 +45,19 @@ pub(crate) struct Addresses {
 
 impl Addresses {
     /// Has a turn of a world's actor taken wherever the world's load says.
-    pub(crate) fn place(&self, load: &Mutex<Load>, turn: Turn) {
-        let home = load.lock().home(clock::steady());
+    pub(crate) fn place(&self, world: WorldId, load: &Mutex<Load>, turn: Turn) {
+        let (now, load) = (clock::steady(), load.lock());
+        let (home, is_brief) = (load.home(now), load.has_brief_turns(now));
+        drop(load);
         match home {
             Some(gateway) => self.gateways[usize::from(gateway.0)].post_turn(turn),
+            None if is_brief
+                && world != WorldId::DIRECTORY
+                && self.waiting_writes.is_batching()
+                && self.replay.waiting() < MAX_QUEUED_REPLAYS =>
+            {
+                turn.take_once_on(&self.replay)
+            }
             None => turn.send_to_pool(),
         }
     }

@@ -97,7 +97,7 @@ impl Views {
                 running = running.take().and_then(|running| views.serve(running));
                 running.is_some()
             });
-            addresses.place(&load, Turn { task, pool });
+            addresses.place(world, &load, Turn { task, pool });
         }
     }
 

@@ -328,6 +328,7 @@ impl Simulation {
             }
         }
         self.review_harm(node);
+        self.process(node).count_in_pass(address, time);
         self.set_alarm(node, address);
         self.finish_step(node, Some(address), effects)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reprise_limits::MemoryPool;
 use reprise_node::{
-    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
+    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now, Pass,
     Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
 use reprise_types::{Moment, NodeId, WorldId};
@@ -31,6 +31,8 @@ pub(crate) struct Process {
     pub(crate) unsent: MemoryPool,
     /// It says whether the node is batching.
     pub(crate) waiting_writes: std::sync::Arc<reprise_node::WaitingWrites>,
+    /// The latest of the one shard that its replicator and its gateways share.
+    pass: Pass,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
     pub(crate) expects_reboot: bool,
@@ -154,6 +156,7 @@ impl Process {
             dialled: BTreeSet::new(),
             unsent: node.unsent,
             waiting_writes: node.waiting_writes,
+            pass: Pass::default(),
             paused_until: Moment(0),
             is_exiting: false,
             expects_reboot: false,
@@ -264,6 +267,17 @@ impl Process {
 
     pub(super) fn run(&mut self, address: Address, now: Now, effects: &mut Vec<Effect>) {
         with_seat!(self, address, |seat| seat.run(now, effects));
+    }
+
+    /// An actor that is on the shard has had its turn in this pass, and waits for the next.
+    pub(super) fn count_in_pass(&mut self, address: Address, time: Moment) {
+        if matches!(address, Address::Replicator | Address::Gateway(_)) {
+            if time >= self.pass.next_at() {
+                self.pass = Pass::begin(time, &self.waiting_writes, false);
+            }
+            let (next_at, schedule) = (self.pass.next_at(), self.schedule(address));
+            schedule.busy_until = schedule.busy_until.max(next_at);
+        }
     }
 
     pub(super) fn deadline(&mut self, address: Address) -> Option<Moment> {

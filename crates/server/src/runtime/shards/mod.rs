@@ -56,6 +56,21 @@ impl Turn {
     pub(crate) fn send_to_pool(self) {
         self.pool.push(self.task);
     }
+
+    /// Takes one turn on this thread, and any more on its pool.
+    fn take_once(mut self) {
+        if (self.task)() {
+            self.send_to_pool();
+        }
+    }
+
+    pub(crate) fn take_once_on(self, pool: &Pool) {
+        let mut turn = Some(self);
+        pool.submit(move || {
+            turn.take().into_iter().for_each(Self::take_once);
+            false
+        });
+    }
 }
 
 /// What a node's shards share.

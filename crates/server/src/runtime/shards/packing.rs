@@ -53,6 +53,6 @@ mod tests {
 
     #[test]
     fn a_node_that_batches_fills_one_shard_before_the_next() {
-        assert_eq!(pack(true, &[20; 5]), [vec![20; 2], vec![20; 2], vec![20]]);
+        assert_eq!(pack(true, &[25; 5]), [vec![25; 2], vec![25; 2], vec![25]]);
     }
 }

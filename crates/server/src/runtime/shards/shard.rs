@@ -7,14 +7,13 @@ use std::time::Duration;
 use std::{io, mem, thread};
 
 use anyhow::anyhow;
+use reprise_node::Pass;
 use reprise_types::Moment;
 
 use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
-use crate::limits::{
-    LEAST_AWAKE_SHARE, PASS_INTERVAL, SHARD_OVERRUN, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS,
-};
+use crate::limits::{LEAST_AWAKE_SHARE, SHARD_OVERRUN, SHARD_REVIEW};
 use crate::runtime::clock;
 use crate::runtime::cores::Claim;
 use crate::runtime::pool::Pool;
@@ -35,6 +34,7 @@ pub(super) struct Shard {
     turns: VecDeque<(usize, Turn)>,
     /// While the node is batching, the next pass does not begin before this.
     rest_until: Moment,
+    has_core: bool,
     reviewed_at: Moment,
     /// Its thread's own clock then, or when that thread took it up.
     had_run: Duration,
@@ -113,6 +113,7 @@ impl Shard {
             members,
             turns: VecDeque::new(),
             rest_until: Moment(0),
+            has_core: false,
             reviewed_at: clock::steady(),
             had_run: Duration::ZERO,
         })
@@ -166,6 +167,7 @@ impl Shard {
 
     /// Follows an action's path: sockets, the replicator, the worlds, and sockets again.
     fn pass(mut self: Box<Self>, stand: &Stand, began_at: Moment) -> Result<Box<Self>, End> {
+        let pass = Pass::begin(began_at, &self.shards.node, self.has_core);
         let mut now = began_at;
         for place in (0..self.members.len()).rev() {
             let member = &self.members[place];
@@ -178,24 +180,19 @@ impl Shard {
             let turns = member.handle.inbox.take_turns();
             self.turns.extend(turns.into_iter().map(|it| (place, it)));
         }
-        let turns_end_at = now + TURNS_PER_PASS;
-        while let Some((place, mut turn)) = self.turns.pop_front() {
+        let turns_end_at = pass.turns_end_at(now);
+        while let Some((place, turn)) = self.turns.pop_front() {
             if now >= turns_end_at {
                 turn.send_to_pool();
                 continue;
             }
-            let take_turn = || {
-                if (turn.task)() {
-                    turn.send_to_pool();
-                }
-            };
+            let take_turn = || turn.take_once();
             self = stand.set_down(self, take_turn).ok_or(End::HandedOver)?;
             self.members[place].charge(&mut now);
         }
 
         // A gateway makes only a few writes each time that it runs.
-        let is_paced = self.shards.node.is_batching() && self.shards.cores.taken() == 0;
-        let writes_end_at = now + WRITES_PER_PASS * u32::from(is_paced);
+        let writes_end_at = pass.writes_end_at(now);
         loop {
             let mut has_finished = true;
             for place in 0..self.members.len() {
@@ -203,8 +200,8 @@ impl Shard {
                     (self, has_finished) = (self.run_member(place, stand, &mut now)?, false);
                 }
             }
-            if has_finished && is_paced {
-                self.rest_until = began_at + PASS_INTERVAL;
+            if has_finished {
+                self.rest_until = pass.next_at();
             }
             if has_finished || now >= writes_end_at {
                 return Ok(self);
@@ -239,6 +236,7 @@ impl Shard {
         if now < self.rest_until {
             thread::sleep(self.rest_until.since(now));
         }
+        self.has_core = has_core;
         // The first shard has no other to join, so it need not wake to find that it is idle.
         let review_at = (self.members[0].number != REPLICATOR || self.members[0].load > 0.01)
             .then_some(self.reviewed_at + SHARD_REVIEW);
