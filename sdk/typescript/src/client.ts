@@ -47,7 +47,7 @@ export class Client {
     return new Promise((resolve, reject) => {
       const client = new this(options);
       const timeout = setTimeout(() => {
-        const message = `\`${options.world}\` is not served at ${options.nodes.join(", ")}`;
+        const message = `\`${options.world}\` is not served at ${options.nodes.join(", ")}: ${client.#session.lastFailure}`;
         client.#session.close(new RepriseError("unavailable", message));
       }, CONNECT_TIMEOUT_MS);
       client.onConnected(() => {

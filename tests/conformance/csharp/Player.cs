@@ -142,7 +142,8 @@ internal static class Player
         world.Closed += reason =>
         {
             if (welcome.Task.IsCompleted) Say($"closed {Code(reason)}");
-            else welcome.SetException(reason);
+            else Say($"unserved {reason.Message}");
+            if (!welcome.Task.IsCompleted) welcome.SetException(reason);
         };
         if (stall > 0)
         {

@@ -47,10 +47,12 @@ const WORTHS = "SELECT worth, slot, name FROM piece WHERE zone = 1";
 let world: World;
 let authority: Buffer | undefined;
 let discover = true;
+let sockets = 0;
 
 class TrustingSocket extends WebSocket {
   constructor(url: string) {
     super(url, { ca: authority });
+    sockets++;
   }
 }
 
@@ -69,6 +71,9 @@ async function connect(urls: string, name: string, token: string, patience: stri
     discover,
     refreshToken,
     WebSocket: TrustingSocket,
+  }).catch((error) => {
+    console.log(`unserved ${error.message}`);
+    throw error;
   });
   world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
   world.tables.piece.onUpdate((row, before) => console.log(`update ${show(before)} ${show(row)}`));
@@ -192,6 +197,15 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
   switch (command) {
     case "trust":
       return void (authority = readFileSync(words.join(" ")));
+    case "firefox": {
+      Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Firefox/140.0" } });
+      const realFetch = fetch;
+      globalThis.fetch = (...request) => {
+        console.log(`probed ${sockets}`);
+        return realFetch(...request);
+      };
+      return;
+    }
     case "spare":
       return void (refreshToken = async () => words[0] ?? "");
     case "haggle":

@@ -1,10 +1,11 @@
 //! A cluster behind nginx, under a path of one public name.
 
 use std::fs;
+use std::io::Write;
 use std::net::TcpStream;
 use std::process::{Child, Command};
 
-use reprise_client::Config;
+use reprise_client::{Config, Match};
 use serde_json::json;
 
 use crate::rig::{Newcomer, Player, Stage, wait_until};
@@ -14,15 +15,20 @@ const WORLD: &str = "mischief";
 /// A process that ends with its test.
 pub(crate) struct Running(pub Child);
 
-struct Nginx {
+pub(crate) struct Nginx {
     _process: Running,
-    url: String,
+    pub(crate) url: String,
     folder: tempfile::TempDir,
 }
 
 impl Nginx {
     /// It has the settings that the manual gives.
     fn before(node: &str) -> Self {
+        Self::passing(node, "$http_upgrade")
+    }
+
+    /// The same, with what it sends as the `Upgrade` header.
+    pub(crate) fn passing(node: &str, upgrade: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let address = std::net::TcpListener::bind("127.0.0.1:0")
             .unwrap()
@@ -39,7 +45,7 @@ impl Nginx {
                     location /db/ {{
                         proxy_pass {node}/;
                         proxy_http_version 1.1;
-                        proxy_set_header Upgrade $http_upgrade;
+                        proxy_set_header Upgrade \"{upgrade}\";
                         proxy_set_header Connection $http_connection;
                         proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
                         client_max_body_size 0;
@@ -115,4 +121,41 @@ fn callers_and_players_are_served_through_a_proxy_whose_only_node_lacks_their_wo
     wait_until("two sockets to have gone through nginx", || {
         nginx.closed_sockets() >= 2
     });
+}
+
+#[test]
+fn a_match_is_made_through_a_proxy() {
+    let stage = Stage::with(WORLD);
+    stage.order("world template mischief");
+    let nginx = Nginx::before(&stage.urls[0]);
+    let config = Config::new([&nginx.url]).token(&stage.token);
+
+    let made = crate::rig::finish(Match::create(&config, WORLD, "one"));
+
+    assert_eq!(made.unwrap().world, "mischief--one");
+}
+
+#[test]
+fn head_is_answered_as_get_is_without_the_body() {
+    let stage = Stage::with(WORLD);
+    for path in [
+        "v1/health",
+        "v1/alive",
+        "console/",
+        "metrics",
+        "v1/worlds/mischief/status",
+    ] {
+        let mut socket = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).unwrap();
+        let headers = format!(
+            "Host: node\r\nConnection: close\r\nAuthorization: Bearer {}",
+            stage.token
+        );
+        write!(socket, "HEAD /{path} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+
+        let answer = std::io::read_to_string(socket).unwrap();
+        assert!(
+            answer.starts_with("HTTP/1.1 200") && answer.ends_with("\r\n\r\n"),
+            "{path}: {answer}"
+        );
+    }
 }

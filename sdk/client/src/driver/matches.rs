@@ -63,7 +63,10 @@ fn ask(config: &Config, node: &str, path: &str) -> Result<Match, Error> {
     } else {
         "http"
     };
-    let url = format!("{scheme}://{}/{path}", address.host_and_port);
+    let url = format!(
+        "{scheme}://{}{}/{path}",
+        address.host_and_port, address.path
+    );
     let trust = Trust::new(
         config
             .authority

@@ -45,10 +45,17 @@ impl Client {
         let (connected, first_welcome) = oneshot::channel();
         tokio::spawn(Task::new(config, trust, world, connected).run(inbox));
 
-        match tokio::time::timeout(CONNECT_TIMEOUT, first_welcome).await {
-            Ok(Ok(result)) => result.map(|()| Self { commands }),
-            _ => Err(ErrorCode::Unavailable.because(format!("`{world}` is not served at {nodes}"))),
+        let client = Self { commands };
+        if let Ok(Ok(result)) = tokio::time::timeout(CONNECT_TIMEOUT, first_welcome).await {
+            return result.map(|()| client);
         }
+        let reason = client.ask(|task, answer| {
+            let refusal = task.core.last_refusal().map(|it| it.message.clone());
+            drop(answer.send(task.unopened.take().or(refusal)));
+        });
+        let reason = reason.await.ok().flatten();
+        let reason = reason.as_deref().unwrap_or("no node answered");
+        Err(ErrorCode::Unavailable.because(format!("`{world}` is not served at {nodes}: {reason}")))
     }
 
     /// Runs a reducer once. Its arguments are a tuple, or a struct, in the order that it takes them.

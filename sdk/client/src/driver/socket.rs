@@ -34,6 +34,8 @@ pub(super) enum News {
     Opened,
     Frame(Bytes),
     Closed,
+    /// Why the socket could not be opened. `Closed` follows.
+    Unopened(String),
     /// No one who is trusted vouches for the node. `Closed` follows.
     Distrusted(Error),
 }
@@ -119,7 +121,10 @@ struct Connection {
 impl Connection {
     async fn run(&self, outgoing: Outgoing) -> tungstenite::Result<()> {
         let address = Address::parse(&self.url).ok_or(io::Error::other("it is not a URL"))?;
-        let stream = TcpStream::connect(&address.host_and_port).await?;
+        let stream = match TcpStream::connect(&address.host_and_port).await {
+            Ok(stream) => stream,
+            Err(error) => return self.give_up(error).await,
+        };
         stream.set_nodelay(true)?;
         let stream = Watched(stream, self.has_read.clone());
 
@@ -139,7 +144,7 @@ impl Connection {
                     .await;
                 Ok(())
             }
-            Err(error) => Err(error.into()),
+            Err(error) => self.give_up(error).await,
         }
     }
 
@@ -154,7 +159,18 @@ impl Connection {
             .max_frame_size(Some(MAX_FRAME_BYTES))
             .max_message_size(Some(MAX_FRAME_BYTES));
         let connecting = tokio_tungstenite::client_async_with_config(url, stream, Some(config));
-        let (mut sink, mut source) = connecting.await?.0.split();
+        let (mut sink, mut source) = match connecting.await {
+            Ok((socket, _)) => socket.split(),
+            Err(tungstenite::Error::Http(answer)) => {
+                let status = answer.status();
+                return self
+                    .give_up(format!(
+                        "it answered {status}; a proxy must pass on the Upgrade header"
+                    ))
+                    .await;
+            }
+            Err(error) => return self.give_up(error).await,
+        };
         self.tell(News::Opened).await;
 
         // A failed write does not end the reading: the node's last words may say why.
@@ -173,6 +189,12 @@ impl Connection {
             self.tell(News::Closed).await;
         };
         tokio::join!(write, read).0
+    }
+
+    async fn give_up(&self, problem: impl std::fmt::Display) -> tungstenite::Result<()> {
+        let reason = format!("no WebSocket could be opened to {}: {problem}", self.url);
+        self.tell(News::Unopened(reason)).await;
+        Ok(())
     }
 
     /// The client may have gone.

@@ -24,6 +24,8 @@ type Waiter<T> = oneshot::Sender<Result<T, Error>>;
 
 pub(super) struct Task {
     pub(super) core: Core,
+    /// Why the last socket could not be opened, unless it could.
+    pub(super) unopened: Option<String>,
     world: String,
     trust: Trust,
     started: Instant,
@@ -46,6 +48,7 @@ impl Task {
         let (reporter, news) = mpsc::channel(MAX_QUEUED_NEWS);
         Self {
             core: Core::new(config, rand::random(), Moment(0)),
+            unopened: None,
             world: world.to_owned(),
             trust,
             started: Instant::now(),
@@ -122,7 +125,11 @@ impl Task {
 
     fn hear(&mut self, link: LinkId, news: News) {
         match news {
-            News::Opened => self.core.handle_opened(link, self.now()),
+            News::Opened => {
+                self.unopened = None;
+                self.core.handle_opened(link, self.now());
+            }
+            News::Unopened(reason) => self.unopened = Some(reason),
             News::Frame(frame) => self.core.handle_frame(link, frame, self.now()),
             News::Closed => self.core.handle_closed(link),
             // Once connected, a client has other nodes to try, and this one may be mended.

@@ -277,6 +277,7 @@ impl Core {
     }
 
     fn turned_away(&mut self, error: Error, now: Moment) {
+        self.last_refusal = Some(error.clone());
         match error.code {
             ErrorCode::SessionExpired => {
                 probe::reached("client: session expired");

@@ -67,6 +67,8 @@ pub struct Core {
     relied_on: Vec<Table>,
     /// Why the client has stopped for good, if it has.
     ended: Option<Error>,
+    /// Why a node last closed a link.
+    last_refusal: Option<Error>,
 
     calls: Calls,
     view: View,
@@ -92,6 +94,7 @@ impl Core {
             schema: Arc::default(),
             relied_on: Vec::new(),
             ended: None,
+            last_refusal: None,
             calls: Calls::default(),
             view: View::new(seed),
             queries: Queries::default(),
@@ -112,6 +115,11 @@ impl Core {
     /// [signed](Invocation::signed). It is refused if an upgrade changes that before it runs.
     pub fn call(&mut self, invocation: Invocation, deadline: Option<Moment>) -> Sequence {
         self.calls.add(invocation, deadline, &mut self.outbox)
+    }
+
+    /// Why a node last turned the client away, if any has.
+    pub fn last_refusal(&self) -> Option<&Error> {
+        self.last_refusal.as_ref()
     }
 
     /// Changes the view, after earlier changes. [`Event::ViewChanged`] says when it has.

@@ -18,6 +18,10 @@ namespace Reprise
             public Phase Phase;
             public long BytesReceived;
             public readonly Pieces Pieces = new Pieces();
+
+            public string DescribeFailure() => Phase == Phase.Opening
+                ? $"no WebSocket could be opened to {Node.Url}; it may be down, or behind a proxy that drops the Upgrade header"
+                : $"the connection to {Node.Url} failed";
         }
 
         public readonly Calls Calls = new Calls();
@@ -50,6 +54,8 @@ namespace Reprise
         private Schema schema;
         /// <summary>Why the client has stopped for good, if it has.</summary>
         private RepriseException ended;
+        /// <summary>Why the last link was left.</summary>
+        private string lastFailure = "no node answered";
 
         public Session(Options options, Cache cache, Callbacks callbacks)
         {
@@ -135,7 +141,7 @@ namespace Reprise
                 Read(heard, new Reader(frame));
             }
             if (link != heard) return;
-            if (state == SocketState.Closed) Leave(Unavailable($"the connection to {heard.Node.Url} failed"));
+            if (state == SocketState.Closed) Leave(Unavailable(heard.DescribeFailure()));
             else if (state == SocketState.Open && heard.Phase == Phase.Opening) Greet();
         }
 
@@ -280,7 +286,7 @@ namespace Reprise
 
             // Stalls do not count, so that a game that stops pumping to load a level loses nothing.
             if (Identity != null || Now - stalled < Limits.ConnectTimeout) Open(nodes.Next);
-            else Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}"));
+            else Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}: {lastFailure}"));
         }
 
         private void MindSilence()
@@ -309,6 +315,7 @@ namespace Reprise
         private void Leave(RepriseException reason, bool wasSilent = false)
         {
             var left = link;
+            lastFailure = reason.Message;
             DropLink();
             nodes.Failed(left.Node, wasSilent, reason.RetryAfterMs ?? 0, Now);
             if (left.Phase != Phase.Welcomed) return;

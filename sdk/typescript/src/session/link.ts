@@ -4,6 +4,7 @@ import { RepriseError } from "../errors.js";
 import { MAX_FRAME_BYTES } from "../limits.js";
 import { Writer } from "../wire/bytes.js";
 import type { Node } from "./nodes.js";
+import { noteFailedOpening, probeBeforeOpening } from "./probes.js";
 
 /** As much of a WebSocket as the client uses. A browser's fits, and so does the `ws` package's. */
 export interface Socket {
@@ -47,6 +48,12 @@ export class Link {
   constructor(node: Node, connect: () => Socket, owner: LinkOwner) {
     this.node = node;
     this.#owner = owner;
+    const probe = probeBeforeOpening(node);
+    if (!probe) this.#open(connect);
+    void probe?.then((isUp) => (isUp && this.#owner ? this.#open(connect) : this.#owner?.broke()));
+  }
+
+  #open(connect: () => Socket): void {
     try {
       this.#socket = connect();
     } catch {
@@ -56,7 +63,10 @@ export class Link {
     }
     this.#socket.binaryType = "arraybuffer";
     this.#socket.addEventListener("open", () => this.#owner?.opened());
-    this.#socket.addEventListener("error", () => this.#owner?.broke());
+    this.#socket.addEventListener("error", () => {
+      if (this.#owner && this.phase === "opening") noteFailedOpening(this.node);
+      this.#owner?.broke();
+    });
     this.#socket.addEventListener("close", () => this.#owner?.broke());
     this.#socket.addEventListener("message", ({ data }) => {
       this.#receive(new Uint8Array(data as ArrayBuffer));
@@ -84,6 +94,13 @@ export class Link {
       frame.raw(message);
     }
     if (frame.length > 0) this.#socket?.send(frame.finish());
+  }
+
+  /** A browser does not say why a socket could not be opened. */
+  describeFailure(): string {
+    return this.phase === "opening"
+      ? `no WebSocket could be opened to ${this.node.url}; it may be down, or behind a proxy that drops the Upgrade header`
+      : `the connection to ${this.node.url} failed`;
   }
 
   close(): void {

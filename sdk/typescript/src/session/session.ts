@@ -47,6 +47,8 @@ export class Session {
   readonly closed = new Signal<[RepriseError | undefined]>();
   identity: string | undefined;
   token: string | undefined;
+  /** Why the last link was left. */
+  lastFailure = "no node answered";
   /** The newest that a node has sent. The cache's follows it once the view is restored. */
   schema: Schema = { tables: [], reducers: [] };
 
@@ -173,7 +175,7 @@ export class Session {
         this.wake();
       },
       received: (frame) => this.#read(link, frame),
-      broke: () => this.#leave(unavailable(`the connection to ${node.url} failed`)),
+      broke: () => this.#leave(unavailable(link.describeFailure())),
     });
     this.#link = link;
     this.#watch.restart(now);
@@ -321,6 +323,7 @@ export class Session {
 
   #leave(reason: RepriseError, wasSilent = false): void {
     const link = this.#dropLink();
+    this.lastFailure = reason.message;
     link?.node.failed(wasSilent, reason.retryAfterMs ?? 0, performance.now());
     this.wake();
     if (link?.phase !== "welcomed") return;

@@ -44,3 +44,32 @@ fn a_client_finds_its_world_from_a_node_without_it_and_follows_it_when_it_moves(
     }
     (players.iter_mut()).for_each(|it| _ = it.wait_for(1, "disconnected"));
 }
+
+#[test]
+fn a_client_says_that_a_proxy_may_have_dropped_its_upgrade() {
+    let stage = Stage::with("gamut");
+    let nginx = crate::proxies::Nginx::passing(&stage.urls[0], "");
+    let mut players = Player::all();
+
+    (players.iter_mut()).for_each(|it| it.tell(&format!("connect {} gamut - usual", nginx.url)));
+
+    for player in &mut players {
+        assert_eq!(player.answer(), "error unavailable");
+        crate::rig::assert_says(&player.wait_for(1, "unserved")[0], "Upgrade header");
+    }
+}
+
+#[test]
+fn in_firefox_a_node_that_is_down_is_asked_over_http_before_another_socket_is_opened() {
+    let mut stage = Stage::with("gamut");
+    let mut player = Player::in_typescript();
+    player.ask("firefox");
+    player.join(&stage, &stage.urls[0], "zone:1");
+
+    stage.kill_together(&NODES);
+    let sockets = player.wait_for(8, "probed");
+    stage.restart_all(&NODES);
+
+    assert!(sockets.windows(2).any(|it| it[0] == it[1]), "{sockets:?}");
+    player.ask("place 1 1 5");
+}

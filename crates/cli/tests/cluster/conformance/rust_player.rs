@@ -105,7 +105,8 @@ struct Player {
 
 impl Player {
     async fn connect(config: Config, name: &str, say: Sender<String>) -> Result<Self, Error> {
-        let world = World::connect(config, name).await?;
+        let world = World::connect(config, name).await;
+        let world = world.inspect_err(|it| _ = say.send(format!("unserved {}", it.message)))?;
         let [pieces, ticks, events] = [say.clone(), say.clone(), say.clone()];
         world.on::<Piece>(move |change, _| {
             _ = pieces.send(match change {

@@ -179,9 +179,13 @@ impl Front {
 
     async fn answer_or_forward(
         self: &Arc<Self>,
-        request: HttpRequest,
+        mut request: HttpRequest,
         connection: &Arc<Visit>,
     ) -> hyper::Response<EitherBody<Full<Bytes>, Incoming>> {
+        // Hyper remembers what was asked, and leaves the body out.
+        if request.method() == hyper::Method::HEAD && !request.headers().contains_key("upgrade") {
+            *request.method_mut() = hyper::Method::GET;
+        }
         let is_shared = console::is_shared(&request);
         let visit = self
             .address_limiter

@@ -28,8 +28,8 @@ pub(super) enum Probe {
 impl Probe {
     pub(super) fn of(request: &HttpRequest) -> Option<Self> {
         match (request.method(), request.uri().path()) {
-            (&Method::GET | &Method::HEAD, "/v1/alive") => Some(Self::Alive),
-            (&Method::GET | &Method::HEAD, "/v1/ready") => Some(Self::Ready),
+            (&Method::GET, "/v1/alive") => Some(Self::Alive),
+            (&Method::GET, "/v1/ready") => Some(Self::Ready),
             (&Method::GET, "/metrics" | "/v1/metrics") => Some(Self::Metrics),
             _ => None,
         }

@@ -41,7 +41,7 @@ pub(super) enum Open {
 pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
     Some(
         match (http.method().as_str(), &steps(http.uri().path())[..]) {
-            ("GET" | "HEAD", ["v1", "health"]) => Open::Ask(RequestKind::Health),
+            ("GET", ["v1", "health"]) => Open::Ask(RequestKind::Health),
             ("POST", ["v1", "guest"]) => Open::Ask(RequestKind::Guest),
             ("GET", &["v1", "worlds", world, "connect"]) => Open::Connect(world.to_owned()),
             ("POST", &["v1", "worlds", world, "webhooks", reducer]) => {
