@@ -86,7 +86,7 @@ function deed({ position, time, reducer, caller, value, error, work_us, ...rest 
     rest.logs.map((it) => effect("faint", "#", it.level, it.message)),
     rest.omitted && effect("faint", "…", "", "too large to show whole; use `reprise history`"),
   ];
-  const who = link({ caller }, CALLERS[caller] ?? format.value(caller));
+  const who = link({ caller }, rest.cause ?? CALLERS[caller] ?? format.value(caller));
   return make(
     "article",
     make(

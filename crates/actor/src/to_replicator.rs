@@ -223,8 +223,9 @@ pub struct CheckProgress {
     pub agreed_round: LogIndex,
     /// What [`Outside::news`] was at the latest round.
     pub checked_news: u64,
-    /// Ours for each round that had news for the outside, and has no majority yet.
-    pub urgent: Vec<Attestation>,
+    /// Ours for each round that had news for the outside, and has no majority yet. Each has the number of
+    /// the latest request that the world had made by then.
+    pub urgent: Vec<(Attestation, u64)>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.

@@ -271,7 +271,9 @@ impl Checks {
             agreed_outside: self.agreed_outside.clone(),
             agreed_round: self.agreed_round,
             checked_news: self.checked_news,
-            urgent: urgent.map(|it| it.own.clone()).collect(),
+            urgent: urgent
+                .map(|it| (it.own.clone(), it.last_request()))
+                .collect(),
             agreed: self.agreed,
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.hash_quorum)),
@@ -283,6 +285,12 @@ impl Checks {
 }
 
 impl Round {
+    fn last_request(&self) -> u64 {
+        self.outside
+            .as_ref()
+            .map_or(0, |it| it.outbox.last_number())
+    }
+
     fn voters<'a>(&'a self, hash_quorum: &'a HashQuorum) -> impl Iterator<Item = &'a Attestation> {
         self.testimony
             .values()

@@ -281,3 +281,7 @@ pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
 pub(crate) const MAX_WAKING_MAIL: usize = 16;
 /// A waking copy is expected to load its rows at least this fast.
 pub(crate) const WAKING_BYTES_PER_S: u64 = 256 << 20;
+/// The attestations that a primary keeps until it has compared them with its own.
+pub(crate) const MAX_HEARD_ATTESTATIONS: usize = 32;
+/// However busy a world is, one input with outcomes is logged in each such time without waiting for its turn.
+pub(crate) const UNSCHEDULED_OUTCOME_INTERVAL: Duration = Duration::from_millis(100);

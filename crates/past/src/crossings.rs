@@ -1,11 +1,12 @@
-//! The messages and HTTP calls that crossed a world's border after some point. A restore to that point
+//! The messages, HTTP calls and webhooks that crossed a world's border after some point. A restore to that point
 //! undoes their effects on this side only.
 
 use anyhow::Result;
-use reprise_types::input::Input;
-use reprise_types::outside::{Outcome, OutsideInput, TypedValue};
-use reprise_types::{LogIndex, Position, json};
-use reprise_world::outside::Outside;
+use reprise_types::input::{Action, Input};
+use reprise_types::outside::{Order, Outcome, OutsideInput, Payload, TypedValue};
+use reprise_types::{LogIndex, json};
+use reprise_world::World;
+use reprise_world::outside::{Outgoing, Outside};
 use serde_json::{Value as Json, json};
 
 use crate::limits::{MAX_CROSSING_TEXT_BYTES, MAX_CROSSINGS};
@@ -13,29 +14,37 @@ use crate::recording::batch_of;
 use crate::{Past, Point};
 
 impl Past {
-    /// The first of them, each as `{"position", "direction", "peer", "what", "value"}`.
-    pub fn crossings_after(&self, position: Position) -> Result<Vec<Json>> {
-        let origin = self.origin_before(Point::Position(position))?;
-        if !self.has_crossings(origin.index)? {
+    /// The first of those that follow a state of this past, each as `{"position", "direction", "peer", "what", "value"}`.
+    pub fn crossings_after(&self, state: &World) -> Result<Vec<Json>> {
+        let point = Point::Position(state.position());
+        let origin = self.origin_before(point)?;
+        let has_route = state.outside().routed_names().next().is_some();
+        if !has_route && !self.has_crossings(origin.index)? {
             return Ok(Vec::new());
         }
         let mut cursor = self.play(&origin, Point::End)?;
-        cursor.skip(Point::Position(position))?;
+        cursor.skip(point)?;
         let (mut found, mut before) = (Vec::new(), cursor.world.outside().clone());
         while found.len() < MAX_CROSSINGS
             && let Some(step) = cursor.step(Point::End)?
         {
             let (after, position) = (cursor.world.outside().clone(), cursor.world.position());
-            if let Input::Outside(input) = &step.batch.inputs[0] {
-                crossings(input, (&before, &after), |direction, peer, what, value| {
-                    let text =
-                        json::write_packed(&value.ty, &value.packed, MAX_CROSSING_TEXT_BYTES);
-                    let value = text
-                        .ok()
-                        .and_then(|it| serde_json::from_slice::<Json>(&it).ok());
-                    found.push(json!({"position": position, "direction": direction, "peer": peer, "what": what, "value": value}));
-                });
+            let mut note = |direction: &str, peer: &str, what: &str, value: Option<Json>| {
+                found.push(json!({"position": position, "direction": direction, "peer": peer, "what": what, "value": value}));
+            };
+            let (input, states) = (&step.batch.inputs[0], (&*before, &*after));
+            for Outgoing { request, .. } in departures(input, states) {
+                let target = &request.target;
+                note(
+                    "sent",
+                    target.destination(),
+                    &target.to_string(),
+                    shown(&request.value),
+                );
             }
+            arrivals(input, states, |peer, what, value| {
+                note("received", peer, what, value)
+            });
             before = after;
         }
         Ok(found)
@@ -43,7 +52,10 @@ impl Past {
 
     /// Most worlds have none, and reading a log is far quicker than running it.
     fn has_crossings(&self, after: LogIndex) -> Result<bool> {
-        let crosses = |it: &Input| matches!(it, Input::Outside(it) if !matches!(**it, OutsideInput::Identify(_)));
+        let crosses = |input: &Input| match input {
+            Input::Outside(it) => !matches!(**it, OutsideInput::Identify(_)),
+            other => webhook_in(other).is_some(),
+        };
         for stretch in self.recording.stretches(after)? {
             for entry in stretch?.entries {
                 if batch_of(&entry)?.is_some_and(|it| it.inputs.iter().any(crosses)) {
@@ -55,35 +67,57 @@ impl Past {
     }
 }
 
-fn crossings(
-    input: &OutsideInput,
-    (before, after): (&Outside, &Outside),
-    mut note: impl FnMut(&str, &str, String, &TypedValue),
-) {
-    match input {
-        OutsideInput::Bind {
+/// The requests that an input has bound, and so has let go.
+fn departures<'a>(input: &Input, (before, after): (&'a Outside, &'a Outside)) -> Vec<&'a Outgoing> {
+    if let Input::Outside(input) = input
+        && let OutsideInput::Bind {
             name,
             through,
             to: Some(_),
-        } => {
-            for it in before.outbox.unbound(name, *through) {
-                note(
-                    "sent",
-                    name,
-                    it.request.target.to_string(),
-                    &it.request.value,
-                );
-            }
-        }
-        OutsideInput::Parcel(parcel) => {
-            for it in &parcel.messages {
-                let outcome =
-                    |state: &Outside| state.inboxes.outcomes(parcel.stream)?.of(it.number);
-                if (outcome(before), outcome(after)) == (None, Some(Outcome::Delivered(()))) {
-                    note("received", &parcel.from.name, it.reducer.clone(), &it.value);
-                }
-            }
-        }
-        _ => {}
+        } = &**input
+    {
+        return before.outbox.unbound(name, *through).collect();
     }
+    let last = before.outbox.last_number();
+    let names = after
+        .routed_names()
+        .take_while(|_| after.outbox.last_number() > last);
+    let new = names.flat_map(|it| after.outbox.after(it, last));
+    new.filter(|it| it.bound_to.is_some()).collect()
+}
+
+/// Notes the sender, the reducer and the value of each message or webhook that an input has committed.
+fn arrivals(
+    input: &Input,
+    (before, after): (&Outside, &Outside),
+    mut note: impl FnMut(&str, &str, Option<Json>),
+) {
+    if let Some((reducer, Payload { body, .. })) = webhook_in(input)
+        && after.totals.webhooks > before.totals.webhooks
+    {
+        let text = String::from_utf8_lossy(&body[..body.len().min(MAX_CROSSING_TEXT_BYTES)]);
+        note("(webhook)", reducer, Some(text.into()));
+    }
+    if let Input::Outside(input) = input
+        && let OutsideInput::Parcel(parcel) = &**input
+    {
+        for it in &parcel.messages {
+            let outcome = |state: &Outside| state.inboxes.outcomes(parcel.stream)?.of(it.number);
+            if (outcome(before), outcome(after)) == (None, Some(Outcome::Delivered(()))) {
+                note(&parcel.from.name, &it.reducer, shown(&it.value));
+            }
+        }
+    }
+}
+
+fn webhook_in(input: &Input) -> Option<(&str, &Payload)> {
+    match &input.keyed()?.action {
+        Action::Outside(Order::Deliver(reducer, _, payload)) => Some((reducer, payload)),
+        _ => None,
+    }
+}
+
+fn shown(value: &TypedValue) -> Option<Json> {
+    let text = json::write_packed(&value.ty, &value.packed, MAX_CROSSING_TEXT_BYTES);
+    serde_json::from_slice(&text.ok()?).ok()
 }

@@ -8,7 +8,7 @@ use reprise_store::Change;
 use reprise_types::input::{Action, Batch, Input, Restoration};
 use reprise_types::{
     Answer, Bytes, Field, Identity, LogLine, Position, Reducer, ReducerId, Schema, Table,
-    Timestamp, Type, json, row,
+    Timestamp, Trigger, Type, json, row,
 };
 use reprise_world::{Event, NoticeBody, Output, World};
 use serde_json::{Map, Value as Json, json};
@@ -171,6 +171,13 @@ impl HistoryEvent {
             "events": Json::from_iter(self.events.iter().map(event)),
             "logs": Json::from_iter(self.logs.iter().map(line)),
         });
+        // Timers share their caller with these.
+        match self.reducer().map(|it| it.trigger) {
+            Some(Trigger::Message) => shown["cause"] = "a message".into(),
+            Some(Trigger::Outcome) => shown["cause"] = "an outcome".into(),
+            Some(Trigger::Webhook) => shown["cause"] = "a webhook".into(),
+            _ => {}
+        }
         if self.omitted != Omitted::default() {
             shown["omitted"] = self.omitted.to_json();
         }

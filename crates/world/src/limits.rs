@@ -164,6 +164,22 @@ pub const MAX_WRITTEN_BYTES: usize = 64 << 20;
 pub const MAX_OUTBOX_BYTES: u64 = 16 << 20;
 /// What the requests for one world or host may weigh.
 pub const MAX_QUEUE_BYTES: u64 = 4 << 20;
+/// An outbox may take one part in this many of its world's quota.
+pub(crate) const QUOTA_PER_OUTBOX_BYTE: u64 = 4;
+/// The outbox, the inboxes and the settings count towards the quota beyond this much. So even a full world can
+/// send its players elsewhere.
+pub const FREE_OUTSIDE_BYTES: u64 = 256 << 10;
+/// A world remembers one sender that it does not accept for each so many bytes of its quota, and a few more.
+pub(crate) const QUOTA_PER_STRANGER_BYTES: u64 = 64 << 10;
+pub(crate) const LEAST_STRANGERS: u64 = 64;
+/// What an inbox, a setting or the id of a webhook weighs beyond its own bytes.
+pub(crate) const MAP_ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// An input runs no further outcome reducer once those that it has run have done this much metered work.
+pub const OUTCOME_WORK_PER_INPUT_US: u32 = 4_000;
+/// For how long after a `Route` the new messages to that world are bound as they are made.
+pub const ROUTE_LIFETIME: Duration = Duration::from_millis(500);
+/// The routes that a world keeps.
+pub(crate) const MAX_ROUTES: usize = 256;
 /// What a request weighs beyond its own bytes.
 pub(crate) const OUTGOING_OVERHEAD_BYTES: u64 = 256;
 /// The outcome reducers that one input runs. The primary logs it again for the rest.

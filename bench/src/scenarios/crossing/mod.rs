@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reprise_harness::{Shop, wait_for};
+use serde_json::Value as Json;
 
 use self::regions::{Regions, TIMEOUT, Wealth};
 use self::traveller::{Ferry, Log, PERIOD, Progress, Start, Traveller};
@@ -106,7 +107,8 @@ fn audit(
 ) -> Result<()> {
     let (after, purchases) = (regions.wealth()?, shop.orders().len() as u64);
     eprintln!("Restoring every region to the middle of the faults");
-    let (in_flight, restored) = (regions.restore(archive, moment)?, regions.wealth()?);
+    let (cut, restored) = (regions.restore(archive, moment)?, regions.wealth()?);
+    let in_flight: u64 = cut.iter().filter_map(|it| it["waiting"].as_u64()).sum();
 
     let lost = before.missing_from(&after) + before.missing_from(&restored);
     let duplicated = after.missing_from(before) + restored.missing_from(before);
@@ -118,6 +120,13 @@ fn audit(
         (0, 0),
     ));
     findings.note(same("the gold", after.gold, gold));
+    let gold = before.gold + purchases_within(&cut, shop)? * GOLD_PER_PURCHASE;
+    findings.note(same("the gold after the restore", restored.gold, gold));
+    findings.note(same(
+        "the shop's orders after the restore",
+        shop.orders().len() as u64,
+        purchases,
+    ));
     report.add_findings(&findings);
 
     report.heading("Through the faults and the restore");
@@ -126,6 +135,18 @@ fn audit(
     report.add("lost", lost, "lanterns");
     report.add("duplicated", duplicated, "lanterns");
     Ok(())
+}
+
+/// How many of the shop's orders were made before the positions that the regions were restored to.
+fn purchases_within(cut: &[Json], shop: &Shop) -> Result<u64> {
+    let mut count = 0;
+    for order in shop.orders() {
+        let order: Json = order.bodies[0].parse()?;
+        let region = cut.iter().find(|it| it["world"] == order["region"]);
+        let region = region.context("an order names its region")?;
+        count += u64::from(order["purchase"].as_u64() <= region["position"].as_u64());
+    }
+    Ok(count)
 }
 
 fn calm_report(

@@ -116,9 +116,9 @@ impl Regions {
         Ok(wealth)
     }
 
-    /// Deletes them all, and brings them back as they were at about that moment. Returns how many
-    /// requests were on their way then.
-    pub(super) fn restore(&self, archive: &str, moment: Instant) -> Result<u64> {
+    /// Deletes them all, and brings them back as they were at about that moment. Returns what the command
+    /// says of each.
+    pub(super) fn restore(&self, archive: &str, moment: Instant) -> Result<Vec<Json>> {
         for Venue { world, .. } in &self.venues {
             self.order(&["world", "delete", world, "--yes"])?;
         }
@@ -137,11 +137,9 @@ impl Regions {
         for Venue { world, .. } in &self.venues {
             self.order(&["outbox", "release", "--world", world])?;
         }
-        Ok(restored["worlds"]
+        restored["worlds"]
             .as_array()
-            .into_iter()
-            .flatten()
-            .filter_map(|it| it["waiting"].as_u64())
-            .sum())
+            .cloned()
+            .context("it lists the worlds")
     }
 }

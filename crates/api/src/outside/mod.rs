@@ -167,6 +167,9 @@ impl Api<'_> {
             "queues": queues.collect::<Json>(),
             "requests": waiting.take(MAX_LISTED).map(describe_request).collect::<Json>(),
             "failed": failed.collect::<Json>(),
+            "nonce": outside.address.nonce.to_string(),
+            "peers": peers(outside),
+            "more_peers": outside.correspondents().nth(MAX_LISTED).is_some() || outbox.queues().nth(MAX_LISTED).is_some(),
             "accepts": Vec::from_iter(outside.accepted()),
             "settings": outside.settings().map(|it| json!({"name": it.0, "value": it.1})).collect::<Json>(),
             "secrets": secrets.collect::<Json>(),
@@ -182,6 +185,16 @@ pub(crate) fn summary(outside: &Outside) -> Json {
     shown["waiting"] = outside.outbox.waiting().into();
     shown["failed"] = outside.outbox.failed_count().into();
     shown
+}
+
+/// How many messages have passed between the world and each of those that it has last heard from.
+fn peers(outside: &Outside) -> Json {
+    let mut peers = Vec::from_iter(outside.correspondents());
+    peers.sort_unstable_by_key(|it| (std::cmp::Reverse(it.1.heard_at), it.0));
+    let shown = peers.iter().take(MAX_LISTED).map(|(nonce, it)| {
+        json!({"world": it.name, "nonce": nonce.to_string(), "received": it.received, "delivered": it.delivered})
+    });
+    shown.collect()
 }
 
 fn describe_request(outgoing: &Outgoing) -> Json {

@@ -1,7 +1,8 @@
 //! The commands that list backups, and make new worlds from them.
 
 mod list;
-mod outbox;
+pub(crate) mod outbox;
+pub(crate) mod peers;
 mod restore;
 mod rewind;
 mod site;

@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 use super::restore::{create, fill};
 use crate::access::Access;
 use crate::api::{Request, Target};
-use crate::output::{Output, list, table};
+use crate::output::{Output, table};
 
 /// Restores worlds to states that agree on every message.
 pub(super) fn restore_together(
@@ -82,17 +82,21 @@ pub(super) fn rebind(states: &mut [&mut State], created: &[Target]) -> Result<()
     Ok(())
 }
 
-/// What passed between the old world and the outside after the state, or null if nothing ever has.
-pub(super) fn crossed_since(past: &Past, state: &State, at: Point) -> Json {
+/// What a new world's outbox begins with, or null if its module has nothing to do with the outside.
+pub(super) fn held(state: &State) -> Json {
     let then = state.world.outside();
-    let may_have = then.news() > 0 || state.world.can_reach_outside();
-    if !may_have {
-        return Json::Null;
+    match then.news() > 0 || state.world.can_reach_outside() {
+        true => json!({"held": true, "waiting": then.outbox.waiting(), "crossed": []}),
+        false => Json::Null,
     }
-    let mut shown = json!({"held": true, "waiting": then.outbox.waiting(), "crossed": []});
+}
+
+/// The same, with what passed between the old world and the outside after the state.
+pub(super) fn crossed_since(past: &Past, state: &State, at: Point) -> Json {
+    let mut shown = held(state);
     // What follows the point may be the very input that no one can run.
-    if at != Point::End {
-        let crossings = || past.crossings_after(state.world.position());
+    if at != Point::End && !shown.is_null() {
+        let crossings = || past.crossings_after(&state.world);
         let crossed = past
             .may_run_on
             .then(|| crate::past::live::guarded("--at", crossings).ok());
@@ -103,26 +107,31 @@ pub(super) fn crossed_since(past: &Past, state: &State, at: Point) -> Json {
 
 /// That, for people.
 pub(super) fn describe(outbox: &Json) -> String {
-    const SHOWN: usize = 20;
     if outbox.is_null() {
         return String::new();
     }
-    let crossed = match list(&outbox["crossed"]) {
-        _ if outbox["crossed"].is_null() => {
-            "\nwhat crossed after that point could not be read".to_owned()
-        }
-        [] => String::new(),
-        all => format!(
-            "\n{} crossed after that point, and the other side keeps their effects; --json lists them\n{}",
-            all.len(),
-            table(
-                &["position", "direction", "peer", "what", "value"],
-                &all[..all.len().min(SHOWN)]
-            )
-        ),
+    let crossed = match outbox["crossed"].as_array() {
+        Some(all) => describe_crossed(all),
+        None => "\nwhat crossed after that point could not be read".to_owned(),
     };
     format!(
         "\nits outbox is held, with {} waiting, until `reprise outbox release`{crossed}",
         outbox["waiting"]
+    )
+}
+
+/// The lines that list the first of these crossings, if there are any.
+pub(crate) fn describe_crossed(all: &[Json]) -> String {
+    const SHOWN: usize = 20;
+    if all.is_empty() {
+        return String::new();
+    }
+    format!(
+        "\n{} crossed after that point, and the other side keeps their effects; --json lists them\n{}",
+        all.len(),
+        table(
+            &["position", "direction", "peer", "what", "value"],
+            &all[..all.len().min(SHOWN)]
+        )
     )
 }

@@ -231,9 +231,10 @@ impl Fork {
             true => Access::Open,
             false => self.testers.access(),
         };
+        let outbox = outbox::held(&state);
         deliver(
             &self.target.world,
-            (state, Json::Null),
+            (state, outbox),
             Some((new, access)),
             output,
         )

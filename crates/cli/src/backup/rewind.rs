@@ -21,10 +21,11 @@ use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
 use reprise_types::limits::{LEAST_CAP_BYTES, UNCAPPED_QUOTA_BYTES};
-use reprise_types::{Position, wire};
+use reprise_types::{Digest, Position, wire};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
+use super::peers;
 use super::restore::{STEP_BYTES, send};
 use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
@@ -69,6 +70,17 @@ struct Saved {
     /// The old world's. It follows the rest in the file, and a file that ends without it is of an open world.
     #[serde(skip)]
     access: Access,
+    /// It follows that, if the world can reach the outside or has any settings.
+    #[serde(skip)]
+    outside: Option<SavedOutside>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedOutside {
+    /// The hash that a status shows. That of the last step covers the outbox too.
+    tables_hash: Digest,
+    /// The JSON from [`peers::record_of`].
+    record: String,
 }
 
 /// What the old world's copies say.
@@ -124,19 +136,13 @@ impl Rewind {
             None => take_up(&name, &file)?,
         };
 
-        let position = saved.position;
         let opened = saved.restore(&name, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
         saved.discard(&self.named(&saved.spare));
         saved.discard(&self.named(&saved.trial()));
 
-        let json = json!({"world": world, "position": position, "opened_at": opened});
-        output.show(&json, || {
-            format!(
-                "{world} is as it was at position {position}, and is paused until you publish to it"
-            )
-        })
+        saved.report(&name, &opened, output)
     }
 
     /// Asks every copy. Fails if something might be lost, and that has not been accepted.
@@ -199,6 +205,12 @@ impl Rewind {
             read_copies,
             steps: steps.collect(),
             access: Access::of(&self.target)?,
+            outside: (world.can_reach_outside() || world.outside().bytes() > 0).then(|| {
+                SavedOutside {
+                    tables_hash: world.hashes().state,
+                    record: peers::record_of(world.outside()).to_string(),
+                }
+            }),
         };
         Ok((saved, world.room().used_bytes))
     }
@@ -357,6 +369,7 @@ impl Saved {
         let Some(Restoration::OpenPaused { state, .. }) = self.steps.last() else {
             bail!("the saved state has no end");
         };
+        let state = self.outside.as_ref().map_or(*state, |it| it.tables_hash);
         // The copy that answers may be behind. A module with no tables has no rows to lose.
         let deadline = Instant::now() + BRIEF_TIMEOUT;
         while is_live(world)? {
@@ -437,6 +450,25 @@ impl Saved {
         send(self.steps.last().cloned().into_iter(), 1, new, output)
     }
 
+    fn report(&self, new: &Target, opened: &Json, output: Output) -> Result<()> {
+        let (world, position) = (&new.world, self.position);
+        let mut json = json!({"world": world, "position": position, "opened_at": opened});
+        let mut text = format!(
+            "{world} is as it was at position {position}, and is paused until you publish to it"
+        );
+        if let Some(outside) = &self.outside {
+            let record: Json = outside.record.parse()?;
+            let waiting = record["waiting"].clone();
+            let peers = peers::disagreements(new, Some(record));
+            text += &format!(
+                "\nits outbox is held, with {waiting} waiting, until `reprise outbox release`"
+            );
+            text.extend(peers.iter().map(|it| format!("\n{it}")));
+            json["outbox"] = json!({"held": true, "waiting": waiting, "peers": peers});
+        }
+        output.show(&json, || text)
+    }
+
     fn advice(&self, file: &Path) -> String {
         format!(
             "the state at position {} is kept in {} and in the world {}; run this command again",
@@ -456,7 +488,7 @@ impl Saved {
             .truncate(true)
             .mode(0o600)
             .open(&draft)?;
-        file.write_all(&wire::encode(&(self, &self.access)))?;
+        file.write_all(&wire::encode(&(self, &self.access, &self.outside)))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         sync_folder(path.parent().expect("it is in the data folder"))
@@ -467,7 +499,10 @@ impl Saved {
         let mut rest = &bytes[..];
         let mut saved: Self = wire::take(&mut rest)?;
         if !rest.is_empty() {
-            saved.access = wire::decode(rest)?;
+            saved.access = wire::take(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            saved.outside = wire::decode(rest)?;
         }
         Ok(saved)
     }
@@ -488,6 +523,7 @@ mod tests {
             read_copies: Vec::new(),
             steps: Vec::new(),
             access: Access::Closed(vec!["tester".into()]),
+            outside: None,
         };
 
         saved.write(&path).unwrap();

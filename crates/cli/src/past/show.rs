@@ -69,7 +69,10 @@ pub(crate) fn history_event(history_event: &Json) -> String {
 
 pub(crate) fn heading(history_event: &Json) -> String {
     let caller = match Identity::parse(&plain(&history_event["caller"])) {
-        Some(Identity::WORLD) => "a timer".to_owned(),
+        Some(Identity::WORLD) => history_event["cause"]
+            .as_str()
+            .unwrap_or("a timer")
+            .to_owned(),
         Some(Identity::OWNER) => "the owner".to_owned(),
         _ => plain(&history_event["caller"]),
     };

@@ -10,6 +10,9 @@ use reprise_past::{Point, Reach, Recording};
 use reprise_types::{Position, Timestamp};
 use serde_json::{Value as Json, json};
 
+use crate::api::Target;
+use crate::backup::outbox::describe_crossed;
+use crate::backup::peers::{Disagreement, disagreements};
 use crate::past::{lives, past_of, show};
 
 /// An archive's last position is found by a replay, unless its snapshot is larger than this.
@@ -51,6 +54,8 @@ struct Backup {
     archive: Archive,
     time: Timestamp,
     position: Option<Position>,
+    /// What passed between the world and the outside after the position that is kept.
+    crossed: Vec<Json>,
 }
 
 impl Backup {
@@ -60,16 +65,24 @@ impl Backup {
             archive,
             time: reach.until,
             position: None,
+            crossed: Vec::new(),
         }))
     }
 
-    fn replay(&self) -> Result<Position> {
+    fn replay(&mut self, kept: Position) -> Result<()> {
         let origin = self.archive.origins()?.pop().context("it is empty")?;
         let snapshot = Recording::open(&self.archive, &origin)?;
         let bytes = snapshot.map_or(0, |(_, it)| it.disk_bytes());
         anyhow::ensure!(bytes <= MAX_REPLAYED_SNAPSHOT_BYTES, "it is too large");
         let past = past_of(Box::new(self.archive.clone()))?;
-        Ok(past.state_at(Point::End)?.world.position())
+        let end = past.state_at(Point::End)?.world;
+        self.position = Some(end.position());
+        if end.position() > kept && (end.outside().news() > 0 || end.outside().totals.webhooks > 0)
+        {
+            drop(end);
+            self.crossed = past.crossings_after(&past.state_at(Point::Position(kept))?.world)?;
+        }
+        Ok(())
     }
 }
 
@@ -79,6 +92,7 @@ pub(super) struct Account {
     forecast: Forecast,
     /// It is looked up before the world goes on, and so before that begins a new life in the archive.
     backup: Option<Result<Option<Backup>, String>>,
+    peers: Vec<Disagreement>,
 }
 
 impl Account {
@@ -88,6 +102,7 @@ impl Account {
             node: String::new(),
             forecast,
             backup,
+            peers: Vec::new(),
         }
     }
 
@@ -115,7 +130,14 @@ impl Account {
     /// This may take a while, so it is left until the worlds serve. Without it only the time is shown.
     pub(super) fn find_archived_position(&mut self) {
         if let Some(Ok(Some(backup))) = &mut self.backup {
-            backup.position = backup.replay().ok();
+            _ = backup.replay(self.forecast.kept.position);
+        }
+    }
+
+    /// Only a world that serves again can say who its peers are.
+    pub(super) fn ask_peers(&mut self, world: &Target) {
+        if !self.keeps_nothing() {
+            self.peers = disagreements(world, None);
         }
     }
 
@@ -129,6 +151,7 @@ impl Account {
                 "position": backup.position,
                 "time": show::time(backup.time),
                 "has_more": self.has_more(backup),
+                "crossed": backup.crossed,
             }),
         };
         json!({
@@ -139,6 +162,7 @@ impl Account {
             "time": kept.time.map(show::time),
             "damaged_until": self.forecast.damaged_until.map(show::time),
             "archive": archive,
+            "peers": self.peers,
         })
     }
 
@@ -147,7 +171,12 @@ impl Account {
         lines.push(format!("  keeps     {}", self.kept()));
         lines.push(format!("  gives up  {}", self.given_up()));
         lines.extend(self.archived(name).map(|it| format!("  archive   {it}")));
-        lines.join("\n")
+        lines.extend(self.peers.iter().map(|it| format!("  messages  {it}")));
+        let crossed = match &self.backup {
+            Some(Ok(Some(backup))) => &backup.crossed[..],
+            _ => &[],
+        };
+        lines.join("\n") + &describe_crossed(crossed)
     }
 
     fn kept(&self) -> String {

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use self::account::{Account, Backups};
 pub(crate) use self::lost::Lost;
-use crate::api::{Cluster, Refusal, Request};
+use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{Output, list};
 
 /// An empty node learns of its worlds only once the directory is back, and they may then stop in turn.
@@ -272,6 +272,12 @@ impl Recover {
                 .for_each(Account::find_archived_position)
         };
         output.during("comparing with the archive", compare);
+        for (name, account) in accounts
+            .iter_mut()
+            .filter(|it| !stopped.contains_key(it.0) && it.0 != DIRECTORY_NAME)
+        {
+            account.ask_peers(&Target::named(name.clone(), self.cluster.clone()));
+        }
         let losses = Value::from_iter(accounts.iter().map(|(name, it)| (name, it.json())));
         let json = json!({"worlds": revived, "stopped": stopped, "losses": losses, "dry_run": self.dry_run});
         output.show(&json, || {

@@ -65,7 +65,7 @@ impl PromptRounds {
     /// This copy's word for each round that has news. Every copy picks the same rounds, so they meet.
     /// None is repeated, since the usual attestations make up for any that is lost.
     pub(super) fn attestations(&mut self, progress: &Progress, commit: LogIndex) -> Vec<Check> {
-        let Some(last) = progress.checks.urgent.last() else {
+        let Some((last, _)) = progress.checks.urgent.last() else {
             return Vec::new();
         };
         let done = std::mem::replace(&mut self.attested, last.round);
@@ -74,6 +74,7 @@ impl PromptRounds {
             .checks
             .urgent
             .iter()
+            .map(|it| &it.0)
             .filter(|it| it.round > done && !is_replaying);
         new.cloned().map(Check::Attest).collect()
     }

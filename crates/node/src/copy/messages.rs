@@ -48,6 +48,7 @@ impl WorldCopy {
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.note_forwarded(!inputs.is_empty(), context);
+                self.courier.on_checks(&checks);
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -111,6 +112,7 @@ impl WorldCopy {
         if self.sleep.is_resting() && self.group.is_primary() {
             return self.wake_for_mail(from, mail, context);
         }
+        self.turns.want_inputs_moved(context.now());
         self.courier.on_mail(
             from,
             mail,

@@ -13,6 +13,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId, WorldId};
 
 use super::WorldCopy;
+use crate::host::activity::LastCount;
 use crate::host::context::Context;
 
 /// How long a review may follow a short turn by, and how long while the node is batching.
@@ -26,8 +27,8 @@ pub(super) struct Turns {
     review_at: Option<Moment>,
     /// When the parts that move inputs next need a turn.
     inputs_due_at: Option<Moment>,
-    /// The last period in which the node's activity counted this world.
-    counted_in: Option<Moment>,
+    /// When the node's activity last counted this world.
+    last_count: LastCount,
 }
 
 /// What a routine event can change that the other parts must hear of without delay.
@@ -71,10 +72,8 @@ impl WorldCopy {
             "an alarm has outlived the turn that it asked for"
         );
         let entries = self.group.commit().0.saturating_sub(commit.0);
-        context
-            .host
-            .activity
-            .count(entries, &mut self.turns.counted_in);
+        let messages = self.delivery.progress().outside.news();
+        (context.host.activity).count(entries, messages, &mut self.turns.last_count);
     }
 
     /// Returns whether that is enough.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reprise_actor::{Effect, Fetch, Fetched, Pending};
 use reprise_types::Moment;
+use reprise_types::input::Input;
 use reprise_types::outside::{Address, HttpRequest, Outcome, OutsideInput, Response, Target};
 use reprise_types::probe::reached;
 use reprise_world::outside::Outgoing;
@@ -81,9 +82,7 @@ impl HostCalls {
         if let Some(first) = outbox.unbound(destination, u64::MAX).next()
             && self.binding.is_due(first.number, pass.context)
         {
-            let (name, through) = (destination.to_owned(), outbox.last_number());
-            let to = is_named.map(|_| Address::default());
-            pass.log(OutsideInput::Bind { name, through, to });
+            pass.bind(first, is_named.map(|_| Address::default()));
         }
 
         self.calls
@@ -110,11 +109,12 @@ impl HostCalls {
             {
                 let (destination, number, outcome) =
                     (destination.to_owned(), outgoing.number, outcome.clone());
-                pass.log(OutsideInput::Fetched {
+                let input = OutsideInput::Fetched {
                     destination,
                     number,
                     outcome,
-                });
+                };
+                pass.settle(Input::from(input).into(), outgoing);
             }
         }
     }

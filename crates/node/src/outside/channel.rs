@@ -6,9 +6,11 @@ use std::collections::VecDeque;
 use reprise_actor::Proposal;
 use reprise_directory as directory;
 use reprise_limits::Retry;
+use reprise_types::input::Input;
 use reprise_types::outside::{Address, OutsideInput, Receipt, StreamId};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId, Timestamp, WorldId};
+use reprise_world::limits::ROUTE_LIFETIME;
 use reprise_world::outside::Outgoing;
 
 use super::{Pass, Repeated, mail_of, post};
@@ -33,6 +35,9 @@ pub(super) struct Channel {
     receipt: Option<(u64, Proposal)>,
     settling: Repeated,
     binding: Repeated,
+    /// The number and the time of the newest message that has been seen.
+    newest: (u64, Timestamp),
+    routing: Retry,
     /// Since when the directory has lacked the name, and the history that the first message is bound to.
     nameless_since: Option<Moment>,
     unlisted_since: Option<Moment>,
@@ -77,6 +82,7 @@ impl Channel {
         };
         self.empty_since = None;
         self.bind(name, pass);
+        self.keep_route(name, pass);
         if let Some(to) = &head.bound_to {
             if self.subject.replace((to.id, head.stream)) != Some((to.id, head.stream)) {
                 (self.node, self.receipt, self.in_flight) = Default::default();
@@ -100,8 +106,27 @@ impl Channel {
             .nameless_since
             .is_none_or(|it| context.has_come(it + context.tuning().node_lost));
         if is_sure && self.binding.is_due(first.number, context) {
-            let (name, through) = (name.to_owned(), pass.latest.outbox.last_number());
-            pass.log(OutsideInput::Bind { name, through, to });
+            pass.bind(first, to);
+        }
+    }
+
+    /// Has a busy channel's messages bound as they are made. One that is made just after its receiver was deleted
+    /// then ends as unknown, so a channel that is seldom used gets no route.
+    fn keep_route(&mut self, name: &str, pass: &mut Pass<'_, '_>) {
+        let outbox = &pass.latest.outbox;
+        let Some(newest) = outbox.queue(name).and_then(|it| outbox.get(name, it.last)) else {
+            return;
+        };
+        let (number, time) = std::mem::replace(&mut self.newest, (newest.number, newest.sent_at));
+        let (renewal, now) = (ROUTE_LIFETIME / 2, pass.context.now());
+        let is_busy = newest.number > number && newest.sent_at < time + renewal;
+        if is_busy
+            && self.routing.is_due(renewal, now)
+            && let Some(to) = directory::find(pass.context.host.agreed_directory.tables(), name)
+        {
+            reached("node: a busy channel gets a route");
+            self.routing.restart(now);
+            pass.log(OutsideInput::Route(address_of(to)));
         }
     }
 
@@ -109,12 +134,12 @@ impl Channel {
         self.receipt.take_if(|it| it.0 < head.number);
         if let Some((_, receipt)) = &self.receipt {
             if self.settling.is_due(head.number, pass.context) {
-                pass.intake.add(vec![receipt.clone()], Vec::new());
+                pass.settle(receipt.clone(), head);
             }
         } else if self.is_gone(to, pass.context) {
             if self.settling.is_due(head.number, pass.context) {
                 reached("node: a receiver is gone");
-                pass.log(OutsideInput::Gone(to.clone()));
+                pass.settle(Input::from(OutsideInput::Gone(to.clone())).into(), head);
             }
             return;
         }
@@ -139,7 +164,10 @@ impl Channel {
                 .in_flight
                 .back()
                 .or(self.receipt.as_ref().map(|it| &it.0));
-            let range = (after.copied().unwrap_or(0), pass.agreed_through);
+            let range = (
+                after.copied().unwrap_or(0),
+                pass.agreed_through.max(pass.witnessed_through),
+            );
             let Some(parcel) = pass.latest.parcel(name, range, pass.position) else {
                 break;
             };

@@ -6,29 +6,32 @@
 mod calls;
 mod channel;
 mod shares;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use reprise_actor::{Effect, Mail, Progress, ReplicatorEvent, ToReplicator};
+use reprise_actor::{Effect, Mail, Progress, Proposal, ReplicatorEvent, ToReplicator};
 use reprise_auth::Seal;
 use reprise_limits::Retry;
 use reprise_replication::Group;
-use reprise_types::input::Input;
-use reprise_types::outside::{OutsideInput, Parcel, StreamId};
+use reprise_types::input::{Check, Input};
+use reprise_types::outside::{Address, OutsideInput, Parcel, StreamId};
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, Features, Moment, NodeId, Position, WorldId};
-use reprise_world::outside::Outside;
+use reprise_types::{Epoch, Features, Moment, NodeId, Position, Schema, WorldId};
+use reprise_world::outside::{Outgoing, Outside};
 
 use self::calls::Calls;
 use self::channel::Channel;
+use self::witnesses::Witnesses;
 use crate::commit::beginning::identification;
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
 use crate::host::context::Context;
 use crate::limits::{
     CROWDED_PASS_GAP, MAX_OWED_RECEIPTS, MAX_PASS_DESTINATIONS, STRANGER_INTERVAL,
+    UNSCHEDULED_OUTCOME_INTERVAL,
 };
 use crate::peers::message::Message;
 
@@ -49,6 +52,9 @@ struct Traffic {
     channels: BTreeMap<String, Channel>,
     calls: Calls,
     owed: BTreeMap<StreamId, OwedReceipt>,
+    witnesses: Witnesses,
+    /// When outcomes were last logged without waiting for a turn.
+    unscheduled: Retry,
     /// If the last pass left some destinations for the next: the last that it took, and when the next is due.
     unfinished: Option<(String, Moment)>,
     /// The latest and the agreed state, as they were at the last pass. Mail clears it.
@@ -70,13 +76,40 @@ struct OwedReceipt {
 struct Pass<'a, 'b> {
     latest: &'a Outside,
     position: Position,
-    /// The requests up to this number are in a state that a majority has attested.
+    /// The requests up to this number are in a state that a majority has attested in the log.
     agreed_through: u64,
+    /// The same, with the attestations that have yet to be logged.
+    witnessed_through: u64,
+    schema: Option<&'a Schema>,
+    unscheduled: &'a mut Retry,
     intake: &'a mut Intake,
     context: &'a mut Context<'b>,
 }
 
 impl Pass<'_, '_> {
+    /// Logs an input that settles requests, from `first` on. It waits for its turn, but a few do not, or a world
+    /// whose players keep it busy would never hear of a payment.
+    fn settle(&mut self, mut proposal: Proposal, first: &Outgoing) {
+        let now = self.context.now();
+        if self.unscheduled.is_due(UNSCHEDULED_OUTCOME_INTERVAL, now) {
+            self.unscheduled.restart(now);
+        } else {
+            proposal.payer = self.schema.map(|it| shares::outcome_payer(first, it));
+        }
+        self.intake.add(vec![proposal], Vec::new());
+    }
+
+    /// Binds the unbound requests for one destination, of which this is the `first`. With `None`, they are refused.
+    fn bind(&mut self, first: &Outgoing, to: Option<Address>) {
+        let name = first.request.target.destination().to_owned();
+        let (through, is_refusal) = (self.latest.outbox.last_number(), to.is_none());
+        let input = OutsideInput::Bind { name, through, to };
+        match is_refusal {
+            true => self.settle(Input::from(input).into(), first),
+            false => self.log(input),
+        }
+    }
+
     fn log(&mut self, input: OutsideInput) {
         self.intake.add(vec![Input::from(input).into()], Vec::new());
     }
@@ -174,6 +207,15 @@ impl Courier {
         }
     }
 
+    /// A replica has forwarded these for the log.
+    pub(crate) fn on_checks(&mut self, checks: &[Check]) {
+        for check in checks {
+            if let (Some(traffic), Check::Attest(attestation)) = (&mut self.traffic, check) {
+                traffic.witnesses.hear(attestation);
+            }
+        }
+    }
+
     /// An HTTP call may have been answered.
     pub(crate) fn on_wake(&mut self) {
         self.traffic.iter_mut().for_each(|it| it.seen = None);
@@ -213,6 +255,13 @@ impl Courier {
         }
         if self.traffic.is_some() || progress.has_outbox() {
             let traffic = self.traffic.get_or_insert_default();
+            if traffic
+                .witnesses
+                .review(&progress.checks.urgent, &group.configuration().voters)
+            {
+                reached("node: messages may leave before their attestations are logged");
+                traffic.seen = None;
+            }
             traffic.advance(progress, is_behind, intake, context);
             self.traffic.take_if(|it| it.is_idle());
         }
@@ -356,6 +405,9 @@ impl Traffic {
             latest,
             position: progress.position,
             agreed_through: agreed.map_or(0, |it| it.outbox.last_number()),
+            witnessed_through: self.witnesses.agreed_through,
+            schema: progress.schema.as_deref(),
+            unscheduled: &mut self.unscheduled,
             intake,
             context,
         };

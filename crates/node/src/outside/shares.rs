@@ -1,8 +1,10 @@
-//! Having each sender's messages wait for their turn on the receiver's thread, as a player's calls do.
+//! Having messages and outcomes wait for their turn on a world's thread, as a player's calls do.
 
 use reprise_actor::{Payer, Proposal};
-use reprise_types::outside::{OutsideInput, Parcel};
+use reprise_types::outside::{OutsideInput, Parcel, Target};
 use reprise_types::{Identity, Schema, Trigger};
+use reprise_world::limits::OUTCOME_WORK_PER_INPUT_US;
+use reprise_world::outside::Outgoing;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// One input for each message after those that have been `taken`. None runs unless the one before it has,
@@ -31,11 +33,30 @@ pub(super) fn singly(parcel: &Parcel, taken: u64, schema: &Schema) -> Vec<Propos
     inputs.collect()
 }
 
+/// Who pays for an input that settles requests, from this one on. A player's text may name a destination, so
+/// there are only two accounts: one for the outcomes of all messages, and one for those of all HTTP calls.
+pub(super) fn outcome_payer(first: &Outgoing, schema: &Schema) -> Payer {
+    // No world's name has a slash, so these are no sender's accounts.
+    let (account, further_us) = match first.request.target {
+        Target::World { .. } => ("/messages", OUTCOME_WORK_PER_INPUT_US),
+        Target::Http(_) => ("/calls", 0),
+    };
+    let payer = Payer::new(Identity::account(xxh3_128(account.as_bytes())), None);
+    let reducer = first
+        .request
+        .then
+        .as_ref()
+        .and_then(|it| schema.triggered(it, Trigger::Outcome).ok());
+    let mut payer = reducer.map_or(payer, |it| payer.running(it, schema));
+    payer.budget_us += further_us;
+    payer
+}
+
 #[cfg(test)]
 mod tests {
     use reprise_types::Timestamp;
     use reprise_types::input::Input;
-    use reprise_types::outside::{Address, Message, StreamId, TypedValue};
+    use reprise_types::outside::{Address, HttpRequest, Message, Request, StreamId, TypedValue};
 
     use super::*;
 
@@ -58,6 +79,34 @@ mod tests {
             after,
             messages: numbers.iter().map(message).collect(),
         }
+    }
+
+    #[test]
+    fn outcomes_have_one_account_however_many_worlds_are_named() {
+        let share = |target| {
+            let request = Request {
+                target,
+                then: None,
+                value: TypedValue::of(&0u8),
+            };
+            let outgoing = Outgoing {
+                stream: StreamId([0; 16]),
+                number: 1,
+                sent_at: Timestamp(0),
+                bound_to: None,
+                request: request.into(),
+            };
+            outcome_payer(&outgoing, &Schema::default()).share()
+        };
+        let to = |name: &str| {
+            share(Target::World {
+                name: name.into(),
+                reducer: "arrive".into(),
+            })
+        };
+
+        assert!(to("east") == to("north"));
+        assert!(to("east") != share(Target::Http(HttpRequest::get("https://pay.example"))));
     }
 
     #[test]

@@ -226,7 +226,7 @@ impl Message {
     pub(crate) fn is_routine(&self) -> bool {
         match self {
             Self::Replication(message) => message.is_routine(),
-            other => matches!(other, Self::Forward { .. }),
+            other => matches!(other, Self::Forward { .. } | Self::Outside(_)),
         }
     }
 }

@@ -331,7 +331,9 @@ impl Replicator {
                     world,
                     matches!(
                         message,
-                        ToReplicator::Propose(_) | ToReplicator::Executed(_)
+                        ToReplicator::Propose(_)
+                            | ToReplicator::Executed(_)
+                            | ToReplicator::Outside(_)
                     ),
                 );
                 self.lend_turn(world, now, effects, |copy, context| {

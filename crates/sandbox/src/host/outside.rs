@@ -22,8 +22,14 @@ pub trait Surroundings: Send + Sync {
     fn setting(&self, name: &str) -> Option<&str>;
     /// Whether it has a secret of this name.
     fn has_secret(&self, name: &str) -> bool;
-    /// Fails unless the outbox has room for so many more requests and bytes for a destination.
-    fn check_room(&self, destination: &str, count: usize, bytes: usize) -> Result<(), String>;
+    /// Fails unless an outbox of this `capacity` has room for so many more requests and bytes for a destination.
+    fn check_room(
+        &self,
+        destination: &str,
+        count: usize,
+        bytes: usize,
+        capacity: u64,
+    ) -> Result<(), String>;
 }
 
 /// What one call is told of the outside, and what it asks for.
@@ -31,6 +37,8 @@ pub trait Surroundings: Send + Sync {
 pub struct OutsideCall {
     /// A migration function has none.
     pub surroundings: Option<Arc<dyn Surroundings>>,
+    /// What the outbox may weigh.
+    pub outbox_capacity: u64,
     /// The world whose message or outcome is being taken.
     pub sender: Option<String>,
     /// What is to be sent if the call commits.
@@ -136,7 +144,12 @@ impl OutsideCall {
                 "one transaction may send at most {MAX_REQUESTS} messages and calls"
             ));
         }
-        world.check_room(destination, self.requests.len() + 1, self.bytes + bytes)?;
+        world.check_room(
+            destination,
+            self.requests.len() + 1,
+            self.bytes + bytes,
+            self.outbox_capacity,
+        )?;
         self.bytes += bytes;
         self.requests.push(request);
         Ok(())

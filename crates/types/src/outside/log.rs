@@ -50,6 +50,8 @@ pub enum OutsideInput {
         old: Bytes,
         new: Bytes,
     },
+    /// For a short while, binds the new messages for this history's name as they are made, which saves them a commit.
+    Route(Address),
 }
 
 impl From<OutsideInput> for crate::input::Input {

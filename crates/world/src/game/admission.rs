@@ -144,6 +144,7 @@ impl Game {
         time: Timestamp,
         clock: &Clock,
     ) -> Result<Finished, HostFault> {
+        self.show_outside(clock.revision);
         let Rules::Module(live) = &mut self.rules else {
             unreachable!("only a module is asked")
         };
@@ -159,7 +160,6 @@ impl Game {
             budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
             revision: clock.revision,
         };
-        live.show_outside(&self.outside);
         let finished = (live.instance).call(&mut self.store, context, &mut Emitted::default());
         self.collect_requests(false, clock);
         self.store.rollback();

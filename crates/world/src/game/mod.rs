@@ -332,6 +332,7 @@ impl Game {
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
+        let can_send = self.show_outside(clock.revision);
         let finished = match &mut self.rules {
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
@@ -350,7 +351,6 @@ impl Game {
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                     revision: clock.revision,
                 };
-                let can_send = live.show_outside(&self.outside);
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
                 let finished = self.within_quota(reducer, finished, clock.revision);
                 if can_send {

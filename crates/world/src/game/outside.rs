@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use reprise_sandbox::{HostFault, Module};
+use reprise_sandbox::{Finished, HostFault, Module, OutsideCall};
 use reprise_types::outside::{
     Address, Message, Order, Outcome, OutsideInput, Parcel, Payload, Receipt, Response, StreamId,
     Target,
@@ -11,28 +11,49 @@ use reprise_types::outside::{
 use reprise_types::probe::{planted, reached};
 use reprise_types::{
     Answer, Bytes, Data, ErrorCode, Failure, Identity, LogLevel, LogLine, Position, ReducerId,
-    Trigger, wire,
+    Revision, Trigger, wire,
 };
 
-use super::{Game, Live, Rules, never_runs};
+use super::{Game, Rules, never_runs};
 use crate::Output;
 use crate::clock::Clock;
-use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_OUTCOMES_PER_INPUT, MAX_REASON_BYTES};
+use crate::limits::{
+    MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_OUTCOMES_PER_INPUT, MAX_REASON_BYTES,
+    OUTCOME_WORK_PER_INPUT_US,
+};
 use crate::outside::{Correspondent, FailedOutcome, Outgoing, Outside};
 
 type Done = Result<(), HostFault>;
-
-impl Live {
-    /// Readies the next call of a module that can send, and says whether this is one.
-    #[inline(always)]
-    pub(super) fn show_outside(&mut self, outside: &Arc<Outside>) -> bool {
-        let call = self.instance.outside();
-        call.map(|it| it.surroundings = Some(outside.clone()))
-            .is_some()
-    }
-}
+/// The metered work that was done, in microseconds.
+type Worked = Result<u32, HostFault>;
 
 impl Game {
+    /// Readies the next call of a module that can send, and says whether this is one.
+    #[inline(always)]
+    pub(super) fn show_outside(&mut self, revision: Revision) -> bool {
+        let can_send = self.outside_call().is_some();
+        if can_send {
+            self.prepare_call(revision);
+        }
+        can_send
+    }
+
+    fn prepare_call(&mut self, revision: Revision) {
+        let (outside, capacity) = (self.outside.clone(), self.outbox_capacity(revision));
+        if let Some(call) = self.outside_call() {
+            call.surroundings = Some(outside);
+            call.outbox_capacity = capacity;
+        }
+    }
+
+    #[inline(always)]
+    fn outside_call(&mut self) -> Option<&mut OutsideCall> {
+        match &mut self.rules {
+            Rules::Module(live) => live.instance.outside(),
+            _ => None,
+        }
+    }
+
     pub(crate) fn can_reach_outside(&self) -> bool {
         matches!(&self.rules, Rules::Module(live) if live.instance.can_reach_outside())
     }
@@ -43,10 +64,7 @@ impl Game {
 
     /// Ends a call of a module that can send. If it has committed, its requests go in the outbox.
     pub(super) fn collect_requests(&mut self, has_committed: bool, clock: &Clock) {
-        let Rules::Module(live) = &mut self.rules else {
-            return;
-        };
-        let call = live.instance.outside().map(std::mem::take);
+        let call = self.outside_call().map(std::mem::take);
         let requests = call.filter(|_| has_committed);
         for request in requests.into_iter().flat_map(|it| it.requests) {
             let destination = request.target.destination();
@@ -55,6 +73,7 @@ impl Game {
                     format!("nothing goes to {destination} until `reprise outbox release`");
                 self.emitted.logs.push(warning(advice, clock));
             }
+            let bound_to = self.outside.binding_for(destination, clock.time);
             let Outside {
                 outbox, address, ..
             } = self.outside_mut();
@@ -64,7 +83,7 @@ impl Game {
                 stream,
                 number: outbox.last_number() + 1,
                 sent_at: clock.time,
-                bound_to: None,
+                bound_to,
                 request: Arc::new(request),
             });
         }
@@ -98,7 +117,9 @@ impl Game {
                 through,
                 to: None,
             } => self.turn_back(name, *through, clock, out)?,
+            OutsideInput::Route(to) => self.outside_mut().open_route(to, clock.time),
             OutsideInput::Gone(address) => {
+                self.outside_mut().close_route(address);
                 let unknown =
                     Outcome::Unknown(format!("`{}` was deleted before it answered", address.name));
                 // No position of the deleted history is consistent with having given up on it.
@@ -143,12 +164,20 @@ impl Game {
         }
 
         let (is_accepted, mut received) = (self.outside.accepts(&parcel.from), 0);
-        if !is_accepted && !self.outside_mut().inboxes.admit_stranger(parcel.stream) {
+        let (has_room, limit) = (self.may_remember_more(clock.revision), self.limit_bytes());
+        if !has_room && self.outside.inboxes.outcomes(parcel.stream).is_none()
+            || !is_accepted
+                && !self
+                    .outside_mut()
+                    .inboxes
+                    .admit_stranger(parcel.stream, limit)
+        {
             return Ok(());
         }
+        let most_exceptions = if has_room { MAX_EXCEPTIONS } else { 1 };
         let is_new = |it: &&Message| it.number > last || planted("messages-run-again");
         for message in parcel.messages.iter().filter(is_new) {
-            if inbox.outcomes.exceptions.len() >= MAX_EXCEPTIONS {
+            if inbox.outcomes.exceptions.len() >= most_exceptions {
                 break;
             }
             let outcome = if Some(message.sent_at) <= inbox.doubtful_through {
@@ -195,6 +224,8 @@ impl Game {
         let result = match call {
             Ok((id, packed)) => self
                 .run_for(Some(sender), (id, &packed), clock, out)?
+                .result
+                .map(drop)
                 .map_err(|it| it.message),
             Err(problem) => Err(problem),
         };
@@ -207,14 +238,11 @@ impl Game {
         (reducer, arguments): (ReducerId, &[u8]),
         clock: &mut Clock,
         out: &mut Output,
-    ) -> Result<Result<(), Failure>, HostFault> {
-        if let Rules::Module(live) = &mut self.rules
-            && let Some(call) = live.instance.outside()
-        {
+    ) -> Result<Finished, HostFault> {
+        if let Some(call) = self.outside_call() {
             call.sender = sender.map(str::to_owned);
         }
-        let finished = self.run(reducer, arguments, (Identity::WORLD, None), clock, out)?;
-        Ok(finished.result.map(drop))
+        self.run(reducer, arguments, (Identity::WORLD, None), clock, out)
     }
 
     /// Notes that an input has brought news of another history.
@@ -244,7 +272,7 @@ impl Game {
             .outbox
             .unbound(name, through)
             .take(MAX_OUTCOMES_PER_INPUT);
-        for outgoing in Vec::from_iter(unbound.cloned()) {
+        let settled = Vec::from_iter(unbound.map(|outgoing| {
             let reason = match outgoing.request.target {
                 Target::World { .. } => format!("there is no world `{name}`"),
                 Target::Http(_) => {
@@ -257,9 +285,9 @@ impl Game {
                 true => Outcome::Refused(reason),
                 false => Outcome::Unknown(reason),
             };
-            self.settle_request(outgoing, &outcome, clock, out)?;
-        }
-        Ok(())
+            (outcome, outgoing.clone())
+        }));
+        self.settle_first(settled, clock, out).map(drop)
     }
 
     /// Settles the first requests of a queue, for as long as they are bound to a history and have outcomes.
@@ -282,15 +310,28 @@ impl Game {
         });
         let settled = Vec::from_iter(bound.map_while(|it| Some((outcome(it)?, it.clone()))));
         if !settled.is_empty() {
-            let delivered = settled
-                .iter()
-                .filter(|it| it.0 == Outcome::Delivered(()))
-                .count();
-            self.depend_on((from, position), (0, delivered as u64), clock);
+            let delivered = self.settle_first(settled, clock, out)?;
+            self.depend_on((from, position), (0, delivered), clock);
         }
-        settled
-            .into_iter()
-            .try_for_each(|(outcome, it)| self.settle_request(it, &outcome, clock, out))
+        Ok(())
+    }
+
+    /// Settles as many of these as one input has time for, and returns how many of those were delivered.
+    fn settle_first(
+        &mut self,
+        settled: Vec<(Outcome, Outgoing)>,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<u64, HostFault> {
+        let (mut delivered, mut work_us) = (0, 0);
+        for (outcome, outgoing) in settled {
+            delivered += u64::from(outcome == Outcome::Delivered(()));
+            work_us += self.settle_request(outgoing, &outcome, clock, out)?;
+            if work_us >= OUTCOME_WORK_PER_INPUT_US {
+                break;
+            }
+        }
+        Ok(delivered)
     }
 
     fn settle_request<T: Data>(
@@ -299,7 +340,7 @@ impl Game {
         outcome: &Outcome<T>,
         clock: &mut Clock,
         out: &mut Output,
-    ) -> Done {
+    ) -> Worked {
         let Outside { outbox, totals, .. } = self.outside_mut();
         outbox.remove(&outgoing);
         let (count, problem) = match outcome {
@@ -317,7 +358,7 @@ impl Game {
         let words = problem
             .map(|(fate, reason)| format!("what was sent to {destination} {fate}: {reason}"));
         out.logs.extend(words.map(|it| warning(it, clock)));
-        Ok(())
+        Ok(0)
     }
 
     /// Runs a request's `then` reducer, and keeps the outcome if that fails.
@@ -327,14 +368,18 @@ impl Game {
         mut outcome: Bytes,
         clock: &mut Clock,
         out: &mut Output,
-    ) -> Done {
+    ) -> Worked {
         let sender = Some(outgoing.request.target.destination());
-        let error = match self.outcome_call(&outgoing, &outcome) {
-            Ok((id, arguments)) => match self.run_for(sender, (id, &arguments), clock, out)? {
-                Ok(()) => return Ok(()),
-                Err(failure) => failure.message,
-            },
-            Err(problem) => problem,
+        let (error, work_us) = match self.outcome_call(&outgoing, &outcome) {
+            Ok((id, arguments)) => {
+                let Finished { result, work_us } =
+                    self.run_for(sender, (id, &arguments), clock, out)?;
+                match result {
+                    Ok(_) => return Ok(work_us),
+                    Err(failure) => (failure.message, work_us),
+                }
+            }
+            Err(problem) => (problem, 0),
         };
         reached("world: an outcome's reducer failed");
         if outcome.len() > 2 * MAX_REASON_BYTES && self.outside.outbox.bytes() > MAX_OUTBOX_BYTES {
@@ -347,7 +392,7 @@ impl Game {
             outcome,
             error,
         });
-        Ok(())
+        Ok(work_us)
     }
 
     /// An upgrade may have changed the reducer since the request was made.
@@ -427,7 +472,12 @@ impl Game {
             let problem = "the world remembers as many recent webhooks as it can";
             return Ok(never_runs(ErrorCode::Overloaded.because(problem)));
         }
-        let result = self.run_for(None, (reducer, &payload.to_packed()), clock, out)?;
+        if !self.may_remember_more(clock.revision) {
+            let problem = "the world is too full to remember another webhook; delete some rows, or raise its quota";
+            return Ok(never_runs(ErrorCode::Overloaded.because(problem)));
+        }
+        let finished = self.run_for(None, (reducer, &payload.to_packed()), clock, out)?;
+        let result = finished.result.map(drop);
         if result.is_ok() {
             self.outside_mut().deliveries.add(clock.time, id);
             self.outside_mut().totals.webhooks += 1;

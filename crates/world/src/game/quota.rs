@@ -13,12 +13,15 @@ use reprise_types::{
 
 use super::Game;
 use crate::clock::Clock;
-use crate::limits::{FREE_INDEX_BYTES, QUOTA_LEEWAY_DIVISOR};
+use crate::limits::{
+    FREE_INDEX_BYTES, FREE_OUTSIDE_BYTES, MAX_OUTBOX_BYTES, QUOTA_LEEWAY_DIVISOR,
+    QUOTA_PER_OUTBOX_BYTE,
+};
 
 /// How much of its quota a world has used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct QuotaUsage {
-    /// The size of all its rows, packed, and from revision 5 that of its indexes.
+    /// The size of all its rows, packed, of its outbox and inboxes, and from revision 5 of its indexes.
     pub used_bytes: u64,
     /// It has none until it has been given a default.
     pub quota_bytes: Option<u64>,
@@ -36,7 +39,41 @@ impl Game {
     }
 
     fn used_bytes(&self, revision: Revision) -> u64 {
-        self.tables().logical_bytes() + counted(self.tables().index_bytes(), revision)
+        self.tables().logical_bytes()
+            + counted(self.tables().index_bytes(), revision)
+            + self.outside_bytes()
+    }
+
+    fn outside_bytes(&self) -> u64 {
+        self.outside.bytes().saturating_sub(FREE_OUTSIDE_BYTES)
+    }
+
+    /// The lesser of the quota and the cap.
+    pub(super) fn limit_bytes(&self) -> u64 {
+        let limits = self
+            .limits
+            .quota_bytes()
+            .into_iter()
+            .chain(self.limits.cap_bytes);
+        limits.min().unwrap_or(u64::MAX)
+    }
+
+    /// What the outbox may weigh. It gets only a part of the quota, so that stalled receivers do not stop the game.
+    pub(super) fn outbox_capacity(&self, revision: Revision) -> u64 {
+        let limit = self.limit_bytes();
+        let unused = limit
+            .saturating_add(self.outside.outbox.bytes())
+            .saturating_sub(self.used_bytes(revision));
+        unused
+            .min(limit / QUOTA_PER_OUTBOX_BYTE)
+            .clamp(FREE_OUTSIDE_BYTES, MAX_OUTBOX_BYTES)
+    }
+
+    /// Whether the world may remember more senders and webhooks. Those may free rows, so they have a timer's leeway.
+    pub(super) fn may_remember_more(&self, revision: Revision) -> bool {
+        let limit = self.limit_bytes();
+        self.outside_bytes() == 0
+            || self.used_bytes(revision).saturating_sub(limit) <= limit / QUOTA_LEEWAY_DIVISOR
     }
 
     /// No one chooses when the revision rises. So it must not take a world past its quota, where timers
@@ -126,7 +163,7 @@ impl Game {
 
     fn converted_bytes(&self, migration: &Migration, revision: Revision) -> u64 {
         let indexes = counted(migration.index_bytes(self.tables()), revision);
-        migration.logical_bytes(self.tables()) + indexes
+        migration.logical_bytes(self.tables()) + indexes + self.outside_bytes()
     }
 
     /// Fails if an upgrade's tables are already larger than the world, and than its quota.

@@ -78,22 +78,50 @@ impl Game {
             .iter()
             .try_for_each(|row| self.store.put_back(table, row));
         let written = written.map_err(|error| error.to_string());
-        let is_uncapped =
-            caller == Identity::OWNER && self.limits.quota_bytes() == Some(UNCAPPED_QUOTA_BYTES);
-        let allowed = written.and_then(|()| match is_uncapped {
+        let allowed = written.and_then(|()| match self.is_uncapped(caller) {
             true => Ok(()),
             false => self.check_quota(None, revision).map_err(|it| it.message),
         });
         self.settle(allowed)
     }
 
-    /// Sets the counters, and fails unless the tables then have that hash.
+    fn is_uncapped(&self, caller: Identity) -> bool {
+        caller == Identity::OWNER && self.limits.quota_bytes() == Some(UNCAPPED_QUOTA_BYTES)
+    }
+
+    /// Takes some of the old world's outbox, inboxes and settings. If it fails, it has taken none of these pieces.
+    pub(crate) fn put_back_outside(
+        &mut self,
+        pieces: &[Bytes],
+        caller: Identity,
+        revision: Revision,
+    ) -> Result<(), String> {
+        self.check_restoring()?;
+        let before = self.outside.clone();
+        let taken = self.outside_mut().put_back(pieces);
+        let allowed = taken.and_then(|()| {
+            match self.is_uncapped(caller) || self.may_remember_more(revision) {
+                true => Ok(()),
+                false => Err(
+                    "the world has no room for its outbox and inboxes; raise its quota".to_owned(),
+                ),
+            }
+        });
+        allowed.inspect_err(|_| self.outside = before)
+    }
+
+    /// The hash that a restore of this game must come to.
+    pub(crate) fn carried_hash(&self) -> Digest {
+        self.outside.carried_hash(self.hash())
+    }
+
+    /// Sets the counters, and fails unless what has been restored then has that hash.
     pub(crate) fn complete(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {
         self.check_restoring()?;
         for (table, &counter) in self.table_ids().zip(counters) {
             self.store.raise_counter(table, counter);
         }
-        let found = self.hash();
+        let found = self.carried_hash();
         self.settle(match found == state {
             true => Ok(()),
             false => Err(format!("its hash came out as {found}, and not as {state}")),
@@ -107,6 +135,7 @@ impl Game {
         is_paused: bool,
     ) -> Result<(), String> {
         self.complete(counters, state)?;
+        self.outside_mut().succeed();
         if let Rules::Restoring(mut live) = std::mem::replace(&mut self.rules, Rules::Unpublished) {
             live.is_paused = is_paused;
             self.rules = Rules::Module(live);

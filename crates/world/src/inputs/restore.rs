@@ -20,7 +20,7 @@ impl World {
     /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
     /// There are none without a module.
     pub fn restoration(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
-        let (counters, state) = (self.game.counters(), self.game.hash());
+        let (counters, state) = (self.game.counters(), self.game.carried_hash());
         let open = Restoration::Open {
             counters: counters.clone(),
             present: self.sessions.present(),
@@ -59,7 +59,7 @@ impl World {
         let open = Restoration::Open {
             counters: self.game.counters(),
             present: Vec::new(),
-            state: self.game.hash(),
+            state: self.game.outside.template_hash(self.game.hash()),
         };
         let failed = self.game.failed_timer_steps(step_bytes);
         let outside = self.game.outside.template(step_bytes);
@@ -145,8 +145,10 @@ impl World {
                 timers,
                 discarded,
             } => self.game.restore_failed_timers(form, timers, *discarded),
-            Restoration::Outside(pieces) => (self.game.check_restoring())
-                .and_then(|()| self.game.outside_mut().put_back(pieces)),
+            Restoration::Outside(pieces) => {
+                self.game
+                    .put_back_outside(pieces, caller, self.clock.revision)
+            }
             Restoration::Carry {
                 counters,
                 state,

@@ -1,4 +1,4 @@
-//! An ordered map that keeps its hash current, and that is copied by copying a pointer.
+//! An ordered map that keeps its hash and its size current, and that is copied by copying a pointer.
 
 use std::borrow::Borrow;
 use std::ops::{Bound, RangeBounds};
@@ -8,29 +8,62 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::limits::MAP_ENTRY_OVERHEAD_BYTES;
+
 #[derive(Clone, Debug)]
 pub(crate) struct HashedMap<K: Ord, V> {
-    /// Each value has the hash of its entry beside it.
-    entries: RedBlackTreeMapSync<K, (V, u128)>,
+    entries: RedBlackTreeMapSync<K, (V, Summary)>,
+    total: Summary,
+}
+
+/// The hash and the size of one entry, or the sums of those over a map.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Summary {
     hash: u128,
+    bytes: u64,
+}
+
+impl Summary {
+    fn of(key: &impl Serialize, value: &impl Serialize) -> Self {
+        let encoded = wire::encode(&(key, value));
+        Self {
+            hash: xxh3_128(&encoded),
+            bytes: MAP_ENTRY_OVERHEAD_BYTES + encoded.len() as u64,
+        }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self {
+            hash: self.hash.wrapping_add(other.hash),
+            bytes: self.bytes.wrapping_add(other.bytes),
+        }
+    }
+
+    fn minus(self, other: Self) -> Self {
+        Self {
+            hash: self.hash.wrapping_sub(other.hash),
+            bytes: self.bytes.wrapping_sub(other.bytes),
+        }
+    }
 }
 
 impl<K: Ord, V> Default for HashedMap<K, V> {
     fn default() -> Self {
         Self {
             entries: RedBlackTreeMapSync::new_sync(),
-            hash: 0,
+            total: Summary::default(),
         }
     }
 }
 
-fn hash_of(key: &impl Serialize, value: &impl Serialize) -> u128 {
-    xxh3_128(&wire::encode(&(key, value)))
-}
-
 impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
     pub(crate) fn hash(&self) -> u128 {
-        self.hash
+        self.total.hash
+    }
+
+    /// About how much memory it takes. Every copy of a world gets the same figure.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.total.bytes
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -61,17 +94,15 @@ impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        let (old, new) = (
-            self.entries.get(&key).map_or(0, |it| it.1),
-            hash_of(&key, &value),
-        );
-        self.hash = self.hash.wrapping_sub(old).wrapping_add(new);
+        let old = self.entries.get(&key).map(|it| it.1).unwrap_or_default();
+        let new = Summary::of(&key, &value);
+        self.total = self.total.minus(old).plus(new);
         self.entries.insert_mut(key, (value, new));
     }
 
     pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
-        let (value, hash) = self.entries.get(key)?.clone();
-        self.hash = self.hash.wrapping_sub(hash);
+        let (value, summary) = self.entries.get(key)?.clone();
+        self.total = self.total.minus(summary);
         self.entries.remove_mut(key);
         Some(value)
     }
@@ -99,7 +130,7 @@ impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
     pub(crate) fn is_intact(&self, key: &K) -> bool {
         self.entries
             .get(key)
-            .is_some_and(|it| hash_of(key, &it.0) == it.1)
+            .is_some_and(|it| Summary::of(key, &it.0) == it.1)
     }
 
     /// Whether all of them are.
@@ -108,8 +139,8 @@ impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
             .entries
             .values()
             .map(|it| it.1)
-            .fold(0, u128::wrapping_add);
-        sum == self.hash && self.entries.keys().all(|key| self.is_intact(key))
+            .fold(Summary::default(), Summary::plus);
+        sum == self.total && self.entries.keys().all(|key| self.is_intact(key))
     }
 }
 

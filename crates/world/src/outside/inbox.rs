@@ -8,7 +8,7 @@ use reprise_types::outside::{Outcomes, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::hashed_map::HashedMap;
-use crate::limits::{MAX_CORRESPONDENTS, MAX_STRANGERS};
+use crate::limits::{LEAST_STRANGERS, MAX_CORRESPONDENTS, MAX_STRANGERS, QUOTA_PER_STRANGER_BYTES};
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,10 +48,12 @@ impl Inboxes {
     }
 
     /// Whether a sender that is not accepted can be answered. A refusal must be remembered, and strangers must
-    /// not crowd out the others, so beyond a few their messages wait.
-    pub(crate) fn admit_stranger(&mut self, stream: StreamId) -> bool {
+    /// not crowd out the others or use up the quota, so beyond a few their messages wait.
+    pub(crate) fn admit_stranger(&mut self, stream: StreamId, quota_bytes: u64) -> bool {
+        let most =
+            (LEAST_STRANGERS + quota_bytes / QUOTA_PER_STRANGER_BYTES).min(MAX_STRANGERS.into());
         let is_known = self.by_stream.get(&stream).is_some();
-        let is_admitted = !is_known && self.strangers < MAX_STRANGERS;
+        let is_admitted = !is_known && u64::from(self.strangers) < most;
         self.strangers += u32::from(is_admitted);
         is_known || is_admitted
     }

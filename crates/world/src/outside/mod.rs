@@ -18,7 +18,9 @@ use self::hashed_map::HashedMap;
 pub use self::inbox::Inboxes;
 pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};
 use self::webhooks::Deliveries;
-use crate::limits::{MAX_CORRESPONDENTS, MAX_SETTING_BYTES, MAX_SETTINGS};
+use crate::limits::{
+    MAX_CORRESPONDENTS, MAX_ROUTES, MAX_SETTING_BYTES, MAX_SETTINGS, ROUTE_LIFETIME,
+};
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,6 +42,10 @@ pub struct Outside {
     pub(crate) deliveries: Deliveries,
     /// By the nonces of their histories.
     correspondents: HashedMap<u64, Correspondent>,
+    /// For the names of busy receivers, the history that new messages are bound to, and until when.
+    routes: HashedMap<String, (Address, Timestamp)>,
+    /// During a restore that brings an outbox, the nonce of the history that it comes from.
+    predecessor: Option<u64>,
 }
 
 /// How much has passed between a world and the outside.
@@ -81,9 +87,11 @@ impl Outside {
             self.webhooks.hash(),
             self.deliveries.hash(),
             self.correspondents.hash(),
+            self.routes.hash(),
+            self.predecessor.map_or(0, u128::from),
         ];
         let rest = (&self.address, self.is_held, self.totals);
-        match maps == [0; 8] && rest == (&Address::default(), false, Totals::default()) {
+        match maps == [0; 10] && rest == (&Address::default(), false, Totals::default()) {
             true => 0,
             false => xxh3_128(&wire::encode(&(maps, rest))),
         }
@@ -99,6 +107,40 @@ impl Outside {
             && self.webhooks.is_sound()
             && self.deliveries.is_sound()
             && self.correspondents.is_sound()
+            && self.routes.is_sound()
+    }
+
+    /// About how much memory it all takes. Every copy gets the same figure.
+    pub fn bytes(&self) -> u64 {
+        self.outbox.bytes()
+            + self.inboxes.by_stream.bytes()
+            + self.accepted.bytes()
+            + self.settings.bytes()
+            + self.secrets.bytes()
+            + self.webhooks.bytes()
+            + self.deliveries.bytes()
+            + self.correspondents.bytes()
+    }
+
+    /// The names that have a route, which may have expired.
+    pub fn routed_names(&self) -> impl Iterator<Item = &String> {
+        self.routes.iter().map(|it| it.0)
+    }
+
+    pub(crate) fn open_route(&mut self, to: &Address, now: Timestamp) {
+        self.routes
+            .insert(to.name.clone(), (to.clone(), now + ROUTE_LIFETIME));
+        self.routes.evict(MAX_ROUTES, |it| it.1);
+    }
+
+    pub(crate) fn close_route(&mut self, to: &Address) {
+        self.routes.remove(&to.name);
+    }
+
+    /// What a message that is made now is bound to. It may not overtake one that has yet to be bound.
+    pub(crate) fn binding_for(&self, name: &str, now: Timestamp) -> Option<Address> {
+        let (to, until) = self.routes.get(name)?;
+        (now < *until && !self.is_held && self.outbox.is_all_bound(name)).then(|| to.clone())
     }
 
     /// Rises whenever the world has something new to tell the outside. It is 0 for a world that never had.
@@ -211,8 +253,14 @@ impl Surroundings for Outside {
         self.secrets.get(name).is_some()
     }
 
-    fn check_room(&self, destination: &str, count: usize, bytes: usize) -> Result<(), String> {
+    fn check_room(
+        &self,
+        destination: &str,
+        count: usize,
+        bytes: usize,
+        capacity: u64,
+    ) -> Result<(), String> {
         self.outbox
-            .check_room(destination, count as u64, bytes as u64)
+            .check_room(destination, count as u64, bytes as u64, capacity)
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::hashed_map::HashedMap;
-use crate::limits::{MAX_OUTBOX_BYTES, MAX_QUEUE_BYTES, OUTGOING_OVERHEAD_BYTES};
+use crate::limits::{MAX_QUEUE_BYTES, OUTGOING_OVERHEAD_BYTES};
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Outbox {
     bytes: u64,
     pub(super) entries: HashedMap<(String, u64), Outgoing>,
     queues: HashedMap<String, Queue>,
-    failed: HashedMap<u64, FailedOutcome>,
+    pub(super) failed: HashedMap<u64, FailedOutcome>,
 }
 
 /// A request in the outbox.
@@ -159,10 +159,11 @@ impl Outbox {
         destination: &str,
         count: u64,
         bytes: u64,
+        capacity: u64,
     ) -> Result<(), String> {
         let more = bytes + count * OUTGOING_OVERHEAD_BYTES;
         let queue = self.queue(destination).copied().unwrap_or_default();
-        let free = MAX_OUTBOX_BYTES.saturating_sub(self.bytes + more);
+        let free = capacity.saturating_sub(self.bytes + more);
         match queue.bytes + more <= MAX_QUEUE_BYTES.min(free) {
             true => Ok(()),
             false => Err(format!(
@@ -170,6 +171,11 @@ impl Outbox {
                 queue.count
             )),
         }
+    }
+
+    /// Whether every request that waits for a destination is bound.
+    pub(crate) fn is_all_bound(&self, destination: &str) -> bool {
+        self.queue(destination).is_none_or(|it| it.bound == it.last)
     }
 
     /// Its number must be beyond all that its destination has.

@@ -2,8 +2,9 @@
 
 use reprise_types::input::Restoration;
 use reprise_types::outside::{Address, Order, StreamId};
-use reprise_types::{Bytes, Timestamp, wire};
+use reprise_types::{Bytes, Digest, Timestamp, wire};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::inbox::Inbox;
 use super::webhooks::DeliveryId;
@@ -19,6 +20,7 @@ enum Piece {
     Inbox(StreamId, Inbox),
     Forgotten(Timestamp),
     Delivery(Timestamp, DeliveryId),
+    Predecessor(u64),
 }
 
 fn steps(pieces: impl Iterator<Item = Piece>, step_bytes: usize) -> Vec<Restoration> {
@@ -28,6 +30,48 @@ fn steps(pieces: impl Iterator<Item = Piece>, step_bytes: usize) -> Vec<Restorat
 }
 
 impl Outside {
+    /// The nonce of the history that made the requests in the outbox, if there are any.
+    fn origin(&self) -> Option<u64> {
+        (self.outbox.waiting() > 0).then(|| self.predecessor.unwrap_or(self.address.nonce))
+    }
+
+    /// Adds all that a restore carries to the hash of the tables. With nothing to carry, that stays as it is.
+    pub(crate) fn carried_hash(&self, tables: Digest) -> Digest {
+        let parts = [
+            self.outbox.entries.hash(),
+            self.outbox.failed.hash(),
+            self.origin().map_or(0, u128::from),
+            self.inboxes.by_stream.hash(),
+            self.inboxes.forgotten_through.map_or(0, |it| it.0 as u128),
+            self.accepted.hash(),
+            self.settings.hash(),
+            self.secrets.hash(),
+            self.webhooks.hash(),
+            self.deliveries.hash(),
+        ];
+        match parts == [0; 10] {
+            true => tables,
+            false => Digest(xxh3_128(&wire::encode(&(tables, parts)))),
+        }
+    }
+
+    /// The same for what a match gets from its template.
+    pub(crate) fn template_hash(&self, tables: Digest) -> Digest {
+        let inherited = Self {
+            accepted: self.accepted.clone(),
+            settings: self.settings.clone(),
+            ..Self::default()
+        };
+        inherited.carried_hash(tables)
+    }
+
+    /// Ends a restore. The messages that the old world had for itself are now for this one, if it has the same name.
+    pub(crate) fn succeed(&mut self) {
+        if let Some(nonce) = self.predecessor.take() {
+            self.rebind(nonce, &self.address.clone());
+        }
+    }
+
     /// The orders that give another world the same senders and settings.
     fn plain_orders(&self) -> impl Iterator<Item = Order> {
         let accepted = self.accepted().map(|it| Order::Accept(it.clone(), true));
@@ -63,6 +107,7 @@ impl Outside {
                 .iter()
                 .map(|it| Piece::Outgoing(it.1.clone())),
         )
+        .chain(self.origin().map(Piece::Predecessor))
         .chain(self.outbox.failed().cloned().map(Piece::Failed))
         .chain(
             self.inboxes
@@ -103,6 +148,7 @@ impl Outside {
                     self.totals.received += 1;
                     self.inboxes.put(stream, inbox);
                 }
+                Piece::Predecessor(nonce) => self.predecessor = Some(nonce),
                 Piece::Forgotten(time) => self.inboxes.forgotten_through = Some(time),
                 Piece::Delivery(time, id) => self.deliveries.add(time, id),
             }

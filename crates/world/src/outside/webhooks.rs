@@ -19,6 +19,10 @@ impl Deliveries {
         self.ids.hash().wrapping_add(self.by_time.hash())
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.ids.bytes() + self.by_time.bytes()
+    }
+
     pub(super) fn is_sound(&self) -> bool {
         self.ids.is_sound() && self.by_time.is_sound()
     }

@@ -3,10 +3,11 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use reprise_types::input::{Action, Beginning, Input};
+use reprise_types::input::{Action, Beginning, Input, Restoration};
 use reprise_types::outside::{Address, Order, OutsideInput, Parcel, Payload};
-use reprise_types::{Bytes, Revision, WorldId};
+use reprise_types::{Answer, Bytes, ErrorCode, Identity, Revision, WorldId};
 use reprise_world::World;
+use reprise_world::limits::{FREE_OUTSIDE_BYTES, ROUTE_LIFETIME};
 
 use crate::stage::*;
 
@@ -38,14 +39,32 @@ fn pair() -> (Stage, Stage) {
 fn restored(old: &Stage, nonce: u64) -> Stage {
     let mut new = empty(&old.world.outside().address.name, nonce);
     for step in old.world.restoration(50).unwrap() {
-        let key = u128::from(nonce) << 100 | u128::from(new.world.position().0);
-        value(new.answer(keyed(
-            reprise_types::Identity::OWNER,
-            key,
-            Action::Restore(step),
-        )));
+        value(take_step(&mut new, step));
     }
     new
+}
+
+fn take_step(new: &mut Stage, step: Restoration) -> Answer {
+    let key =
+        u128::from(new.world.outside().address.nonce) << 100 | u128::from(new.world.position().0);
+    new.answer(keyed(Identity::OWNER, key, Action::Restore(step)))
+}
+
+/// Sends 32 KiB, and says whether the outbox took it.
+fn send_blob(from: &mut Stage, to: &str) -> bool {
+    result(from.ask(invoke(
+        "send_blob",
+        (to.to_owned(), "none".to_owned(), 32u32 << 10),
+    )))
+    .is_ok()
+}
+
+fn webhook(number: u128) -> Action {
+    Action::Outside(Order::Deliver(
+        "paid".into(),
+        number.to_le_bytes(),
+        Payload::default(),
+    ))
 }
 
 fn ship(from: &mut Stage) {
@@ -263,4 +282,148 @@ fn a_receiver_learns_nothing_with_which_to_speak_for_its_sender_elsewhere() {
         (ids(&east, "cargo"), ids(&west, "doubt")),
         (vec![2], vec![])
     );
+}
+
+#[test]
+fn an_outbox_takes_a_part_of_the_quota_and_a_full_world_can_still_send_a_little() {
+    const QUOTA_BYTES: u64 = 4 << 20;
+    let (mut west, mut east) = pair();
+    value(west.ask(Action::SetQuota(Some(QUOTA_BYTES))));
+    value(east.ask(Action::SetQuota(Some(1))));
+
+    let taken = [&mut west, &mut east].map(|from| {
+        (0..100)
+            .filter(|it| send_blob(from, &format!("stalled-{it}")))
+            .count()
+    });
+
+    assert_eq!(taken, [30, 6]);
+    let used = west.world.room().used_bytes;
+    assert!((QUOTA_BYTES / 8..QUOTA_BYTES / 4).contains(&used), "{used}");
+}
+
+#[test]
+fn a_full_world_remembers_no_more_senders_or_webhooks_and_loses_neither() {
+    let (mut west, mut east) = pair();
+    (0..2000).for_each(|it| _ = value(east.ask(webhook(it))));
+    assert!(east.world.room().used_bytes > FREE_OUTSIDE_BYTES);
+    value(east.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
+
+    ship(&mut west);
+    let first = parcel(&mut west, &east, 0);
+    east.apply([OutsideInput::Parcel(first).into()]);
+    assert_eq!(east.world.outside().totals.received, 0);
+    assert_eq!(never_runs(east.ask(webhook(2000))), ErrorCode::Overloaded);
+
+    let mut small = empty("east", 3);
+    value(small.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
+    let refused = east
+        .world
+        .restoration(1 << 14)
+        .unwrap()
+        .find(|it| matches!(take_step(&mut small, it.clone()), Answer::NeverRuns(_)));
+    assert!(matches!(refused, Some(Restoration::Outside(_))));
+
+    value(east.ask(Action::SetQuota(None)));
+    exchange(&mut west, &mut east);
+    value(east.ask(webhook(2000)));
+    assert_eq!(ids(&east, "cargo"), [1]);
+}
+
+#[test]
+fn a_restore_or_a_match_that_lacks_any_part_of_the_outside_does_not_open() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    exchange(&mut west, &mut east);
+    ship(&mut east);
+    value(east.ask(webhook(1)));
+    let restore = Vec::from_iter(east.world.restoration(1).unwrap());
+    let template = Vec::from_iter(east.world.template(1000).unwrap());
+
+    for (steps, count) in [(restore, 5), (template, 1)] {
+        let parts = Vec::from_iter(
+            steps
+                .iter()
+                .filter(|it| matches!(it, Restoration::Outside(_))),
+        );
+        assert_eq!(parts.len(), count);
+        for lost in parts {
+            let mut new = empty("east", 3);
+            for step in steps.iter().filter(|it| *it != lost) {
+                take_step(&mut new, step.clone());
+            }
+            assert!(!new.world.is_published());
+        }
+    }
+}
+
+#[test]
+fn a_message_to_itself_that_had_left_reaches_the_world_that_is_restored_under_its_name() {
+    let (_, mut east) = pair();
+    value(east.ask(invoke("stock", (1u64, 1u64))));
+    ship(&mut east);
+    parcel(&mut east, &empty("east", 2), 0);
+
+    let mut again = restored(&east, 3);
+    let parcel = parcel(&mut again, &empty("east", 3), 0);
+    again.apply([OutsideInput::Parcel(parcel).into()]);
+
+    assert_eq!(ids(&again, "cargo"), [1]);
+}
+
+#[test]
+fn a_route_binds_new_messages_in_order_until_it_expires_or_its_world_is_gone() {
+    let (mut west, mut east) = pair();
+    let to = east.world.outside().address.clone();
+    let route = || [OutsideInput::Route(to.clone()).into()];
+    let is_next_bound = |west: &mut Stage| {
+        assert!(send_blob(west, "east"));
+        west.world
+            .outside()
+            .outbox
+            .after("east", 0)
+            .last()
+            .unwrap()
+            .bound_to
+            .is_some()
+    };
+
+    ship(&mut west);
+    west.apply(route());
+    assert!(!is_next_bound(&mut west));
+    exchange(&mut west, &mut east);
+    assert!(is_next_bound(&mut west));
+    west.wait(ROUTE_LIFETIME);
+    assert!(!is_next_bound(&mut west));
+
+    parcel(&mut west, &east, 0);
+    west.apply(route());
+    west.apply([OutsideInput::Gone(to).into()]);
+    assert!(!is_next_bound(&mut west));
+}
+
+#[test]
+fn one_receipt_runs_many_cheap_outcomes_but_only_a_few_costly_ones() {
+    let settled_by_one_receipt = |steps: u32| {
+        let mut east = empty("east", 2);
+        value(east.ask(publish(
+            reprise_builder::bundled_module("echo").unwrap().into(),
+            None,
+        )));
+        (0..20).for_each(|_| _ = value(east.ask(invoke("shout", steps))));
+        let parcel = parcel(&mut east, &empty("east", 2), 0);
+        let stream = parcel.stream;
+        east.apply([OutsideInput::Parcel(parcel).into()]);
+        let receipt = east.world.outside().receipt(stream, east.world.position());
+        east.apply([OutsideInput::Receipt(receipt.unwrap()).into()]);
+        let outside = east.world.outside();
+        assert_eq!(
+            outside.correspondent(2).unwrap().delivered,
+            outside.totals.delivered
+        );
+        outside.totals.delivered
+    };
+
+    assert_eq!(settled_by_one_receipt(0), 20);
+    assert!((1..8).contains(&settled_by_one_receipt(1_000_000)));
 }
