@@ -130,6 +130,11 @@ prepare_s3() {
     [ -x "$target/s3/bin/flask" ] || prepare_python "$target/s3" 'moto[s3]>=5.1,<6' flask flask-cors
 }
 
+# What the change feed is tested against.
+prepare_duckdb() {
+    "$tools/duckdb/bin/python" -c 'import duckdb' 2>/dev/null || prepare_python "$tools/duckdb" 'duckdb>=1.1,<2'
+}
+
 prepare_script_lints() {
     have shellcheck || install_packages shellcheck
     [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
@@ -259,6 +264,7 @@ prepare_test_tools() {
     prepare_clients
     prepare_s3
     prepare_seaweedfs
+    prepare_duckdb
     prepare_packaging
     prepare_known_bugs
     prepare_script_lints

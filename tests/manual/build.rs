@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::{env, fs};
 
-const PAGES: [(&str, &str); 3] = [
+const PAGES: [(&str, &str); 4] = [
+    ("outside", "docs/guide/outside.md"),
     ("readme", "README.md"),
     ("modules", "docs/guide/modules.md"),
     ("upgrades", "docs/guide/upgrades.md"),

@@ -30,7 +30,7 @@ pub(crate) struct Logs {
 impl Logs {
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
         loop {
-            self.after = show_logs(&self.target, self.after, output)?;
+            self.after = show_logs(&self.target, self.after, false, output)?;
             if !self.follow {
                 return Ok(());
             }
@@ -40,13 +40,23 @@ impl Logs {
 }
 
 /// Shows the lines after a position, and returns the position to go on from.
-pub(crate) fn show_logs(target: &Target, after: u64, output: Output) -> Result<u64> {
+pub(crate) fn show_logs(
+    target: &Target,
+    after: u64,
+    names_world: bool,
+    output: Output,
+) -> Result<u64> {
     let answer = target.send(Request::get(format!("logs?after={after}")))?;
     for line in list(&answer["lines"]) {
-        output.show(line, || {
+        let (mut line, mut world) = (line.clone(), String::new());
+        if names_world {
+            line["world"] = target.world.as_str().into();
+            world = format!("{} ", target.world);
+        }
+        output.show(&line, || {
             let fields = ["position", "level", "reducer", "message"];
             let [position, level, reducer, message] = fields.map(|it| plain(&line[it]));
-            format!("{position:>8} {level:<5} {reducer}: {message}")
+            format!("{position:>8} {level:<5} {world}{reducer}: {message}")
         })?;
     }
     Ok(after.max(answer["position"].as_u64().unwrap_or(0)))

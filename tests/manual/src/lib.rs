@@ -82,3 +82,15 @@ mod upgrades {
         ore_left: u32,
     }
 }
+
+mod outside {
+    use reprise_module::prelude::*;
+    use reprise_module::{HttpRequest, Outcome, Payload, Response};
+
+    include!(concat!(env!("OUT_DIR"), "/outside.rs"));
+
+    #[derive(Data)]
+    pub struct Traveller {
+        gold: u64,
+    }
+}

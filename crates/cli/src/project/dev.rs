@@ -3,6 +3,7 @@
 //! It publishes just as `reprise publish` does, so an upgrade that works here has been through the
 //! same plan, the same conversion and the same switch as it will in production.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -93,16 +94,25 @@ impl Dev {
             .zip(page)
             .map(|(site, page)| site.serve(page, &target.cluster.urls, &target.world));
 
-        let (mut sources, mut logged) = (Sources::of(&self.folder), None);
+        self.also.retain(|it| *it != target.world);
+        // For each world, the position that its log has been shown through.
+        let (mut sources, mut logged) = (Sources::of(&self.folder), BTreeMap::new());
         while !is_stopped.load(Ordering::Relaxed) {
             if sources.have_changed() {
                 let module = self.build(&mut sources, output);
                 match module.and_then(|it| self.publish(it, &target, url.as_deref(), output)) {
-                    Ok(position) => _ = logged.get_or_insert(position.saturating_sub(1)),
+                    Ok(positions) => {
+                        for (world, position) in positions {
+                            logged.entry(world).or_insert(position.saturating_sub(1));
+                        }
+                    }
                     Err(error) => _ = output.fail(&error),
                 }
             }
-            logged = logged.map(|after| show_logs(&target, after, output).unwrap_or(after));
+            for (world, after) in &mut logged {
+                let world = Target::named(world.clone(), target.cluster.clone());
+                *after = show_logs(&world, *after, !self.also.is_empty(), output).unwrap_or(*after);
+            }
             thread::sleep(POLL_INTERVAL);
         }
         Ok(())
@@ -122,31 +132,38 @@ impl Dev {
         Ok(built.wasm)
     }
 
-    /// If it fails, the world and the bindings stay as they were until the next save.
+    /// Returns the position of each world. If any plan is refused, nothing changes until the next save.
     fn publish(
         &self,
         module: Vec<u8>,
         target: &Target,
         url: Option<&str>,
         output: Output,
-    ) -> Result<u64> {
+    ) -> Result<BTreeMap<String, u64>> {
         let release = Release {
             module,
             ceiling_us: None,
             allow_unused: self.allow_unused.clone(),
         };
-        let plan = Plan::ask(target.clone(), &release)?;
-        plan.check_consent(self.destroy)?;
-        let position = release.carry_out(&plan, &output.spinner("publishing"))?;
-        for name in &self.also {
-            let other = Target::named(name.clone(), target.cluster.clone());
-            let plan = Plan::ask(other.clone(), &release)?;
+        let others = self
+            .also
+            .iter()
+            .map(|it| Target::named(it.clone(), target.cluster.clone()));
+        let mut plans = Vec::new();
+        for world in [target.clone()].into_iter().chain(others) {
+            let plan = Plan::ask(world.clone(), &release)?;
             plan.check_consent(self.destroy)?;
-            release.carry_out(&plan, &output.spinner("publishing"))?;
-            [target, &other]
-                .into_iter()
-                .try_for_each(crate::outside::accept_all)?;
+            plans.push((world, plan));
         }
+        let mut positions = BTreeMap::new();
+        for (world, plan) in &plans {
+            let position = release.carry_out(plan, &output.spinner("publishing"))?;
+            positions.insert(world.world.clone(), position);
+            if !self.also.is_empty() {
+                crate::outside::accept_all(world)?;
+            }
+        }
+        let (plan, position) = (&plans[0].1, positions[&target.world]);
         if let Some(out) = &self.out {
             write_bindings(
                 &release.module,
@@ -163,6 +180,6 @@ impl Dev {
             let (steps, place) = (plan.describe(), url.unwrap_or(&nodes[0]));
             format!("published to {world} at position {position}\n{steps}\nready at {place}")
         })?;
-        Ok(position)
+        Ok(positions)
     }
 }

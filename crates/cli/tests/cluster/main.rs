@@ -46,6 +46,8 @@ mod namesakes;
 mod neighbours;
 mod old_releases;
 mod outside;
+mod outside_losses;
+mod outside_tools;
 mod packages;
 #[cfg(debug_assertions)]
 mod poison;

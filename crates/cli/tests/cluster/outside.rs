@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::rig::{NODES, Player, Stage, assert_says, find, finish, json_lines, output, wait_until};
 
 /// Two worlds of `caravan` that are archived. The west has six crates.
-fn trading_pair() -> (Stage, TempDir, String) {
+pub(crate) fn trading_pair() -> (Stage, TempDir, String) {
     let folder = TempDir::new().unwrap();
     let archive = format!("--archive={}", folder.path().display());
     let stage = Stage::start(
@@ -37,7 +37,7 @@ fn notes(stage: &Stage) -> String {
     stage.rows("SELECT text FROM note").to_string()
 }
 
-fn wait_for_outbox(stage: &Stage) -> Json {
+pub(crate) fn wait_for_outbox(stage: &Stage) -> Json {
     find("the outbox to empty", || {
         Some(stage.order("outbox show --world west")).filter(|it| it["outbox"]["waiting"] == 0)
     })
@@ -62,6 +62,24 @@ pub(crate) fn set_secret(stage: &Stage, name: &str, text: &str) {
         .write_all(text.as_bytes())
         .unwrap();
     assert!(child.wait().unwrap().success());
+}
+
+pub(crate) fn open_webhook(stage: &Stage) {
+    set_secret(stage, "signing", "hush");
+    // The harness can set this header, so it stands for a provider's own.
+    stage.order(
+        "webhook set paid --scheme hmac-sha256:Idempotency-Key --secret signing --world west",
+    );
+}
+
+/// Posts to that webhook with the signature of `order 7`, and returns the status.
+pub(crate) fn deliver(stage: &Stage, node: usize, body: &str) -> u16 {
+    let signed = (
+        "",
+        "253acf346526405ef49b321e29e5e19da106b28af72133d80f85a1c9c93736f5",
+    );
+    let post = |node| stage.post_as(node, "worlds/west/webhooks/paid", signed, body.as_bytes());
+    stage.insist([node], post).status
 }
 
 #[test]
@@ -226,24 +244,10 @@ fn an_http_call_keeps_its_key_across_a_failover_and_its_secret_is_in_no_file() {
 fn a_webhook_needs_its_signature_and_runs_once_whichever_node_is_asked() {
     // One of the four nodes does not hold the world, and must trust the cluster's own authority to pass it on.
     let stage = Stage::of_size(4, "caravan", &["west"], &["--tls"]);
-    // The harness can set this header, so it stands for a provider's own.
-    let deliver = |node, body: &str| {
-        let signed = (
-            "",
-            "253acf346526405ef49b321e29e5e19da106b28af72133d80f85a1c9c93736f5",
-        );
-        stage
-            .insist([node], |node| {
-                stage.post_as(node, "worlds/west/webhooks/paid", signed, body.as_bytes())
-            })
-            .status
-    };
+    let deliver = |node, body| deliver(&stage, node, body);
     assert_eq!(deliver(0, "order 7"), 404);
 
-    set_secret(&stage, "signing", "hush");
-    stage.order(
-        "webhook set paid --scheme hmac-sha256:Idempotency-Key --secret signing --world west",
-    );
+    open_webhook(&stage);
 
     for node in 0..4 {
         assert_eq!(

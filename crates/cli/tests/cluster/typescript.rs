@@ -18,7 +18,11 @@ const REPRISE: &str = env!("CARGO_BIN_EXE_reprise");
 
 #[test]
 fn the_tests_of_the_sdk_and_of_the_examples_pass() {
-    for folder in ["sdk/typescript-module/tests", "examples/bank/typescript"] {
+    for folder in [
+        "sdk/typescript-module/tests",
+        "examples/bank/typescript",
+        "examples/lanternfall-regions/typescript",
+    ] {
         let mut command = Command::new(REPRISE);
         let ended = command
             .arg("test")
@@ -133,8 +137,8 @@ impl Project {
         fs::rename(draft, rules).unwrap();
     }
 
-    fn start_dev(&mut self) {
-        let mut dev = self.command(REPRISE, "dev --json --port 0");
+    fn start_dev(&mut self, flags: &str) {
+        let mut dev = self.command(REPRISE, &format!("dev --json --port 0 {flags}"));
         dev.stdout(File::create(self.path("dev.log")).unwrap());
         self.dev = Some(dev.spawn().unwrap());
     }
@@ -183,9 +187,53 @@ fn a_new_project_is_checked_tested_and_built_with_node_alone() {
 }
 
 #[test]
+fn the_sample_in_the_guide_to_the_outside_is_checked_and_built() {
+    let (project, page) = (
+        Project::new(),
+        fs::read_to_string(repository("docs/guide/outside.md")).unwrap(),
+    );
+    let sample = page.split("```").find_map(|it| it.strip_prefix("ts\n"));
+    fs::write(project.path("src/index.ts"), sample.unwrap()).unwrap();
+    fs::remove_dir_all(project.path("tests")).unwrap();
+
+    run(&mut project.command(repository("node_modules/.bin/tsc"), ""));
+    run(&mut project.command(REPRISE, "build . --out game.wasm"));
+}
+
+#[test]
+fn dev_runs_a_second_world_that_takes_messages_makes_calls_and_shows_its_log() {
+    const RULES: &str = r#"
+        import { http, message, onMessage, onResponse, reducer, t } from "@reprise/module";
+        export const bought = onResponse(t.u8, (_, __, { tag }) => console.log(`the order was ${tag}`));
+        export const buy = onMessage(t.string, (_, url) => http({ url, body: "ore" }, bought, 1));
+        const order = message("buy", t.string);
+        export const ask = reducer({ args: { url: t.string }, run: (_, { url }) => order("frost", url) });
+    "#;
+    let (mut project, shop) = (Project::new(), reprise_harness::Shop::open().unwrap());
+    fs::write(project.path("src/index.ts"), RULES).unwrap();
+    project.start_dev(&format!("--also frost --allow-http {}", shop.url));
+    assert_eq!(project.outcome(0)["error"], Json::Null);
+
+    run(&mut project.command(REPRISE, &format!("call ask url={}", shop.url)));
+
+    let line: Json = find("the second world's log", || {
+        let log = fs::read_to_string(project.path("dev.log")).unwrap();
+        log.lines()
+            .find(|it| it.contains("the order was"))?
+            .parse()
+            .ok()
+    });
+    assert_eq!(
+        [&line["world"], &line["message"]],
+        ["frost", "the order was Delivered"]
+    );
+    assert_eq!(shop.orders()[0].bodies, ["ore"]);
+}
+
+#[test]
 fn dev_leads_to_two_tabs_that_share_a_world_and_follows_each_save() {
     let mut project = Project::new();
-    project.start_dev();
+    project.start_dev("");
     let mut tabs = Command::new("node");
     tabs.arg(repository("tests/tutorial/tabs.js"));
     tabs.arg(project.outcome(0)["page"].as_str().unwrap());

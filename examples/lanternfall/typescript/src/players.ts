@@ -3,6 +3,7 @@
 import {
   ensure,
   fail,
+  type Identity,
   type Infer,
   onDisconnect,
   reducer,
@@ -39,7 +40,7 @@ export const enter = reducer({
   run(tx, { name, x, y }) {
     ensure(fits(name, MAX_NAME_BYTES), "bad name");
     const { chunk } = tile(x, y);
-    const id = players.by.identity.get(tx.caller)?.id ?? welcome(tx, name);
+    const id = players.by.identity.get(tx.caller)?.id ?? register(tx.caller, name, STARTING_GOLD);
 
     ensure(!locations.get(id), "already here");
     locations.insert({ id, chunk, x, y });
@@ -50,17 +51,17 @@ export const enter = reducer({
   },
 });
 
-function welcome(tx: Tx, name: string): bigint {
+/** Makes the rows of a new player, and returns their id. */
+export function register(owner: Identity, name: string, gold: bigint): bigint {
   const id = record((totals) => {
     totals.players += 1n;
-    totals.gold_minted += STARTING_GOLD;
+    totals.gold_minted += gold;
   }).players;
-  const owner = tx.caller;
 
   players.insert({ id, identity: owner, days_away: 0, story: "" });
   avatars.insert({ id, name, crafted: 0 });
   vitals.insert({ owner, stamina: MAX_STAMINA });
-  purses.insert({ owner, gold: STARTING_GOLD, ore: 0n });
+  purses.insert({ owner, gold, ore: 0n });
   return id;
 }
 

@@ -1,0 +1,120 @@
+//! What an operator is told of the messages and webhooks that one world undoes alone.
+
+use reprise_builder::bundled_module;
+use serde_json::{Value as Json, json};
+
+use crate::outside::{crates, deliver, open_webhook, ship, trading_pair, wait_for_outbox};
+use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
+
+fn column<'a>(rows: &'a Json, name: &str) -> Vec<&'a str> {
+    rows.as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it[name].as_str().unwrap())
+        .collect()
+}
+
+#[test]
+fn a_lone_restore_lists_webhooks_and_the_messages_of_a_busy_route() {
+    let (stage, _folder, archive) = trading_pair();
+    open_webhook(&stage);
+    let before = stage.order("outbox show --world west")["position"].take();
+
+    assert_eq!(
+        [0, 1].map(|node| deliver(&stage, node, "order 7")),
+        [200; 2]
+    );
+    stage.run(
+        "start",
+        json!({"peers": ["east"], "every_ms": 40, "left": 6}),
+    );
+    wait_until("every crate to cross", || crates(&stage, "east").len() == 6);
+    stage.wait_for_archive();
+
+    let said = stage.order(&format!(
+        "restore --world west --dry-run --at {before} {archive}"
+    ));
+    let crossed = &said["outbox"]["crossed"];
+    assert_eq!(
+        column(crossed, "what"),
+        [&["paid"][..], &["arrive"; 6]].concat()
+    );
+    assert_eq!(crossed[0]["value"], "order 7");
+    let history =
+        output(
+            stage
+                .command()
+                .args(["history", "--world=west", "--reducer=paid", &archive]),
+        );
+    assert_says(history.unwrap(), "by a webhook");
+    let fork = stage.order(&format!("fork --world west --as copy {archive}"));
+    assert_eq!(fork["outbox"]["held"], true);
+}
+
+#[test]
+fn an_accepted_loss_lists_what_crossed_from_the_archive() {
+    let (mut stage, _folder, archive) = trading_pair();
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.settle();
+    stage.terminate(2).unwrap();
+    (0..2).for_each(|_| ship(&stage, "east"));
+    wait_for_outbox(&stage);
+    stage.wait_for_archive();
+    stage.kill_together(&[0, 1]);
+    (0..2).for_each(|node| stage.wipe(node).unwrap());
+    stage.restart_all(&NODES);
+
+    wait_until("the worlds to stop", || {
+        stage.order("recover --dry-run")["losses"]["west"].is_object()
+    });
+    let loss = stage.order(&format!("recover --accept-loss {archive}"))["losses"]["west"].take();
+
+    let crossed = loss["archive"]["crossed"].as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(crossed.iter().map(|it| &it["value"]["id"])),
+        [2, 3]
+    );
+    // The east has lost the same messages, so the two still agree.
+    assert_eq!(
+        (&loss["peers"], crates(&stage, "east")),
+        (&json!([]), vec![1])
+    );
+}
+
+#[test]
+fn a_rewind_names_the_worlds_that_remember_what_it_undoes() {
+    // The nodes first run the poison, and then are replaced by ones that cannot.
+    let mut stage = Stage::start("caravan", &["west"], &[]);
+    stage
+        .publish("east", &bundled_module("caravan").unwrap())
+        .unwrap();
+    stage.order("messages accept west --world east");
+    stage.run("stock", json!({"first": 1, "count": 6}));
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.attempt("ship_and_fail", json!({"to": "{panic}"}));
+    (0..2).for_each(|_| ship(&stage, "east"));
+    wait_for_outbox(&stage);
+    stage.kill_together(&NODES);
+    NODES
+        .iter()
+        .for_each(|&it| stage.set_variable(it, "REPRISE_SABOTAGE", "panic"));
+    stage.restart_all(&NODES);
+    for node in NODES {
+        find("the copy to stop", || {
+            stage.status(node, "west").ok()?["stopped_at"].as_u64()
+        });
+    }
+
+    let mut rewind = stage.command();
+    rewind.args(["rewind", "--world", "west", "--accept-loss", "--data"]);
+    let said = json_lines(rewind.arg(stage.data(0))).remove(0);
+
+    let peers = json!([{"peer": "east", "sent": 2, "received": 0}]);
+    assert_eq!(
+        said["outbox"],
+        json!({"held": true, "waiting": 0, "peers": peers})
+    );
+    assert_eq!(stage.listed_worlds().len(), 2, "its spare is deleted");
+}
