@@ -46,7 +46,7 @@ A wrong guess: inboxes were first forgotten by age alone. A tenant could then re
 The second saves a commit and the wait for an open round, for 13% more processor time in worlds that send. With overlapping rounds, copies that each attested only their latest
 might never meet. So every copy attests exactly the rounds that have news, which all of them agree on.
 
-The last commit could go too: the primary would act on a replica's attestation as it arrives, before that is logged, and would put the binding in the send's own entry. That is not built.
+The last commit could go too: the primary would act on a replica's attestation as it arrives, before that is logged, and would put the binding in the send's own entry. [That came later](crossing-in-two-commits.md).
 
 ## Restoring together
 
