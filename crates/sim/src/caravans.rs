@@ -74,7 +74,7 @@ fn is_stocked(world: &World) -> bool {
         .any(|it| it.0 == "(stocked)")
 }
 
-fn is_busy(world: &World) -> bool {
+pub(crate) fn is_busy(world: &World) -> bool {
     world.next_timer().is_some() || world.outside().outbox.waiting() > 0
 }
 

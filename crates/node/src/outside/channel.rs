@@ -6,9 +6,10 @@ use std::collections::VecDeque;
 use reprise_actor::Proposal;
 use reprise_directory as directory;
 use reprise_limits::Retry;
+use reprise_store::Tables;
 use reprise_types::input::Input;
 use reprise_types::outside::{Address, OutsideInput, Receipt, StreamId};
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 use reprise_world::limits::ROUTE_LIFETIME;
 use reprise_world::outside::Outgoing;
@@ -38,6 +39,8 @@ pub(super) struct Channel {
     /// The number and the time of the newest message that has been seen.
     newest: (u64, Timestamp),
     routing: Retry,
+    /// Where the latest route leads. It may have expired.
+    route: Option<Address>,
     /// Since when the directory has lacked the name, and the history that the first message is bound to.
     nameless_since: Option<Moment>,
     unlisted_since: Option<Moment>,
@@ -46,6 +49,10 @@ pub(super) struct Channel {
 
 struct Redirect {
     primary: Option<NodeId>,
+}
+
+fn is_listed(directory: &Tables, history: &Address) -> bool {
+    directory::world(directory, history.id).is_some_and(|it| it.nonce == history.nonce)
 }
 
 impl Channel {
@@ -75,6 +82,7 @@ impl Channel {
         may_linger: bool,
         pass: &mut Pass<'_, '_>,
     ) -> bool {
+        self.close_dead_route(pass);
         let Some(head) = pass.latest.outbox.after(name, 0).next() else {
             self.nameless_since = None;
             let since = *self.empty_since.get_or_insert(pass.context.now());
@@ -110,8 +118,19 @@ impl Channel {
         }
     }
 
-    /// Has a busy channel's messages bound as they are made. One that is made just after its receiver was deleted
-    /// then ends as unknown, so a channel that is seldom used gets no route.
+    /// This input goes ahead of the calls that wait. What they send is then refused, or goes to the name's next world.
+    fn close_dead_route(&mut self, pass: &mut Pass<'_, '_>) {
+        let tables = pass.context.host.agreed_directory.tables();
+        if let Some(to) = self
+            .route
+            .take_if(|it| !is_listed(tables, it) && !planted("keep-a-dead-route"))
+        {
+            reached("node: a route to a deleted world is closed");
+            pass.log(OutsideInput::CloseRoute(to));
+        }
+    }
+
+    /// Has a busy channel's messages bound as they are made.
     fn keep_route(&mut self, name: &str, pass: &mut Pass<'_, '_>) {
         let outbox = &pass.latest.outbox;
         let Some(newest) = outbox.queue(name).and_then(|it| outbox.get(name, it.last)) else {
@@ -126,7 +145,8 @@ impl Channel {
         {
             reached("node: a busy channel gets a route");
             self.routing.restart(now);
-            pass.log(OutsideInput::Route(address_of(to)));
+            let to = self.route.insert(address_of(to));
+            pass.log(OutsideInput::Route(to.clone()));
         }
     }
 
@@ -189,7 +209,7 @@ impl Channel {
     /// node, unless the message has come with a restore from another cluster.
     fn is_gone(&mut self, to: &Address, context: &mut Context<'_>) -> bool {
         let tables = context.host.agreed_directory.tables();
-        if directory::world(tables, to.id).is_some_and(|it| it.nonce == to.nonce) {
+        if is_listed(tables, to) {
             self.unlisted_since = None;
             return false;
         }

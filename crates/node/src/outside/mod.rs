@@ -19,7 +19,7 @@ use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
 use reprise_types::outside::{Address, OutsideInput, Parcel, StreamId};
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, Features, Moment, NodeId, Position, Schema, WorldId};
+use reprise_types::{Epoch, Features, Moment, NodeId, Position, Schema, WorldId, wire};
 use reprise_world::outside::{Outgoing, Outside};
 
 use self::calls::Calls;
@@ -33,7 +33,7 @@ use crate::limits::{
     CROWDED_PASS_GAP, MAX_OWED_RECEIPTS, MAX_PASS_DESTINATIONS, STRANGER_INTERVAL,
     UNSCHEDULED_OUTCOME_INTERVAL,
 };
-use crate::peers::message::Message;
+use crate::peers::message::{Body, Envelope, Message};
 
 /// A world that has nothing to do with the outside keeps this empty.
 #[derive(Default)]
@@ -57,8 +57,8 @@ struct Traffic {
     unscheduled: Retry,
     /// If the last pass left some destinations for the next: the last that it took, and when the next is due.
     unfinished: Option<(String, Moment)>,
-    /// The latest and the agreed state, as they were at the last pass. Mail clears it.
-    seen: Option<(Arc<Outside>, Option<Position>)>,
+    /// The latest state, the agreed one and the directory, as they were at the last pass. Mail clears it.
+    seen: Option<(Arc<Outside>, Option<Position>, Position)>,
     /// When the next pass is due, if nothing changes.
     alarm: Option<Moment>,
 }
@@ -138,8 +138,31 @@ fn post((node, world): (NodeId, WorldId), mail: Mail, context: &mut Context<'_>)
         let event = ReplicatorEvent::Local(world, ToReplicator::Outside(mail));
         return context.effects.push(Effect::Replicator(event));
     }
-    let body = crate::peers::message::Body::World(world, Message::Outside(mail));
+    let body = Body::World(world, Message::Outside(mail));
     context.host.peers.send(node, body, context.effects);
+}
+
+/// The parcel that an effect carries whole, if any. The simulator uses this to check messages as they leave.
+pub fn parcel_posted(effect: &Effect) -> Option<Parcel> {
+    let parcel_in = |mail: &Mail| {
+        if let Mail::Input(proposal) = mail
+            && let Input::Outside(input) = proposal.decoded()?
+            && let OutsideInput::Parcel(parcel) = &**input
+        {
+            return Some(parcel.clone());
+        }
+        None
+    };
+    match effect {
+        Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Outside(mail))) => {
+            parcel_in(mail)
+        }
+        Effect::SendPeer(_, message) => match wire::decode::<Envelope>(message).ok()?.body {
+            Body::World(_, Message::Outside(mail)) => parcel_in(&mail),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 fn mail_of(input: OutsideInput) -> Mail {
@@ -255,6 +278,7 @@ impl Courier {
         }
         if self.traffic.is_some() || progress.has_outbox() {
             let traffic = self.traffic.get_or_insert_default();
+            traffic.witnesses.follow(progress.generation);
             if traffic
                 .witnesses
                 .review(&progress.checks.urgent, &group.configuration().voters)
@@ -353,17 +377,18 @@ impl Traffic {
             return;
         }
         let (latest, agreed) = (&progress.outside, progress.checks.agreed);
+        let directory = context.host.agreed_directory.position();
         let is_same = self
             .seen
             .as_ref()
-            .is_some_and(|it| Arc::ptr_eq(&it.0, latest) && it.1 == agreed);
+            .is_some_and(|it| Arc::ptr_eq(&it.0, latest) && (it.1, it.2) == (agreed, directory));
         if !is_same || self.unfinished.is_some() || self.alarm.is_some_and(|it| it <= context.now())
         {
             let others = context.alarm.take();
             self.answer_senders(progress, context);
             self.send(progress, is_behind, intake, context);
             self.alarm = std::mem::replace(&mut context.alarm, others);
-            self.seen = (!progress.is_paused).then(|| (latest.clone(), agreed));
+            self.seen = (!progress.is_paused).then(|| (latest.clone(), agreed, directory));
         }
         if self.alarm.is_some_and(|it| context.has_come(it)) {
             context.again();

@@ -6,8 +6,10 @@
 
 use std::collections::VecDeque;
 
+use reprise_actor::StateGeneration;
 use reprise_types::input::Attestation;
 use reprise_types::membership::Seats;
+use reprise_types::probe::planted;
 
 use crate::limits::MAX_HEARD_ATTESTATIONS;
 
@@ -17,9 +19,18 @@ pub(super) struct Witnesses {
     heard: VecDeque<Attestation>,
     /// The requests up to this number are in a state that a majority has.
     pub(super) agreed_through: u64,
+    /// The primary's state that this was found of.
+    generation: StateGeneration,
 }
 
 impl Witnesses {
+    /// A state that has been built again may differ from the one that was borne out, so it starts with nothing.
+    pub(super) fn follow(&mut self, generation: StateGeneration) {
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            self.agreed_through = 0;
+        }
+    }
+
     pub(super) fn hear(&mut self, attestation: &Attestation) {
         if self.heard.len() == MAX_HEARD_ATTESTATIONS {
             self.heard.pop_front();
@@ -32,6 +43,7 @@ impl Witnesses {
         let is_agreed = |own: &Attestation| {
             let is_alike = |it: &&Attestation| {
                 (it.round, it.state, it.receipts) == (own.round, own.state, own.receipts)
+                    || planted("send-on-any-hashes") && it.round == own.round
             };
             let backs = |node: &_| {
                 self.heard
@@ -40,7 +52,7 @@ impl Witnesses {
                     .filter(is_alike)
                     .any(|it| it.node == *node)
             };
-            voters.nodes().filter(backs).count() >= voters.majority()
+            voters.nodes().filter(backs).count() >= voters.majority() || planted("send-on-own-word")
         };
         let mut newer = own.iter().rev().take_while(|it| it.1 > self.agreed_through);
         let Some((own, through)) = newer.find(|it| is_agreed(&it.0)) else {
@@ -84,5 +96,10 @@ mod tests {
             assert_eq!(after(heard), 0);
         }
         assert_eq!([after(word(3, 10, 7, 8)), after(word(2, 12, 9, 9))], [4, 6]);
+
+        witnesses.follow(StateGeneration::default());
+        assert_eq!(witnesses.agreed_through, 6);
+        witnesses.follow(StateGeneration(1));
+        assert_eq!(witnesses.agreed_through, 0);
     }
 }

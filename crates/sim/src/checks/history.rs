@@ -21,6 +21,7 @@ use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
 use super::admissions::Admissions;
+use super::parcels::SentMessages;
 use super::receipts::ReceiptAges;
 use super::sequels::Sequel;
 use super::tables::Comparison;
@@ -55,6 +56,7 @@ pub(crate) struct History {
     attesters: BTreeMap<Position, BTreeSet<NodeId>>,
     pub(crate) receipt_ages: ReceiptAges,
     pub(crate) admissions: Admissions,
+    pub(crate) sent: SentMessages,
     pub(crate) has_been_capped: bool,
     /// The caps that were in force when a step of a restore was refused.
     pub(crate) restore_caps: Vec<u64>,
@@ -117,6 +119,7 @@ impl History {
             attesters: BTreeMap::new(),
             receipt_ages: ReceiptAges::default(),
             admissions: Admissions::default(),
+            sent: SentMessages::default(),
             has_been_capped: false,
             restore_caps: Vec::new(),
             sequel: None,
@@ -305,6 +308,7 @@ impl History {
         output.transcript = self.sequel.is_some().then(Vec::new);
         let applied = self.replay.apply(batch, &mut output);
         applied.map_err(|fault| NoBreakdown.broken(format!("a replay failed: {fault}")))?;
+        (self.sent).note_input(LogIndex(self.entries.len() as u64 + 1), &self.replay);
         self.has_been_capped |= matches!(batch.inputs[0], Input::Cap(Some(_)));
         self.note_refusal_of_restore(&batch.inputs[0], &output);
         if self.revision() != revision {

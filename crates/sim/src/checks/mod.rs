@@ -6,6 +6,7 @@
 //! | `history.rs` | The committed log, and each copy's hashes | 2, 3, 4, 7, 8 |
 //! | `tables.rs` | The rows and indexes after each input | 3, 7 |
 //! | `answers.rs` | What calls and queries return, and in what order | 3, 5, 8 |
+//! | `parcels.rs` | Each message as it leaves its world | 4 |
 //! | `receipts.rs` | How old a receipt truly is when it is dropped | 8 |
 //! | `sequels.rs` | What follows an accepted loss, or has a deleted game's name | 4, 5, 8, 9 |
 //! | `views.rs` | Each client's cache and events | 5, 9 |
@@ -14,6 +15,7 @@ mod admissions;
 mod answers;
 mod history;
 mod ledger;
+mod parcels;
 mod promise;
 mod receipts;
 mod sequels;

@@ -23,6 +23,11 @@ impl Simulation {
         effect: Effect,
     ) -> Checked {
         let now = self.now();
+        if self.caravans.is_some()
+            && let Some(parcel) = reprise_node::parcel_posted(&effect)
+        {
+            self.checker.parcel_leaves(node, &parcel)?;
+        }
         match effect {
             Effect::Replicator(mut event) => {
                 self.flip_input(node, &mut event);

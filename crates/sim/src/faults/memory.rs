@@ -166,6 +166,14 @@ impl Simulation {
         self.stray = Some(Stray::new(node, world));
     }
 
+    /// Has this copy run its next call with a bit flipped.
+    pub(super) fn mislead(&mut self, node: NodeId, world: WorldId) {
+        self.stray = Some(Stray {
+            will_misstep: true,
+            ..Stray::new(node, world)
+        });
+    }
+
     /// Has a node's directory run this in place of its next call.
     pub(super) fn substitute_in_directory(&mut self, node: NodeId, substitute: Invocation) {
         self.stray = Some(Stray {
@@ -257,6 +265,9 @@ impl Simulation {
             .map(|it| (it.position(), it.hashes()));
         let history = self.checker.history(world)?;
         let verdict = found.map(|(position, hashes)| history.copy_matches(node, position, hashes));
+        if let (Some((position, _)), Some(Ok(()))) = (found, &verdict) {
+            (self.checker.history_mut(world)?.sent).note_right_copy(node, position);
+        }
         let Some(stray) = self.stray.as_mut().filter(|it| it.world == world) else {
             return verdict.unwrap_or(Ok(()));
         };

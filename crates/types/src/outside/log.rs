@@ -52,6 +52,8 @@ pub enum OutsideInput {
     },
     /// For a short while, binds the new messages for this history's name as they are made, which saves them a commit.
     Route(Address),
+    /// Ends that early, since the history has been deleted. What is already bound may still have a receipt to come.
+    CloseRoute(Address),
 }
 
 impl From<OutsideInput> for crate::input::Input {

@@ -104,6 +104,7 @@ impl Game {
                     self.obey(&Order::Secret(name.clone(), Some(new.clone())), clock, out)?;
                 }
             }
+            OutsideInput::CloseRoute(to) => self.outside_mut().close_route(to),
             _ if self.check_running().is_err() => {}
             OutsideInput::Bind {
                 name,
@@ -174,7 +175,8 @@ impl Game {
         {
             return Ok(());
         }
-        let most_exceptions = if has_room { MAX_EXCEPTIONS } else { 1 };
+        // A full world must be able to lengthen its one run of refusals, or each would take a round trip.
+        let most_exceptions = if has_room { MAX_EXCEPTIONS } else { 2 };
         let is_new = |it: &&Message| it.number > last || planted("messages-run-again");
         for message in parcel.messages.iter().filter(is_new) {
             if inbox.outcomes.exceptions.len() >= most_exceptions {

@@ -331,6 +331,20 @@ fn a_full_world_remembers_no_more_senders_or_webhooks_and_loses_neither() {
 }
 
 #[test]
+fn a_world_far_over_its_quota_turns_back_a_known_senders_whole_parcel() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    exchange(&mut west, &mut east);
+    (0..2000).for_each(|it| _ = value(east.ask(webhook(it))));
+    value(east.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
+
+    (0..4).for_each(|_| ship(&mut west));
+    exchange(&mut west, &mut east);
+
+    assert_eq!(ids(&west, "cargo"), [2, 3, 4, 5]);
+}
+
+#[test]
 fn a_restore_or_a_match_that_lacks_any_part_of_the_outside_does_not_open() {
     let (mut west, mut east) = pair();
     ship(&mut west);

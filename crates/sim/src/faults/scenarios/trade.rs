@@ -6,8 +6,8 @@ use reprise_types::outside::Order;
 use serde_json::json;
 
 use super::script::ms;
-use crate::caravans::{NAMES, call, order};
-use crate::checks::Checked;
+use crate::caravans::{NAMES, call, is_busy, order};
+use crate::checks::{Checked, Promise, require};
 use crate::faults::lasting::NEVER;
 use crate::simulation::Simulation;
 
@@ -48,6 +48,88 @@ impl Simulation {
             self.run_for(ms(500))?;
         }
         self.finish()
+    }
+
+    /// A route is still open when its world is deleted. What is sent once the sender's node knows that comes back.
+    pub(super) fn busy_senders_receiver_is_deleted(&mut self) -> Checked {
+        let [doomed, sender, _] = self.open_trade()?;
+        let blob = json!({"to": NAMES[0], "reducer": "none", "bytes": 0});
+        self.until_trade_is_quiet()?;
+        for _ in 0..30 {
+            self.ask_caravan(NAMES[1], call("send_blob", &blob));
+            self.run_for(ms(10))?;
+        }
+        self.until_trade_is_quiet()?;
+
+        (self.caravans.iter_mut()).for_each(|it| it.has_lost_one = true);
+        for turn in 0.. {
+            require!(Promise::Upkeep, turn < 30_000, "the world is not deleted");
+            let primary = self.leading_voter(sender);
+            let process = self.machine(primary).process.as_mut();
+            let replicator = process.expect("no node is down").replicator_mut();
+            if directory::world(replicator.agreed_directory_mut().tables(), doomed).is_none() {
+                break;
+            }
+            if turn % 500 == 0 && directory::world(self.directory(), doomed).is_some() {
+                self.delete_by_name(NAMES[0]);
+            }
+            self.run_for(ms(1))?;
+        }
+        let before = self.checker.history(sender)?.world().outside().clone();
+        (0..20).for_each(|_| self.ask_caravan(NAMES[1], call("send_blob", &blob)));
+        self.run_for(ms(500))?;
+        self.until_trade_is_quiet()?;
+        let unknown = self
+            .checker
+            .history(sender)?
+            .world()
+            .outside()
+            .totals
+            .unknown;
+        require!(
+            Promise::Messages,
+            unknown <= before.totals.unknown + before.outbox.waiting() as u64,
+            "a message to a world that was known to be gone ends as unknown"
+        );
+        self.finish()
+    }
+
+    /// Each primary in turn ships a crate to the wrong world: in calm, with a replica down, and as its voters change.
+    pub(super) fn sender_goes_astray(&mut self) -> Checked {
+        self.storm.spares_lenders = true;
+        let worlds = self.open_trade()?;
+        for (place, world) in worlds.into_iter().enumerate() {
+            self.until_settled()?;
+            let cast @ [_, replica, _] = self.cast(world);
+            match place {
+                0 => {}
+                1 => self.reboot(replica, ms(300)),
+                _ => {
+                    let (leaver, voters) = (*self.dice.pick(&cast), self.voters(world));
+                    self.drain(leaver)?;
+                    if self.dice.one_in(2) {
+                        self.until("the voters to change", |it| it.voters(world) != voters)?;
+                    }
+                    let wait = self.dice.magnitude(1..=500);
+                    self.run_for(ms(wait))?;
+                }
+            }
+            let primary = self.leading_voter(world);
+            self.mislead(primary, world);
+            // With a bit flipped, this is the third world's name.
+            for _ in 0..5 {
+                self.ask_caravan(NAMES[place], call("ship", &json!({"to": NAMES[1]})));
+            }
+            self.run_for(ms(1000))?;
+            self.until("the copy to be mended", |it| !it.is_astray(primary, world))?;
+        }
+        self.finish()
+    }
+
+    fn until_trade_is_quiet(&mut self) -> Checked {
+        self.until("trade to be quiet", |it| {
+            !(NAMES.iter().filter_map(|name| it.caravan(name))).any(|it| is_busy(it.1))
+        })
     }
 
     /// They are more than one pass takes, and come before and after the real ones. Each must get its outcome.
