@@ -22,7 +22,7 @@ These describe the present design, unless they are listed as replaced.
 | Too much work | [Fair queueing](decisions/fair-queueing.md), [pacing by the fullest stage](decisions/pacing-by-the-fullest-stage.md), [overload](decisions/overload.md), [deep pipelines](decisions/deep-pipelines.md), [a share for timers](decisions/timers-share.md), [neighbours and idle worlds](decisions/neighbours.md), [players and tenants who spoil it for others](decisions/tenants.md), [ten more attacks](decisions/ten-attacks.md) |
 | Running it | [Security](decisions/security.md), [metrics](decisions/metrics.md), [the console](decisions/console.md), [the archive](decisions/archive.md), [time travel](decisions/time-travel.md), [upgrading Reprise](decisions/rolling-upgrades.md), [PostgreSQL's protocol](decisions/postgres.md), [PostgreSQL's settings](decisions/postgres-settings.md), [HTTP options](decisions/http-options.md), [imports](decisions/imports.md), [the user's files](decisions/the-users-files.md), [what the console shows](decisions/what-the-console-shows.md), [listing a bucket](decisions/listing-a-bucket.md), [full disks and the archive](decisions/full-disks-and-the-archive.md), [the claim of worlds](decisions/claim-of-worlds.md), [closed worlds](decisions/closed-worlds.md), [metrics in an outage](decisions/metrics-in-an-outage.md), [the agreed revision](decisions/agreed-revision.md), [something to install](decisions/packages.md), [a developer's laptop](decisions/other-systems.md) |
 | A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md) |
-| The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md) |
+| The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Proof | [The simulator](decisions/simulator.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
 | The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md) |
 

@@ -27,3 +27,8 @@ A rewind saves its steps before the new world exists, so it could not bind the w
 
 After a rewind or an accepted loss, the log that would list the undone messages may be gone. But each world counts what has passed between it and each peer, so the command compares the counts.
 It reads the peers first, so live traffic can only make the figure too low. It cannot find a peer that the world first dealt with in the lost part. Asking every world would wake all that sleep.
+
+## A full receiver
+
+A world far over its quota kept one run of refusals for each sender, and stopped as soon as that had begun. So it refused one message for each repeat of a parcel, while the travellers behind it waited.
+It now stops at the second run.

@@ -49,3 +49,23 @@ Three alternating runs of `crossing --seconds 12`, without LTO, on a quiet 32-co
 | After | 9.5, 9.7, 9.8 | 13.4, 13.9, 13.8 | 4.7, 4.8, 4.9 | 6.0, 6.1, 6.3 |
 
 So the old design already met the target on a quiet machine, and the miss had been the busy machine's. The new one is at the roofline.
+
+## What a second reading found
+
+**The simulator did not check messages as they left.** It now compares each parcel with the committed log, and requires that another node has come as far with the right hashes.
+It does not see a parcel that travels in parts. `sender_goes_astray` has a primary ship a crate to the wrong world: in calm, with a replica down, and as its voters change. No wrong message left.
+
+| Planted bug | Seeds of 10 that catch it |
+|---|---|
+| Any attestation counts, whatever its hashes | 10 |
+| The primary's own word is enough | 7 |
+| A route outlives its world | 10 |
+
+**The last was real.** A route was closed only once a message had been given up, so one that was sent after the deletion had been confirmed ended as unknown, and its items were not given back.
+The primary now logs `CloseRoute` as soon as its directory lacks the world, ahead of the calls that wait. Logging `Gone` early would not do: it would overtake a receipt that waits for its turn.
+A message that is sent while the deletion is under way still ends as unknown, as it did without routes.
+
+**A rebuilt state could inherit the old one's witnesses,** since they were kept as a number. They now lapse with the state. This was found by reading, and has only a unit test.
+
+**Left as it is:** a parcel acknowledges outcomes by the primary's latest state. One that had wrongly settled too many would have the receiver forget those, and they would end as unknown, though never wrongly.
+Going by the agreed state would make every 32 runs of refusals wait for a round.

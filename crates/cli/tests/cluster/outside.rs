@@ -113,6 +113,47 @@ fn messages_outlast_a_failover_and_an_outcome_that_fails_is_kept() {
 }
 
 #[test]
+fn a_busy_senders_crates_are_each_in_one_place_after_its_receivers_name_is_used_again() {
+    let (stage, folder, _) = trading_pair();
+    let module = folder.path().join("caravan.wasm");
+    std::fs::write(&module, reprise_builder::bundled_module("caravan").unwrap()).unwrap();
+    // The first east refuses every crate, so the west always has one to send.
+    stage.order("world delete east --yes");
+    let publish = format!("publish {} --world east", module.display());
+    stage.order(&publish);
+    stage.run(
+        "start",
+        json!({"peers": ["east"], "every_ms": 100, "left": 100_000}),
+    );
+    let count = |outcome: &str| stage.order("outbox show --world west")["outbox"][outcome].as_u64();
+    wait_until("a route", || count("refused") > Some(5));
+
+    stage.order("world delete east --yes");
+    stage.order(&publish);
+    stage.order("messages accept west --world east");
+    wait_until("every crate to be settled", || {
+        count("delivered")
+            .zip(count("unknown"))
+            .is_some_and(|it| it.0 + it.1 == 6)
+    });
+
+    let doubts = stage.rows("SELECT id FROM doubt");
+    let doubts = doubts
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["id"].as_u64().unwrap());
+    let mut all = [
+        crates(&stage, "west"),
+        crates(&stage, "east"),
+        doubts.collect(),
+    ]
+    .concat();
+    all.sort_unstable();
+    assert_eq!(all, [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
 fn a_player_is_shown_only_triggers_that_every_client_can_read() {
     let stage = Stage::start("caravan", &["west"], &[]);
     let player = Player::starting_at(&stage, 0);
