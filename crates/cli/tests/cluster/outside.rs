@@ -117,7 +117,7 @@ fn a_busy_senders_crates_are_each_in_one_place_after_its_receivers_name_is_used_
     let (stage, folder, _) = trading_pair();
     let module = folder.path().join("caravan.wasm");
     std::fs::write(&module, reprise_builder::bundled_module("caravan").unwrap()).unwrap();
-    // The first east refuses every crate, so the west always has one to send.
+    // This east refuses every crate, so the west always has one to send.
     stage.order("world delete east --yes");
     let publish = format!("publish {} --world east", module.display());
     stage.order(&publish);

@@ -23,11 +23,7 @@ impl Simulation {
         effect: Effect,
     ) -> Checked {
         let now = self.now();
-        if self.caravans.is_some()
-            && let Some(parcel) = reprise_node::parcel_posted(&effect)
-        {
-            self.checker.parcel_leaves(node, &parcel)?;
-        }
+        self.watch_sending(node, &effect)?;
         match effect {
             Effect::Replicator(mut event) => {
                 self.flip_input(node, &mut event);
@@ -52,9 +48,6 @@ impl Simulation {
             Effect::ForgetWorld(_) => {}
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
-                if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {
-                    self.checker.ledger.elected(node, world, epoch)?;
-                }
                 if self.are_connected(node, peer) {
                     if let Some(meter) = &mut self.meter {
                         let (messages, bytes) = meter.entry((node, peer)).or_default();
@@ -97,6 +90,21 @@ impl Simulation {
             }
             Effect::Respond(request, answer) => self.hand_to_asker(node, request, answer)?,
             Effect::Report(report) => self.hear(node, &report)?,
+        }
+        Ok(())
+    }
+
+    /// Shows the checks each claim to lead, and each parcel.
+    fn watch_sending(&mut self, node: NodeId, effect: &Effect) -> Checked {
+        if let Effect::SendPeer(_, message) = effect
+            && let Some((world, epoch)) = reprise_node::leadership_claimed(message)
+        {
+            self.checker.ledger.elected(node, world, epoch)?;
+        }
+        if self.caravans.is_some()
+            && let Some(parcel) = reprise_node::parcel_posted(effect)
+        {
+            self.checker.parcel_leaves(node, &parcel)?;
         }
         Ok(())
     }
