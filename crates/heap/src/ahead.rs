@@ -9,11 +9,50 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use crate::pages::{self, SMALLEST_PAGE_BYTES, collapse, fault_in};
-
 const CHUNK_BYTES: usize = 32 << 20;
 const SPARE_CHUNKS: usize = 2;
-pub(crate) struct Ahead {
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const SMALLEST_PAGE_BYTES: usize = 4 << 10;
+/// Nothing else that the process maps for writing is so large.
+const LEAST_ARENA_BYTES: usize = 1 << 30;
+
+/// Linux's `MADV_COLLAPSE`, which not every C library names.
+const COLLAPSE: libc::c_int = 25;
+
+/// Decides whether pages that the process touches from now on may be huge.
+pub(crate) fn allow_huge_pages(is_allowed: bool) {
+    let (is_disabled, unused): (libc::c_ulong, libc::c_ulong) = ((!is_allowed).into(), 0);
+    // SAFETY: it takes no address, and changes no byte of any mapping.
+    unsafe {
+        libc::prctl(
+            libc::PR_SET_THP_DISABLE,
+            is_disabled,
+            unused,
+            unused,
+            unused,
+        )
+    };
+}
+
+/// Switches huge pages on and off, and keeps some ready while they are on.
+#[derive(Default)]
+pub(crate) struct HugePages {
+    are_on: bool,
+    ahead: Option<Ahead>,
+}
+
+impl HugePages {
+    pub(crate) fn keep(&mut self, are_wanted: bool) {
+        if std::mem::replace(&mut self.are_on, are_wanted) != are_wanted {
+            allow_huge_pages(are_wanted);
+            self.ahead = are_wanted.then(Ahead::new).and_then(Result::ok);
+        }
+        // Where this fails, as without `/proc`, each thread takes its own faults.
+        self.ahead.iter_mut().for_each(|ahead| _ = ahead.keep());
+    }
+}
+
+struct Ahead {
     /// The process's memory, to be read without racing the threads that own it.
     memory: File,
     /// Each is filled once. What the allocator later gives back stays given.
@@ -27,7 +66,7 @@ pub(crate) struct Ahead {
 }
 
 impl Ahead {
-    pub(crate) fn new() -> io::Result<Self> {
+    fn new() -> io::Result<Self> {
         Ok(Self {
             memory: File::open("/proc/self/mem")?,
             used: BTreeSet::new(),
@@ -37,10 +76,11 @@ impl Ahead {
         })
     }
 
-    pub(crate) fn keep(&mut self) -> io::Result<()> {
+    fn keep(&mut self) -> io::Result<()> {
         let sizes = fs::read_to_string("/proc/self/statm")?;
         if sizes != self.sizes || self.spare.iter().any(|&chunk| self.is_written(chunk)) {
-            pages::arenas()?.into_iter().for_each(|it| self.fill(it));
+            let maps = fs::read_to_string("/proc/self/maps")?;
+            maps.lines().filter_map(arena).for_each(|it| self.fill(it));
             self.sizes = sizes;
         }
         let left = self.small.len().saturating_sub(SPARE_CHUNKS);
@@ -91,7 +131,17 @@ impl Ahead {
 }
 
 fn huge_pages(chunk: usize) -> impl Iterator<Item = usize> {
-    pages::huge_pages(chunk..chunk + CHUNK_BYTES)
+    (chunk..chunk + CHUNK_BYTES).step_by(HUGE_PAGE_BYTES)
+}
+
+/// The addresses on a line of `/proc/self/maps`, if they look like the allocator's.
+fn arena(line: &str) -> Option<Range<usize>> {
+    let (addresses, rest) = line.split_once(' ')?;
+    let (start, end) = addresses.split_once('-')?;
+    let parse = |hex| usize::from_str_radix(hex, 16).ok();
+    let range = parse(start)?..parse(end)?;
+    let is_plain_memory = rest.starts_with("rw-p 00000000 00:00 0");
+    (is_plain_memory && range.len() >= LEAST_ARENA_BYTES).then_some(range)
 }
 
 fn resident_pages(chunk: usize) -> usize {
@@ -101,10 +151,22 @@ fn resident_pages(chunk: usize) -> usize {
     pages.iter().filter(|&page| page & 1 == 1).count()
 }
 
+/// A page at a time, since no thread can map anything until the call returns.
+fn fault_in(page: usize) {
+    // SAFETY: it changes no byte of any mapping.
+    unsafe { libc::madvise(page as _, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+}
+
+/// Gathers small pages into a huge one. A kernel that cannot does so by itself, much later.
+fn collapse(page: usize) {
+    fault_in(page);
+    // SAFETY: it changes no byte of any mapping.
+    unsafe { libc::madvise(page as _, HUGE_PAGE_BYTES, COLLAPSE) };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pages::LEAST_ARENA_BYTES;
 
     #[test]
     fn two_chunks_are_kept_ready_beyond_the_last_that_was_written() {

@@ -35,8 +35,8 @@ use reprise_sandbox::Runtime;
 use reprise_types::BootId;
 use reprise_wal::{Folder, Recovered};
 
-pub use pass::{PASS_INTERVAL, Pass};
 pub use outside::parcel_posted;
+pub use pass::{PASS_INTERVAL, Pass};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,

@@ -77,17 +77,11 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
-    let (metrics, node) = (gauges.actors.clone(), addresses.clone());
+    let metrics = gauges.actors.clone();
     tokio.spawn(async move {
         loop {
             tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
-            let has_only_light_work =
-                node.waiting_writes.is_batching() && node.executors.pinned_cores() == 0;
-            reprise_heap::set_mode(match metrics.heavy_copies.get() {
-                _ if has_only_light_work => reprise_heap::Mode::Dense,
-                0 => reprise_heap::Mode::Lean,
-                _ => reprise_heap::Mode::Fast,
-            });
+            reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
         }
     });
     tokio.block_on(async {
