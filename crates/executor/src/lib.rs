@@ -13,6 +13,7 @@ mod timings;
 mod verify;
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use reprise_actor::{
@@ -57,10 +58,13 @@ impl Actor for Executor {
             if !self.may_go_on(now, effects) {
                 break;
             }
-            if self.running.as_ref().is_some_and(|it| it.has_more()) {
-                self.go_on(effects);
-            } else if let Some(event) = self.held.pop_front() {
+            if !self.has_more()
+                && let Some(event) = self.held.pop_front()
+            {
                 self.act(event, now, effects);
+            }
+            if self.has_more() && self.go_on(effects).is_break() {
+                break;
             }
         }
     }
@@ -150,7 +154,6 @@ impl Executor {
             (ExecutorEvent::Local(ToExecutor::Continue), _) => {}
             (ExecutorEvent::Committed { first, entries, at }, Some(running)) => {
                 running.accept(first, entries, at);
-                self.go_on(effects);
             }
             (ExecutorEvent::Local(request), Some(running)) => {
                 running.serve(request, now.steady, effects)
@@ -160,18 +163,26 @@ impl Executor {
         }
     }
 
-    fn go_on(&mut self, effects: &mut Vec<Effect>) {
+    fn has_more(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.has_more())
+    }
+
+    /// Runs entries, and says whether its effects should be carried out before it runs more.
+    fn go_on(&mut self, effects: &mut Vec<Effect>) -> ControlFlow<()> {
         let running = self.running.as_mut().expect("only a state takes entries");
         self.stopwatch.start();
         let applied = running.go_on(&mut *self.stopwatch, effects);
         let place = whereabouts::leave().map(|(_, place)| place);
-        if applied.is_err() && Interrupt::is_raised_here() {
+        match applied {
+            Ok(flow) => return flow,
             // A `Retire` is on its way, and nothing is wrong with the input.
-            self.retire(effects);
-        } else if let Err(fault) = applied {
-            let place = place.filter(|_| fault.divergence.is_none());
-            self.give_up(Fault { place, ..fault }, effects);
+            Err(_) if Interrupt::is_raised_here() => self.retire(effects),
+            Err(fault) => {
+                let place = place.filter(|_| fault.divergence.is_none());
+                self.give_up(Fault { place, ..fault }, effects);
+            }
         }
+        ControlFlow::Continue(())
     }
 
     /// Nothing that the faulty state has done since it last spoke is ever seen.

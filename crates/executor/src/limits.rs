@@ -1,5 +1,7 @@
 //! The bounds on an executor's queues and reads. Those that are worth changing are in `Tuning`.
 
+use std::time::Duration;
+
 /// Asking the game to let its reader in counts as this many for each nominal microsecond.
 pub(crate) const ROWS_PER_WORK_US: usize = 10;
 /// The module's log lines that a copy remembers.
@@ -8,6 +10,8 @@ pub(crate) const MAX_LOG_LINES: usize = 4096;
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
 /// ...and the most that it ever does.
 pub(crate) const MAX_UNANNOUNCED: usize = 256;
+/// An entry that takes longer than this is announced before the next is begun.
+pub(crate) const LONG_ENTRY: Duration = Duration::from_millis(1);
 /// An executor pings its view actors after handing over this much, so they hold about twice as much...
 pub(crate) const MAX_UNPINGED_BYTES: usize = 8 << 20;
 /// ...where each hand-over and each notice counts as this.

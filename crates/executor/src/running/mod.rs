@@ -10,6 +10,7 @@ mod serving;
 mod snapshots;
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 use reprise_actor::metrics::CopyMeter;
@@ -32,7 +33,7 @@ use self::handover::Handover;
 use super::candidates::Candidates;
 use super::checks::{Checks, HashQuorum};
 use super::timings::{Summing, apply_timed};
-use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+use crate::limits::{FIRST_UNANNOUNCED, LONG_ENTRY, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 
 pub(super) struct Running {
     pub world: World,
@@ -190,12 +191,16 @@ impl Running {
 
     /// Runs what it has accepted. It stops early, even within an entry, once it has handed over so
     /// much that it may have to wait for its view actors.
+    ///
+    /// It breaks off after a long entry, whose timings should be sent at once: until the scheduler has them, it
+    /// lets more such calls into the log as if they were cheap.
     pub(super) fn go_on(
         &mut self,
         stopwatch: &mut dyn Stopwatch,
         effects: &mut Vec<Effect>,
-    ) -> Result<(), Fault> {
+    ) -> Result<ControlFlow<()>, Fault> {
         while self.has_more() {
+            let measured = self.effort.measured;
             if self.unfinished.is_none() {
                 self.begin_entry(effects)?;
             }
@@ -209,10 +214,11 @@ impl Running {
                 self.run(unfinished, stopwatch, effects)?;
             }
 
-            if self.output_bytes > MAX_PART_BYTES {
+            let is_long = self.effort.measured > measured + LONG_ENTRY;
+            if is_long || self.output_bytes > MAX_PART_BYTES {
                 self.list(effects)?;
                 self.announce(effects);
-                break;
+                return Ok(if is_long { Break(()) } else { Continue(()) });
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
@@ -220,7 +226,7 @@ impl Running {
                 self.announce(effects);
             }
         }
-        self.list(effects)
+        self.list(effects).map(Continue)
     }
 
     fn begin_entry(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {

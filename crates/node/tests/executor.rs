@@ -1,12 +1,12 @@
-//! An executor has an upgrade make its indexes of visible rows in its steps. If it did not, only the length of the
-//! switch would show it.
+//! What an executor does that only a world's latency would otherwise show.
 
 mod rig;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Effect, ExecutorEvent, Now, Process, ReplicatorEvent, State, StateGeneration,
+    Actor, Effect, ExecutorEvent, Now, Process, ReplicatorEvent, State, StateGeneration, Stopwatch,
     ToReplicator, Tuning,
 };
 use reprise_executor::Executor;
@@ -170,8 +170,9 @@ impl Rig {
     }
 }
 
+/// Otherwise the switch would take as long as making them does.
 #[test]
-fn an_upgrade_makes_them_from_its_first_step() {
+fn an_upgrade_makes_indexes_of_visible_rows_from_its_first_step() {
     Rig::converting().assert_makes_copies_to_the_end();
 }
 
@@ -183,4 +184,43 @@ fn a_copy_that_starts_in_the_middle_of_one_makes_them_before_it_is_given_an_entr
     let world = World::restore(rig.process.runtime.clone(), frozen).unwrap();
 
     Rig::new(rig.process, world).assert_makes_copies_to_the_end();
+}
+
+#[test]
+fn a_long_entry_is_reported_before_the_next_is_begun() {
+    struct Slow;
+    impl Stopwatch for Slow {
+        fn start(&mut self) {}
+        fn lap(&mut self, _: Duration) -> Duration {
+            Duration::from_millis(2)
+        }
+    }
+    let mut rig = Rig::converting();
+    rig.executor.poll(NOW, &mut Vec::new());
+    rig.executor.set_stopwatch(Box::new(Slow));
+    let data = wire::encode(&Batch::new(NOW.wall, [0; 16], vec![Input::Tick])).into();
+    let epoch = Epoch(1);
+    let mut next = Some(ExecutorEvent::Committed {
+        first: LogIndex(rig.entries + 1),
+        entries: vec![Entry { epoch, data }; 3],
+        at: NOW.steady,
+    });
+
+    let mut turns = Vec::new();
+    while let Some(event) = next.take() {
+        let (mut effects, mut reported) = (Vec::new(), Vec::new());
+        rig.executor.handle(event, NOW, &mut effects);
+        rig.executor.poll(NOW, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Executed(it))) => {
+                    reported.push(it.index.0 - rig.entries);
+                }
+                Effect::Executor(_, event) => next = Some(event),
+                _ => {}
+            }
+        }
+        turns.push(reported);
+    }
+    assert_eq!(turns, [[1], [2], [3]]);
 }
