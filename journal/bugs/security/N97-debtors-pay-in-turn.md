@@ -12,7 +12,7 @@ The `retry_after_ms` that such a caller is given counts only its own debt, so it
 **Fix.** The first call in 100 s that uses up its budget costs its account at most 4 s (`MAX_FIRST_LOOP_PATIENCES`). In the scheduler's model six such debtors are now through after 14.5 s, and not 21.8 s, and eight after 18.6 s.
 The seed passes with this change alone, on the code where it failed. The simulator's check is the same.
 
-A cap of 2 s was built first. An idle queue's savings paid such a debt almost at once, so one call of 60 ms was not refused afterwards, and `a_publish_forgives_a_debt` failed.
+A cap of 2 s was built first. An idle queue's savings paid such a debt almost at once, so one call of 60 ms was not refused afterwards, and `a_publish_ends_a_quarantine` failed.
 
 **What is left.** Later calls cost what they did, so six callers who each use up two budgets can still wait for over 20 s, and a fresh seed can still fail in this way.
 The scheduler cannot tell whether a debtor's next call is cheap until it has run. So a cap on every debt would let all who loop on purpose run that much more often. That was not built.
@@ -21,7 +21,7 @@ And any cheap call resets a queue's savings (`Queue::pay_for_first`), so beside 
 At `0eb7221f`, seed 1300001633 fails so. We infer that the cheap calls there are the simulator's own repeats, by the callers of a deleted world.
 
 **Test.** `six_callers_who_each_used_up_one_budget_get_through_within_twenty_seconds` failed before. `six_callers_who_each_used_up_two_budgets_get_through_within_twenty_seconds` is expected to fail, and needs no seed.
-`they_all_get_through_in_the_end` shows that they do within 35 s, and `callers_who_go_on_looping_gain_at_most_a_call_each_by_the_cap_on_a_first_debt` bounds the cost.
+`they_all_get_through_in_the_end` shows that they do within 35 s, and `callers_who_go_on_looping_gain_at_most_a_call_each_by_a_clean_record` bounds the cost.
 
 **Cost.** A caller who loops on purpose has its second call sooner. That matters only where a call takes over 19 ms. These are the looping calls of 28 ms that ran in 120 s in the model, before and after.
 No more honest calls were refused.

@@ -10,7 +10,7 @@ It then stood at the front with a price of seconds, and all behind it waited whi
 **Fix.** An account gives up its place, and takes a new one, when its price rises to more than 5 ms above what the place allowed for (`Scheduler::vacate_if_dearer`).
 That can happen when a call ends, and when an arrival is billed for departures that looped while an earlier arrival of the same account was waiting. The first fix missed the second case.
 
-**Test.** `a_newcomer_does_not_wait_for_a_debt_that_was_run_up_after_the_debtor_took_its_place`, in `node/src/scheduler/tests/turns.rs`, with calls of 5 to 40 ms.
+**Test.** `a_newcomer_does_not_wait_for_loops_that_ran_after_their_caller_took_its_place`, in `node/src/scheduler/tests/turns.rs`, with calls of 5 to 40 ms.
 Without the fix the newcomer waits up to 4 s, and is refused in 2 of the 36 cases. With it they wait for one call.
 `a_newcomer_does_not_wait_for_departures_that_were_billed_after_an_address_took_its_place`, in `returns.rs`, is for arrivals. Without the fix the newcomer waits up to 1.8 s.
 

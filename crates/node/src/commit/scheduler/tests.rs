@@ -1,9 +1,9 @@
 //! The scheduler in front of a model of the log and the thread.
 
-mod debtors;
 mod floods;
 mod games;
 mod returns;
+mod suspects;
 mod turns;
 mod undefended;
 

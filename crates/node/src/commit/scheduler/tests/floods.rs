@@ -103,7 +103,7 @@ fn a_hundred_accounts_that_make_a_reducer_loop_do_not_shut_it_for_a_newcomer() {
 }
 
 #[test]
-fn a_few_accounts_that_loop_in_a_row_do_not_raise_the_price_for_the_rest() {
+fn a_few_accounts_that_loop_in_a_row_do_not_slow_the_rest() {
     let mut model = Model::new();
     model.play(10, |model, step| {
         for vandal in (2..8).filter(|_| step % 2500 == 0) {

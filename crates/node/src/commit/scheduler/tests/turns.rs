@@ -137,7 +137,7 @@ fn whoever_has_used_least_goes_first() {
 }
 
 #[test]
-fn a_publish_forgives_a_debt() {
+fn a_publish_ends_a_quarantine() {
     let mut model = Model::new();
     model.send(payer(2, 0), Call::looping(60 * MILLISECOND));
     model.wait(1);
@@ -213,7 +213,7 @@ fn five_thousand_players_who_make_thirty_thousand_calls_a_second_do_not_wait() {
 
 /// An account's second call takes its place before the cost of its first is known.
 #[test]
-fn a_newcomer_does_not_wait_for_a_debt_that_was_run_up_after_the_debtor_took_its_place() {
+fn a_newcomer_does_not_wait_for_loops_that_ran_after_their_caller_took_its_place() {
     let (mut refused, mut longest) = (0, Duration::ZERO);
     for takes in (5..=40).map(|it| it * MILLISECOND) {
         let mut model = Model::new();
