@@ -21,7 +21,18 @@ With 5,000 players it was full. Each figure is one run, and depends on how old t
 
 We expected a target of 10 s to give restarts of at most 10 s. But a snapshot is already old when it is ready, and older when it has been loaded. So measured time counts twice.
 That costs snapshots: the nodes used 5.3 cores in that run, against 4.4 to 5.0 in the others. Two bounds keep it from running away. `1 / (1 - u)` counts for at most 2,
-and measured time calls for no snapshot until the copy has rested for as long as the last one took. The effect on `capacity` has not been measured.
+and measured time calls for no snapshot until the copy has rested for as long as the last one took.
+
+It costs a busy world a little. These are three runs each, in turn, of `busy-world --players 10000 --gb 1 --seconds 20` without LTO, on an idle 32-core EPYC virtual machine. None had a miss or a wrong answer.
+The host stole more from every run of the newer commit, so its latencies prove nothing. That may be no accident: a snapshot makes the world copy pages, and the host must back them.
+
+| | Before (b8212b8a) | After (af6f3f0d) |
+|---|---|---|
+| Stolen, % | 2.35, 1.37, 0.26 | 5.51, 5.55, 1.34 |
+| Cores | 13.9, 13.6, 13.5 | 13.7, 14.1, 14.2 |
+| The world's thread, µs an action | 9.8, 9.5, 9.2 | 10.5, 10.6, 9.5 |
+| Reply p99, ms | 13.9, 12.1, 11.3 | 22.1, 88.2, 13.6 |
+| Longest stall, ms | 17, 12, 16 | 26, 13, 32 |
 
 Peers used to keep the log for an absent voter until it was large in bytes, which with costly calls is minutes of work. They now let it go once
 fetching their snapshot, at 50 MB/s, would save 5 s. They do so only while a voter is out of reach: one that lags within reach has a slow link, and a snapshot would be worse.

@@ -2,6 +2,8 @@
 
 **Five items of LIMITS.md are still open, four of them in part.** The others each have a fix or an argument.
 
+The prices and surcharges below are those of [the first scheduler](../../decisions/scheduler.md). [Fair queueing](../../decisions/fair-queueing.md) has pauses in their place, and the same tests pass and fail.
+
 **How it showed.** By reading the lists of that name in [LIMITS.md](../../../docs/reference/limits.md#what-is-not-defended-against) and [SECURITY.md](../../../docs/operate/security.md#what-is-not-defended-against).
 
 **Cause.** Each item has its own. Some cannot be helped, such as guests who look just like honest ones. Others are choices, such as an account's window of 128 ms, or a queue for each reducer.

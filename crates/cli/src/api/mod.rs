@@ -139,7 +139,7 @@ impl Request {
         Self { timeout, ..self }
     }
 
-    /// Its body is a module, which the node must compile before it answers.
+    /// Its body may be a module, which the node must compile before it answers.
     pub(crate) fn with_time_to_compile(mut self) -> Self {
         self.timeout += reprise_types::limits::time_to_compile(self.body.len());
         self

@@ -390,7 +390,9 @@ pub(super) fn send(
     output: Output,
 ) -> Result<Json> {
     let bar = output.bar("restoring", count);
-    let take = |step: Restoration| new.send_once(Request::post("restore", wire::encode(&step)));
+    let take = |step: Restoration| {
+        new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile())
+    };
     let wait =
         |it: ScopedJoinHandle<'_, Result<Json, Refusal>>| it.join().expect("it does not panic");
 
