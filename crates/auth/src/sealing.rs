@@ -15,10 +15,15 @@ fn cipher(secret: &[u8; 32]) -> XChaCha20Poly1305 {
 }
 
 impl Authenticator {
+    /// A key for one purpose, which says nothing of the secret.
+    pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.secret)
+    }
+
     /// The nonce follows from what is sealed, so a request that is repeated is the same request.
     pub fn seal_secret(&self, world: &str, name: &str, value: &str) -> Vec<u8> {
         let label = format!("{world}/{name}");
-        let key = blake3::derive_key("reprise world secret nonces 1", &self.secret);
+        let key = self.derive_key("reprise world secret nonces 1");
         let hash = blake3::keyed_hash(&key, &reprise_types::wire::encode(&(&label, value)));
         let nonce: [u8; NONCE_BYTES] = *hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
 

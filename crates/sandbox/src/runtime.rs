@@ -1,5 +1,6 @@
 //! The compiler and its settings, and the modules that it has already compiled.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use wasmtime::{Config, Engine, Linker};
@@ -112,6 +113,14 @@ impl Runtime {
              less deeply while it is prepared"
         );
         Ok(module)
+    }
+
+    /// Differs between machines on which one program would make different machine code.
+    pub fn target(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        let settings = self.linker.engine().precompile_compatibility_hash();
+        settings.hash(&mut hasher);
+        hasher.finish()
     }
 
     /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.

@@ -258,6 +258,12 @@ pub(crate) const COMPILE_MEMORY_BYTES: u64 = 1 << 30;
 pub(crate) const COMPILE_MEMORY_PER_BYTE: u64 = 192;
 /// What they may make of it.
 pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 256 << 20;
+/// The machine code of a module of this size is kept on disk.
+pub(crate) const LEAST_CACHED_MODULE_BYTES: usize = 512 << 10;
+/// The most machine code that is kept there...
+pub(crate) const CODE_CACHE_BYTES: u64 = 1 << 30;
+/// ...or one part in this many of the disk's free space, if that is less.
+pub(crate) const CODE_CACHE_DISK_DIVISOR: u64 = 16;
 /// How far they stand back for the node's own threads.
 pub(crate) const COMPILER_NICENESS: i32 = 5;
 /// A module that is in a log gets this many times the time and the memory.

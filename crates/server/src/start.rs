@@ -16,6 +16,7 @@ use crate::front::http::Front;
 use crate::front::metrics::Gauges;
 use crate::limits;
 use crate::peers::{Credentials, Network, ReplicatorPart};
+use crate::runtime::code_cache::CodeCache;
 use crate::runtime::cores::Cores;
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
@@ -46,7 +47,8 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let (clients, peers) = (settings.listen, settings.peer_listen);
     tracing::info!("listening for clients on {clients} and for peers on {peers}");
 
-    let runtime = compiler::runtime()?;
+    let secret = config.auth.derive_key("reprise machine code 1");
+    let runtime = compiler::runtime(Some(CodeCache::new(&settings.data, secret)))?;
     let node = Node::start(
         config,
         recovered,

@@ -19,6 +19,7 @@ use reprise_os::process::{self, Death};
 use reprise_sandbox::{Compilation, Compiler, HostFault, Interrupt, LoadError, Runtime, Source};
 use reprise_types::limits::time_to_compile;
 
+use super::code_cache::CodeCache;
 use crate::limits::{
     COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILE_MEMORY_PER_BYTE, COMPILER_NICENESS,
     COMPILER_THREADS, INTERRUPT_TICK, LOGGED_COMPILATIONS, LOGGED_MODULE_LEEWAY,
@@ -38,6 +39,7 @@ struct ChildCompiler {
     /// The threads that want a module from a log compiled, in order. The first few have their turns.
     line: Mutex<Vec<ThreadId>>,
     line_moved: Condvar,
+    cache: Option<CodeCache>,
 }
 
 /// A thread's place in that line.
@@ -67,14 +69,33 @@ impl Drop for Place<'_> {
 }
 
 /// A runtime for a node.
-pub(crate) fn runtime() -> Result<Arc<Runtime>, HostFault> {
-    Runtime::with_compiler(Arc::new(ChildCompiler::default()))
+pub(crate) fn runtime(cache: Option<CodeCache>) -> Result<Arc<Runtime>, HostFault> {
+    Runtime::with_compiler(Arc::new(ChildCompiler {
+        cache,
+        ..ChildCompiler::default()
+    }))
 }
 
 // SAFETY: the bytes come over a pipe from this same program, which exits with success only once it
-// has written all that `Runtime::compile` gave.
+// has written all that `Runtime::compile` gave. The cache gives back only what this program gave it.
 unsafe impl Compiler for ChildCompiler {
     fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError> {
+        let Some(entry) = self.cache.as_ref().and_then(|it| it.entry(wasm)) else {
+            return self.compile_afresh(wasm, source);
+        };
+        // What is cached may have been compiled under looser bounds than a request's.
+        if source == Source::Log
+            && let Some(code) = entry.read()
+        {
+            return Ok(code);
+        }
+        self.compile_afresh(wasm, source)
+            .inspect(|it| entry.write(it))
+    }
+}
+
+impl ChildCompiler {
+    fn compile_afresh(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError> {
         let fault = |why: String| HostFault(format!("the compiler's process failed: {why}"));
         let run = || match run_child(wasm, source, Compilation::Parallel)? {
             output if matches!(Death::of(output.status), Some(Death::Aborted)) => {

@@ -1,6 +1,7 @@
 //! What runs the actors: threads, clocks, sockets, and the queues between them.
 
 pub(crate) mod clock;
+pub(crate) mod code_cache;
 pub(crate) mod compiler;
 pub(crate) mod cores;
 pub(crate) mod executors;

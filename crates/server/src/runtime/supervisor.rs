@@ -3,6 +3,7 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::{io, thread};
@@ -18,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::front::http::Front;
 use crate::front::metrics::Gauges;
 use crate::limits;
+use crate::runtime::code_cache;
 use crate::runtime::mailbox::Mailbox;
 use crate::settings::Settings;
 use crate::storage::disk::{FoundingNotes, is_mark_about_to_go};
@@ -32,6 +34,7 @@ pub(crate) struct Reports {
     gauges: Arc<Gauges>,
     notes: FoundingNotes,
     has_mark: bool,
+    data: PathBuf,
 }
 
 /// Why a node has stopped, if it has not failed.
@@ -65,6 +68,7 @@ impl Supervisor {
                 gauges,
                 notes: settings.founding.clone(),
                 has_mark: settings.mark_folder.is_some(),
+                data: settings.data.clone(),
             },
         )
     }
@@ -145,8 +149,10 @@ impl Reports {
     async fn until(&mut self, is_awaited: fn(&Report) -> bool) -> Result<Exit> {
         while let Some(report) = self.receiver.recv().await.transpose()? {
             self.gauges.note(&report);
-            if let Report::Founding(id) = report {
-                self.notes.keep(id);
+            match report {
+                Report::Founding(id) => self.notes.keep(id),
+                Report::Rebuilding { .. } | Report::Stopped { .. } => code_cache::clear(&self.data),
+                _ => {}
             }
             let (event, world) = report.subject();
             let world = world.and_then(|world| self.gauges.actors.name(world));

@@ -1,5 +1,8 @@
 //! A module with static data, declared memory and a table of 256 columns.
 
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
 use reprise_builder::bundled_module;
 use reprise_types::{Data, Field, Malformed, Reader, Schema, Table, TableKind, Type, Visibility};
 use serde_json::json;
@@ -108,4 +111,41 @@ fn build_refuses_a_table_of_257_columns() {
         "`wide`: it needs between 1 and 256 columns",
     );
     assert!(!out.exists());
+}
+
+#[test]
+fn a_restarted_node_reuses_a_large_modules_machine_code_unless_that_is_damaged() {
+    let mut stage = Stage::with("bank");
+    // A custom section of 1 MiB, with an empty name.
+    let padding = [&[0, 0x80, 0x80, 0x40][..], &vec![0; 1 << 20]].concat();
+    let module = [bundled_module("bank").unwrap(), padding].concat();
+    stage
+        .insist([0], |node| {
+            Ok(stage.post(node, "publish", &stage.token, &module))
+        })
+        .success()
+        .unwrap();
+    stage.run("open", json!({"first": 0, "count": 1, "balance": 7}));
+    let read_on_its_own = |stage: &Stage| {
+        let answer = stage.insist([0], |node| stage.sql(node, "bank", "SELECT * FROM account"));
+        assert_eq!(answer.success().unwrap()["rows"][0]["balance"], 7);
+    };
+    read_on_its_own(&stage);
+    let mut files = fs::read_dir(stage.data(0)).unwrap().flatten();
+    let file = files.find(|it| it.file_name().to_string_lossy().starts_with("code-"));
+    let path = file.unwrap().path();
+    // A compilation would unlink it.
+    let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
+
+    stage.kill(0).unwrap();
+    stage.restart(0).unwrap();
+    read_on_its_own(&stage);
+    assert_eq!(file.metadata().unwrap().nlink(), 1);
+
+    stage.kill(0).unwrap();
+    file.write_all_at(&[0xcc; 4096], 4096).unwrap();
+    stage.restart(0).unwrap();
+    read_on_its_own(&stage);
+    assert_eq!(file.metadata().unwrap().nlink(), 0);
+    assert!(path.exists());
 }

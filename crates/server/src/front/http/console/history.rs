@@ -271,7 +271,7 @@ fn make_page(order: Order) -> anyhow::Result<()> {
     };
     let past = Past {
         recording: Box::new(archive.sequels()?.pop().unwrap_or(archive)),
-        runtime: crate::runtime::compiler::runtime()?,
+        runtime: crate::runtime::compiler::runtime(None)?,
         threads: 1,
         may_run_on: true,
     };
