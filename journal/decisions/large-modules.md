@@ -32,7 +32,23 @@ stall its players. All grow by `time_to_compile`.
 | 4 | 21.4 s | 23.9 s | 23.1 s |
 | One for each MiB, on up to half the cores (8) | 16.0 s | 13.5 s | 12.0 s |
 
-The restart is nearly all compiling. Its floor is reading the machine code from disk, well under a second, and we keep none there yet.
+## Machine code on disk
+
+The restart was nearly all compiling, and so would be the waking of a world whose module had left memory. The floor is reading the machine code, so a node now keeps that in its data folder.
+In one run of `large-module` on 32 busy cores, a publish took 9.4 s, an upgrade 9.0 s, and **the restart 0.39 s**.
+
+Wasmtime has a cache of its own. It was not tried, because the node would still have to start a compiler's process and rewrite the module to find the key, and because those files are not authenticated.
+Running bytes from disk as code needs more than a checksum:
+
+| What could go wrong | What prevents it |
+|---|---|
+| Someone who can write the data folder plants code | The tag is keyed by the node's secret |
+| Another build meters differently, with the same version number | The key covers the hash of the binary itself. Its size and date would be cheaper, but reproducible images fix the date |
+| The disk moves to another processor | The key covers Wasmtime's hash of its settings and target |
+| A bit flipped while it was compiled, which a restart used to cure | Any copy that diverges or stops empties the cache |
+| A module that was compiled under a log's looser bounds is then offered by a tenant | A request never reads the cache |
+
+The cost is that a deleted world's code stays until newer code pushes it out. Modules under 512 KiB compile in well under a second, and are not kept.
 
 ## 256 columns
 
