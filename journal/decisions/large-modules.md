@@ -49,6 +49,9 @@ Running bytes from disk as code needs more than a checksum:
 | A module that was compiled under a log's looser bounds is then offered by a tenant | A request never reads the cache |
 
 The cost is that a deleted world's code stays until newer code pushes it out. Modules under 512 KiB compile in well under a second, and are not kept.
+The TypeScript engine is kept once for all scripts, in 3.4 MB: three local nodes restarted and answered a call in 0.11 s with it, and in 1.16 s with their files spoilt.
+
+At first the cache looked at the disk only when it wrote, so a disk that filled later would refuse players while holding up to 1 GiB of code. Under 1 GiB of free space, it now shrinks each time that the disk is measured.
 
 ## 256 columns
 

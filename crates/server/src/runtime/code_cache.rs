@@ -13,7 +13,9 @@ use reprise_os::fs::OpenOptionsExt;
 use reprise_os::{machine, process};
 use reprise_sandbox::{Compilation, Runtime};
 
-use crate::limits::{CODE_CACHE_BYTES, CODE_CACHE_DISK_DIVISOR, LEAST_CACHED_MODULE_BYTES};
+use crate::limits::{
+    CODE_CACHE_BYTES, CODE_CACHE_DISK_DIVISOR, LEAST_CACHED_MODULE_BYTES, MAX_MACHINE_CODE_BYTES,
+};
 
 const PREFIX: &str = "code-";
 
@@ -69,7 +71,8 @@ impl Entry<'_> {
         let mut file = File::open(&self.path).ok()?;
         let (mut tag, mut code) = ([0; blake3::OUT_LEN], Vec::new());
         file.read_exact(&mut tag).ok()?;
-        (&file).take(CODE_CACHE_BYTES).read_to_end(&mut code).ok()?;
+        let mut rest = (&file).take(MAX_MACHINE_CODE_BYTES as u64);
+        rest.read_to_end(&mut code).ok()?;
         _ = file.set_modified(SystemTime::now());
         (blake3::keyed_hash(&self.key, &code) == tag).then_some(code)
     }
@@ -97,6 +100,13 @@ impl Entry<'_> {
 /// A copy has gone wrong. If its machine code was at fault, a restart must not bring that back.
 pub(crate) fn clear(folder: &Path) {
     trim(folder, 0);
+}
+
+/// On a disk that is filling, the cache shrinks with the free space, so that it keeps no world from writing.
+pub(crate) fn give_way(folder: &Path, free_bytes: u64) {
+    if free_bytes < CODE_CACHE_BYTES {
+        trim(folder, free_bytes / CODE_CACHE_DISK_DIVISOR);
+    }
 }
 
 /// Keeps the most recently used files that fit in so many bytes.
@@ -148,7 +158,7 @@ mod tests {
     }
 
     #[test]
-    fn trimming_keeps_what_was_last_used_and_all_that_is_not_code() {
+    fn a_filling_disk_keeps_what_was_last_used_and_all_that_is_not_code() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("log-1"), "data").unwrap();
         let cache = CodeCache::new(folder.path(), [0; 32]);
@@ -160,7 +170,7 @@ mod tests {
         }
 
         entries[1].read().unwrap();
-        trim(folder.path(), 200);
+        give_way(folder.path(), 200 * CODE_CACHE_DISK_DIVISOR);
         assert_eq!(entries.map(|it| it.path.exists()), [false, true, false]);
 
         clear(folder.path());

@@ -8,6 +8,7 @@ use reprise_os::fs::{FileExt, OpenOptionsExt, announce_reader, open_folder, sync
 use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
+use crate::runtime::code_cache;
 
 const PID_FILE: &str = "pid";
 
@@ -106,7 +107,8 @@ impl Folder for DataFolder {
     fn free_bytes(&self) -> Option<u64> {
         let disk = reprise_os::machine::disk_space(&self.path)?;
         // A file system that has no size, such as one in memory, says that it has no blocks.
-        (disk.total_bytes > 0).then_some(disk.free_bytes)
+        let free_bytes = (disk.total_bytes > 0).then_some(disk.free_bytes);
+        free_bytes.inspect(|&it| code_cache::give_way(&self.path, it))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
