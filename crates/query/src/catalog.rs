@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::live::audit::{check, seal_of};
-use crate::once::Report;
 use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Condition, Select};
 use crate::{LiveQuery, Query, bad_query};
@@ -191,34 +190,20 @@ impl Catalog {
             .map(|(query, _)| query)
     }
 
-    /// Also gives the types of its parameters. Only what is no ordinary query is tried as a report.
+    /// Also gives the types of its parameters.
     fn plan(
         &self,
         sql: &str,
         arguments: sql::Arguments<'_>,
         viewer: Identity,
     ) -> Result<(Query, Vec<Type>), Error> {
-        let plan = |select: &Select, report: Option<&sql::ReportSyntax>| {
-            let (scope, filter) = self.bind(select, viewer)?;
-            let report = report
-                .map(|it| Report::bind(it, &scope).map(Box::new))
-                .transpose()?;
-            let mut query = Query::plan(select, &scope, filter)?;
-            query.report = report;
+        let (select, scope) = (sql::parse_select(sql, arguments)?, Scope::new(self, viewer));
+        let query = Query::new(&select, scope.clone())?;
 
-            // One that meets no column is a number of rows.
-            let mut met = scope.parameters.take();
-            let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
-            Ok((query, parameters.collect()))
-        };
-        sql::parse_select(sql, arguments)
-            .and_then(|it| plan(&it, None))
-            .or_else(
-                |error| match viewer.is_owner().then(|| sql::parse_report(sql, arguments)) {
-                    Some(Ok(report)) if report.is_extended() => plan(&report.source, Some(&report)),
-                    _ => Err(error),
-                },
-            )
+        // One that meets no column is a number of rows.
+        let mut met = scope.parameters.take();
+        let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
+        Ok((query, parameters.collect()))
     }
 
     /// What such a query takes and gives.

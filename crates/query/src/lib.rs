@@ -3,11 +3,13 @@
 //!
 //! Text becomes a syntax tree in `sql`. `plan` binds that to a schema and a viewer, which gives a
 //! filter with the visibility rules folded in, and picks indexes for it. `once` runs it, and `live`
-//! follows it as the tables change. Only a [`Catalog`] makes queries, so nothing reads a row
+//! follows it as the tables change. `compute` binds the formulas of an administrator's reports and writes.
+//! Only a [`Catalog`] makes queries, so nothing reads a row
 //! without those rules.
 
 mod budget;
 mod catalog;
+mod compute;
 pub mod limits;
 mod live;
 mod once;

@@ -18,8 +18,7 @@ pub const MAX_JOINED_TABLES: usize = 4;
 pub const MAX_SUBQUERIES: usize = 8;
 /// Different values that a subquery may find, and the highest `LIMIT` of a subquery or a live query.
 pub const MAX_FOUND_VALUES: usize = 1024;
-/// Bytes in a pattern for `LIKE`. Matching needs a bit for each, and one more.
-pub const MAX_PATTERN_BYTES: usize = u128::BITS as usize - 1;
+pub use reprise_types::pattern::MAX_PATTERN_BYTES;
 
 /// The memory of a query's plan, with the rules of its tables and the types of its result.
 pub const MAX_PLAN_BYTES: usize = 8 << 20;

@@ -26,6 +26,7 @@ mod nonce;
 mod outcome;
 pub mod outside;
 mod packing;
+pub mod pattern;
 pub mod probe;
 pub mod protocol;
 pub mod resources;

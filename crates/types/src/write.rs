@@ -5,13 +5,15 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Field, IndexId, Malformed, Signature, Timestamp, Type, Value, row};
+use crate::pattern::Pattern;
+use crate::{Field, Identity, IndexId, Malformed, Signature, Timestamp, Type, Value, row};
 
 const UNSOUND: Malformed = Malformed("an expression is not sound");
 const OUT_OF_RANGE: Malformed = Malformed("a number is out of range");
@@ -32,8 +34,27 @@ pub struct Statement {
     pub table: String,
     /// What it was planned for, in case a publish comes before its turn.
     pub signature: Signature,
+    /// These run first, in order. An expression names one by its place, so each can use those before it.
+    pub subqueries: Vec<Subquery>,
     /// What it does.
     pub effect: Effect,
+}
+
+/// Values that a statement reads from some table, as that is just before the statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subquery {
+    /// The table's name.
+    pub table: String,
+    /// What it was planned for.
+    pub signature: Signature,
+    /// Which rows.
+    pub search: Search,
+    /// What each gives.
+    pub value: Vec<Operation>,
+    /// What they are sorted by, each with whether it is descending.
+    pub order: Vec<(Vec<Operation>, bool)>,
+    /// How many of the first are taken.
+    pub limit: u64,
 }
 
 /// What a [`Statement`] does.
@@ -54,6 +75,8 @@ pub struct Search {
     pub index: IndexId,
     /// The prefixes of keys between which to look. No two ranges overlap.
     pub ranges: Vec<[Bound<Bytes>; 2]>,
+    /// If there is one, each value of this subquery is a prefix to look at, in place of the ranges.
+    pub keys_from: Option<u16>,
     /// What must be true of a row.
     pub condition: Vec<Operation>,
 }
@@ -80,6 +103,74 @@ pub enum Operation {
     Or,
     Not,
     IsNull,
+    Text(String),
+    Blob(Bytes),
+    Identity(Identity),
+    /// The field of a struct that has this place.
+    Field(u16),
+    /// Whether a text matches this [`Pattern`].
+    Like(String),
+    /// The first operand, or the second if that is null.
+    Coalesce,
+    /// Whether a value is among those of the subquery that has this place.
+    Among(u16),
+    /// The first value of such a subquery.
+    First(u16),
+}
+
+/// What a subquery has found.
+pub struct Found {
+    first: Value,
+    /// In order, each once, without nulls.
+    values: Vec<Value>,
+    has_null: bool,
+}
+
+impl Found {
+    /// Takes values of one type, in the order of their rows.
+    pub fn new(mut values: Vec<Value>) -> Self {
+        let (first, has_null) = (
+            values.first().cloned().unwrap_or(NULL),
+            values.contains(&NULL),
+        );
+        values.retain(|it| *it != NULL);
+        values.sort_by(order);
+        values.dedup();
+        Self {
+            first,
+            values,
+            has_null,
+        }
+    }
+
+    /// Those that a column of this type can hold, as its index has them.
+    pub fn keys(&self, ty: &Type) -> BTreeSet<Vec<u8>> {
+        let key = |value| {
+            let (mut packed, mut key) = (Vec::new(), Vec::new());
+            pack(value, ty, &mut packed).ok()?;
+            row::write_key_part(&mut key, ty, &packed);
+            Some(key)
+        };
+        self.values.iter().filter_map(key).collect()
+    }
+
+    fn contains(&self, value: &Value) -> Value {
+        match self.values.binary_search_by(|it| order(it, value)) {
+            Ok(_) => Value::Bool(true),
+            Err(_) if self.has_null || (*value == NULL && !self.values.is_empty()) => NULL,
+            Err(_) => Value::Bool(false),
+        }
+    }
+}
+
+/// A total order, which for values of one type that a query can sort by is that of the query.
+pub fn order(left: &Value, right: &Value) -> Ordering {
+    let is_compound = |it: &Value| matches!(it, Value::List(_) | Value::Struct(_));
+    match (left, right) {
+        (Value::Option(_), _) | (_, Value::Option(_)) => (*right == NULL).cmp(&(*left == NULL)),
+        _ if is_compound(left) && is_compound(right) => Ordering::Equal,
+        _ => compare(left, right).unwrap_or(Ordering::Equal),
+    }
 }
 
 /// An operator on numbers. Dividing integers rounds towards zero.
@@ -98,37 +189,52 @@ const NULL: Value = Value::Option(None);
 /// An expression that is ready to be evaluated on many rows.
 pub struct Expression<'a> {
     columns: &'a [Field],
-    /// Each constant comes with its value.
-    operations: Vec<(&'a Operation, Option<Value>)>,
+    steps: Vec<Step<'a>>,
+}
+
+enum Step<'a> {
+    Constant(Cow<'a, Value>),
+    Like(Pattern),
+    Among(&'a Found),
+    Other(&'a Operation),
 }
 
 impl<'a> Expression<'a> {
     /// Unpacks the constants.
     pub fn new(operations: &'a [Operation], columns: &'a [Field]) -> Result<Self, Malformed> {
+        Self::given(operations, columns, &[])
+    }
+
+    /// The same, with what its subqueries have found.
+    pub fn given(
+        operations: &'a [Operation],
+        columns: &'a [Field],
+        subqueries: &'a [Found],
+    ) -> Result<Self, Malformed> {
         let column = |place: u16| columns.get(usize::from(place)).ok_or(UNSOUND);
+        let found = |place: u16| subqueries.get(usize::from(place)).ok_or(UNSOUND);
         let prepare = |operation: &'a Operation| {
-            let constant = match *operation {
-                Operation::Null => Some(NULL),
-                Operation::Bool(flag) => Some(Value::Bool(flag)),
-                Operation::Integer(integer) => Some(Value::Integer(integer)),
-                Operation::Float(bits) => Some(Value::Float(f64::from_bits(bits))),
-                Operation::Variant(tag) => {
-                    Some(Value::Enum(tag, Box::new(Value::Struct(Vec::new()))))
+            Ok(Step::Constant(Cow::Owned(match *operation {
+                Operation::Null => NULL,
+                Operation::Bool(flag) => Value::Bool(flag),
+                Operation::Integer(integer) => Value::Integer(integer),
+                Operation::Float(bits) => Value::Float(f64::from_bits(bits)),
+                Operation::Variant(tag) => Value::Enum(tag, Box::new(Value::Struct(Vec::new()))),
+                Operation::Text(ref text) => Value::String(text.clone()),
+                Operation::Blob(ref bytes) => Value::Bytes(bytes.to_vec()),
+                Operation::Identity(identity) => Value::Identity(identity),
+                Operation::Packed(place, ref packed) => operand(&column(place)?.ty, packed)?,
+                Operation::First(place) => {
+                    return Ok(Step::Constant(Cow::Borrowed(&found(place)?.first)));
                 }
-                Operation::Packed(place, ref packed) => Some(operand(&column(place)?.ty, packed)?),
-                Operation::Column(place) => column(place).map(|_| None)?,
-                _ => None,
-            };
-            Ok((operation, constant))
+                Operation::Among(place) => return found(place).map(Step::Among),
+                Operation::Like(ref text) => return Pattern::parse(text).map(Step::Like),
+                Operation::Column(place) => return column(place).map(|_| Step::Other(operation)),
+                _ => return Ok(Step::Other(operation)),
+            })))
         };
-        let operations = operations
-            .iter()
-            .map(prepare)
-            .collect::<Result<_, Malformed>>()?;
-        Ok(Self {
-            columns,
-            operations,
-        })
+        let steps = operations.iter().map(prepare).collect::<Result<_, _>>()?;
+        Ok(Self { columns, steps })
     }
 
     /// Whether it is true of a checked row, and neither false nor null.
@@ -141,25 +247,37 @@ impl<'a> Expression<'a> {
         pack(&*self.evaluate(row)?, ty, out)
     }
 
-    fn evaluate(&self, row: &[u8]) -> Result<Cow<'_, Value>, Malformed> {
-        let mut stack: Vec<Cow<'_, Value>> = Vec::new();
-        for (operation, constant) in &self.operations {
-            if let Some(constant) = constant {
-                stack.push(Cow::Borrowed(constant));
-                continue;
-            }
+    /// Its value for a checked row, as an [`operand`].
+    pub fn evaluate(&self, row: &[u8]) -> Result<Cow<'_, Value>, Malformed> {
+        let mut stack: Vec<Cow<'_, Value>> = Vec::with_capacity(4);
+        for step in &self.steps {
             let mut pop = || stack.pop().ok_or(UNSOUND);
-            let value = match **operation {
-                Operation::Column(place) => operand(
-                    &self.columns[usize::from(place)].ty,
-                    row::column(self.columns, row, place),
+            let value = match step {
+                Step::Constant(constant) => {
+                    stack.push(Cow::Borrowed(constant));
+                    continue;
+                }
+                Step::Among(found) => found.contains(&*pop()?),
+                Step::Like(pattern) => match &*pop()? {
+                    Value::String(text) => Value::Bool(pattern.matches(text.as_bytes())),
+                    _ => NULL,
+                },
+                Step::Other(Operation::Column(place)) => operand(
+                    &self.columns[usize::from(*place)].ty,
+                    row::column(self.columns, row, *place),
                 )?,
-                Operation::IsNull => Value::Bool(*pop()? == NULL),
-                Operation::Not => match *pop()? {
+                Step::Other(Operation::Field(place)) => match pop()?.into_owned() {
+                    Value::Struct(fields) => {
+                        plain(fields.into_iter().nth((*place).into()).ok_or(UNSOUND)?)
+                    }
+                    _ => NULL,
+                },
+                Step::Other(Operation::IsNull) => Value::Bool(*pop()? == NULL),
+                Step::Other(Operation::Not) => match *pop()? {
                     Value::Bool(flag) => Value::Bool(!flag),
                     _ => NULL,
                 },
-                _ => {
+                Step::Other(operation) => {
                     let (right, left) = (pop()?, pop()?);
                     combine(operation, &left, &right)?
                 }
@@ -171,15 +289,20 @@ impl<'a> Expression<'a> {
 }
 
 /// A value without the option around it, and with a time as its number.
-fn operand(ty: &Type, packed: &[u8]) -> Result<Value, Malformed> {
-    if let (Type::Option(inner), [1, rest @ ..]) = (ty, packed) {
-        return operand(inner, rest);
+pub fn operand(ty: &Type, packed: &[u8]) -> Result<Value, Malformed> {
+    match (ty, packed) {
+        (Type::Option(inner), [1, rest @ ..]) => operand(inner, rest),
+        _ => Value::from_packed(ty, packed).map(plain),
     }
-    Ok(match Value::from_packed(ty, packed)? {
+}
+
+fn plain(value: Value) -> Value {
+    match value {
+        Value::Option(Some(inner)) => plain(*inner),
         Value::Timestamp(time) => Value::Integer(time.0.into()),
         Value::Duration(span) => Value::Integer(span.as_micros() as i128),
         other => other,
-    })
+    }
 }
 
 fn pack(value: &Value, ty: &Type, out: &mut Vec<u8>) -> Result<(), Malformed> {
@@ -219,6 +342,7 @@ fn combine(operation: &Operation, left: &Value, right: &Value) -> Result<Value, 
     Ok(match *operation {
         Operation::And if has(Value::Bool(false)) => Value::Bool(false),
         Operation::Or if has(Value::Bool(true)) => Value::Bool(true),
+        Operation::Coalesce => if *left == NULL { right } else { left }.clone(),
         _ if has(NULL) => NULL,
         Operation::And => Value::Bool(true),
         Operation::Or => Value::Bool(false),

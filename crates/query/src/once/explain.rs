@@ -23,6 +23,7 @@ impl Query {
         let mut steps = Vec::new();
         describe_subqueries(&self.filter, schema, &mut steps);
         steps.extend(plan.describe(schema));
+        steps.extend(self.report.iter().flat_map(|it| it.describe(schema)));
         steps.extend(self.last_step(plan).map(str::to_owned));
 
         let pack = |step: String| {

@@ -21,7 +21,7 @@ use crate::sql::Select;
 use join::{JoinPlan, Joined};
 pub(crate) use output::Selected;
 use output::{Output, Projection};
-pub(crate) use report::Report;
+use report::Report;
 pub(crate) use total::{Tally, Total};
 
 /// A planned query. It can be run on any [`Tables`] with the schema that it was planned for.
@@ -34,7 +34,7 @@ pub struct Query {
     plan: JoinPlan,
     output: Output,
     /// If there is one, it takes the place of the output.
-    pub(crate) report: Option<Box<Report>>,
+    report: Option<Box<Report>>,
     offset: usize,
     limit: usize,
     /// The column of the plan, if that is what was asked for.
@@ -43,7 +43,20 @@ pub struct Query {
 }
 
 impl Query {
-    pub(crate) fn plan(select: &Select, scope: &Scope<'_>, filter: Filter) -> Result<Self, Error> {
+    /// Plans a query in a scope that has no tables yet.
+    pub(crate) fn new<'a>(select: &'a Select, scope: Scope<'a>) -> Result<Self, Error> {
+        if !scope.viewer.is_owner() || select.is_ordinary(false) {
+            return Self::ordinary(select, scope);
+        }
+        let (report, source) = Report::bind(select, scope.clone())?;
+        Ok(Self {
+            report: Some(Box::new(report)),
+            ..Self::ordinary(&source, scope)?
+        })
+    }
+
+    fn ordinary<'a>(select: &'a Select, scope: Scope<'a>) -> Result<Self, Error> {
+        let (ref scope, filter) = scope.bind_select(select)?;
         scope.check_stored()?;
         let output = Output::bind(select, scope)?;
         Ok(Self {
@@ -85,7 +98,7 @@ impl Query {
         for subquery in self.filter.subqueries() {
             subquery.rows.list_tables(&mut tables);
         }
-        tables.contains(&table)
+        tables.contains(&table) || self.report.as_ref().is_some_and(|it| it.reads(table))
     }
 
     /// Whether the result is one row of totals, whatever is found.

@@ -111,8 +111,9 @@ impl Selected {
             fields: self.fields.clone(),
             ..Groups::default()
         };
-        for name in &select.groups {
-            let column = scope.column(name)?;
+        for term in &select.groups {
+            let column = Total::bind(term, scope)?.as_plain();
+            let column = column.ok_or_else(|| bad_query("a total cannot be in GROUP BY"))?;
             check_order(scope.field(column))?;
             groups.keys.push(column);
         }

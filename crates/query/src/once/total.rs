@@ -50,9 +50,7 @@ impl Total {
             Term::Sum(name) => Self::Sum(scope.column(name)?),
             Term::Min(name) => Self::Min(scope.column(name)?),
             Term::Max(name) => Self::Max(scope.column(name)?),
-            Term::Shifted(..) => {
-                return Err(bad_query("there is no arithmetic, except in a subquery"));
-            }
+            Term::Shifted(..) | Term::Formula(_) => return Err(crate::plan::cannot_compute()),
         })
     }
 

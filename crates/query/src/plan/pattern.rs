@@ -1,103 +1,21 @@
-//! The patterns of `LIKE`.
+//! Where in an index the matches of a `LIKE` are.
 
-use std::sync::Arc;
+use super::{Cut, Datum, Pattern, ValueSet};
 
-use reprise_types::Error;
+/// The texts that begin as the pattern does, and whether those are just the ones that match.
+pub(super) fn range(pattern: &Pattern) -> (ValueSet, bool) {
+    let (prefix, goes_on, takes_any_ending) = pattern.prefix();
+    let datum = |bytes: Vec<u8>| Datum::Bytes(bytes.into());
+    let mut past = prefix.clone();
 
-use super::{Cut, Datum, ValueSet};
-use crate::bad_query;
-use crate::limits::MAX_PATTERN_BYTES;
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Pattern(Arc<[Piece]>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Piece {
-    /// One byte of UTF-8.
-    Exactly(u8),
-    /// `_`.
-    AnyCharacter,
-    /// `%`.
-    AnyRun,
-}
-
-impl Pattern {
-    pub(crate) fn parse(text: &str) -> Result<Self, Error> {
-        if text.len() > MAX_PATTERN_BYTES {
-            return Err(bad_query(format!(
-                "a pattern has at most {MAX_PATTERN_BYTES} bytes"
-            )));
+    let span = match past.last_mut() {
+        _ if !goes_on => Cut::around(datum(past)),
+        None => [Cut::FIRST, Cut::LAST],
+        Some(last) => {
+            // No byte of UTF-8 is 255.
+            *last += 1;
+            [prefix, past].map(datum).map(Cut::before)
         }
-        let (mut pieces, mut bytes) = (Vec::new(), text.bytes());
-        while let Some(byte) = bytes.next() {
-            pieces.push(match byte {
-                b'%' => Piece::AnyRun,
-                b'_' => Piece::AnyCharacter,
-                b'\\' => Piece::Exactly(bytes.next().ok_or_else(|| {
-                    bad_query("a pattern cannot end with `\\`; write `\\\\` to match one")
-                })?),
-                _ => Piece::Exactly(byte),
-            });
-        }
-        pieces.dedup_by(|one, other| [*one, *other] == [Piece::AnyRun; 2]);
-        Ok(Self(pieces.into()))
-    }
-
-    /// The texts that begin as the pattern does, and whether those are just the ones that match.
-    pub(crate) fn range(&self) -> (ValueSet, bool) {
-        let exact = |piece: &Piece| match piece {
-            Piece::Exactly(byte) => Some(*byte),
-            _ => None,
-        };
-        let prefix: Vec<u8> = self.0.iter().map_while(exact).collect();
-        let rest = &self.0[prefix.len()..];
-        let datum = |bytes: Vec<u8>| Datum::Bytes(bytes.into());
-        let mut past = prefix.clone();
-
-        let span = match past.last_mut() {
-            _ if rest.is_empty() => Cut::around(datum(past)),
-            None => [Cut::FIRST, Cut::LAST],
-            Some(last) => {
-                // No byte of UTF-8 is 255.
-                *last += 1;
-                [prefix, past].map(datum).map(Cut::before)
-            }
-        };
-        let is_exact = rest.iter().all(|piece| *piece == Piece::AnyRun);
-        (ValueSet::of([span]), is_exact)
-    }
-
-    /// Follows every way of matching at once, with a bit for each piece that could come next. So
-    /// it reads the text once, and does the same for each byte, whatever the pattern is.
-    pub(crate) fn matches(&self, text: &[u8]) -> bool {
-        // The pieces that are a given byte are those that have both its halves.
-        let (mut runs, mut wild, mut high, mut low) = (0u128, 0u128, [0u128; 16], [0u128; 16]);
-        for (place, piece) in self.0.iter().enumerate() {
-            match *piece {
-                Piece::AnyRun => runs |= 1 << place,
-                Piece::AnyCharacter => wild |= 1 << place,
-                Piece::Exactly(byte) => {
-                    high[usize::from(byte >> 4)] |= 1 << place;
-                    low[usize::from(byte & 15)] |= 1 << place;
-                }
-            }
-        }
-        // A run may be empty, and no two are adjacent.
-        let skip_runs = |next: u128| next | (next & runs) << 1;
-
-        let mut next = skip_runs(1);
-        for &byte in text {
-            let exact = high[usize::from(byte >> 4)] & low[usize::from(byte & 15)];
-            // `_` is passed at a character's first byte, and what follows it waits out the others.
-            let (staying, passing) = match byte {
-                0x80..0xc0 => (runs | wild << 1, exact),
-                _ => (runs, exact | wild),
-            };
-            next = skip_runs(next & staying | (next & passing) << 1);
-            if next == 0 {
-                return false;
-            }
-        }
-        next >> self.0.len() & 1 == 1
-    }
+    };
+    (ValueSet::of([span]), takes_any_ending || !goes_on)
 }

@@ -32,11 +32,11 @@ pub(crate) struct Source<'a> {
     pub(crate) cover: Cover,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Scope<'a> {
     pub(crate) sources: Vec<Source<'a>>,
-    catalog: &'a Catalog,
-    pub(super) viewer: Identity,
+    pub(crate) catalog: &'a Catalog,
+    pub(crate) viewer: Identity,
     /// Whose rights the tables are read with. A rule's subqueries have the owner's.
     reader: Identity,
     /// While a rule is bound, the only table that can be seen.
@@ -97,6 +97,9 @@ impl<'a> Scope<'a> {
 
     /// Finds a query's tables, and makes one filter of its conditions and their rules.
     pub(crate) fn bind_select(mut self, select: &'a Select) -> Result<(Self, Filter), Error> {
+        if select.computes() {
+            return Err(cannot_compute());
+        }
         let mut filters = Vec::new();
         for from in &select.tables {
             let id = self.catalog.find_table(&from.table, self.reader)?;
@@ -113,15 +116,19 @@ impl<'a> Scope<'a> {
         Ok((self, Filter::all(filters)))
     }
 
-    pub(super) fn bind_subquery(&self, select: &'a Select) -> Result<(Self, Filter), Error> {
-        let inner = Self {
+    /// An empty scope for a subquery.
+    pub(crate) fn nested(&self) -> Self {
+        Self {
             reader: self.reader,
             is_subquery: true,
             parameters: self.parameters.clone(),
             footprint: self.footprint.clone(),
             ..Self::new(self.catalog, self.viewer)
-        };
-        let (inner, filter) = inner.bind_select(select)?;
+        }
+    }
+
+    pub(super) fn bind_subquery(&self, select: &'a Select) -> Result<(Self, Filter), Error> {
+        let (inner, filter) = self.nested().bind_select(select)?;
         inner.check_stored()?;
         Ok((inner, filter))
     }
@@ -286,6 +293,7 @@ impl<'a> Scope<'a> {
         right: &Operand,
     ) -> Result<Filter, Error> {
         match (left, right) {
+            (Operand::Formula(_), _) | (_, Operand::Formula(_)) => Err(cannot_compute()),
             (Operand::Column(left), Operand::Column(right)) => {
                 let (left, right) = (self.column(left)?, self.column(right)?);
                 check_comparable(self.field(left), self.field(right))?;
@@ -354,9 +362,10 @@ impl<'a> Scope<'a> {
         let pattern = Pattern::parse(match pattern {
             Literal::Text(text) | Literal::Parameter(_, Some(text)) => text,
             _ => "",
-        })?;
+        })
+        .map_err(|problem| bad_query(problem.0))?;
 
-        let (range, is_exact) = pattern.range();
+        let (range, is_exact) = super::pattern::range(&pattern);
         let like = Filter::Like(column, pattern, wanted);
         Ok(match (is_exact, wanted) {
             (true, true) => Filter::among(column, range),
@@ -394,11 +403,19 @@ impl<'a> Scope<'a> {
         match operand {
             Operand::Column(name) => self.column(name),
             Operand::Literal(literal) => Err(needs_a_column(literal)),
+            Operand::Formula(_) => Err(cannot_compute()),
             Operand::Subquery(_) => {
                 Err(bad_query("a subquery is compared with a column or :caller"))
             }
         }
     }
+}
+
+pub(crate) fn cannot_compute() -> Error {
+    bad_query(
+        "there is no arithmetic, AVG, DISTINCT, HAVING or LEFT JOIN in a player's query or a live one; \
+         an administrator's one-off query has them",
+    )
 }
 
 fn needs_a_column(literal: &Literal) -> Error {

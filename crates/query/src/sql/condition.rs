@@ -5,7 +5,6 @@ use reprise_types::Error;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use super::cursor::no_parameter;
 use super::{Comparison, Condition, Cursor, Literal, Operand};
 use crate::bad_query;
 use crate::limits::{COMPARISONS_PER_PATTERN, MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
@@ -50,7 +49,7 @@ impl Cursor<'_> {
         if self.take_keyword(Keyword::NOT) {
             return Ok(negate_if(true, self.factor()?));
         }
-        if !self.is_at_subquery() && self.take(&Token::LParen) {
+        if self.is_at_bracketed_condition() && self.take(&Token::LParen) {
             let inner = self.condition()?;
             self.require(&Token::RParen)?;
             return Ok(inner);
@@ -58,6 +57,31 @@ impl Cursor<'_> {
 
         self.count_comparisons(1)?;
         self.test()
+    }
+
+    /// Brackets hold a value, and not a condition, if an operator or a test comes after them.
+    fn is_at_bracketed_condition(&self) -> bool {
+        if self.peek() != &Token::LParen || self.is_at_subquery() {
+            return false;
+        }
+        let tokens = (self.parser.index()..).map(|it| &self.parser.token_at(it).token);
+        let mut tokens = tokens
+            .take_while(|it| **it != Token::EOF)
+            .filter(|it| !matches!(it, Token::Whitespace(_)));
+        let mut depth = 0;
+        tokens.find(|it| {
+            depth +=
+                i32::from(matches!(it, Token::LParen)) - i32::from(matches!(it, Token::RParen));
+            depth == 0
+        });
+        match tokens.next() {
+            _ if self.is_rule => true,
+            Some(Token::Word(word)) => !matches!(
+                word.keyword,
+                Keyword::IS | Keyword::IN | Keyword::NOT | Keyword::LIKE | Keyword::BETWEEN
+            ),
+            next => matches!(next, None | Some(Token::RParen | Token::SemiColon)),
+        }
     }
 
     fn count_comparisons(&mut self, comparisons: usize) -> Result<(), Error> {
@@ -143,7 +167,7 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    pub(super) fn take_comparison(&mut self) -> Option<Comparison> {
+    fn take_comparison(&mut self) -> Option<Comparison> {
         let comparison = match self.peek() {
             Token::Eq => Comparison::Equal,
             Token::Neq => Comparison::NotEqual,
@@ -158,63 +182,10 @@ impl Cursor<'_> {
     }
 
     fn operand(&mut self) -> Result<Operand, Error> {
-        match self.take_literal()? {
-            Some(literal) => Ok(Operand::Literal(literal)),
-            None if self.is_at_subquery() => self.subquery().map(Operand::Subquery),
-            None if matches!(self.peek(), Token::Word(_)) => {
-                self.column_name().map(Operand::Column)
-            }
-            None => Err(self.expected("a column or a value")),
+        if self.parser.peek_keyword(Keyword::NULL) {
+            return Err(self.expected("a column or a value"));
         }
-    }
-
-    /// Takes `DATE '2027-01-31'` or `TIMESTAMP '2027-01-31 09:00:00'`, in UTC. A rule may have neither, since
-    /// every release must be able to read it.
-    fn take_time(&mut self) -> Result<Option<u128>, Error> {
-        let (false, Token::Word(word), Token::SingleQuotedString(text)) =
-            (self.is_rule, self.peek(), self.peek_second())
-        else {
-            return Ok(None);
-        };
-        let full = match word.keyword {
-            Keyword::TIMESTAMP if text.contains(':') => text.clone(),
-            Keyword::TIMESTAMP | Keyword::DATE => format!("{text} 00:00:00"),
-            _ => return Ok(None),
-        };
-        let since = humantime::parse_rfc3339_weak(&full)
-            .ok()
-            .and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-        let since = since.ok_or_else(|| {
-            bad_query(format!(
-                "'{text:.64}' is not a time in UTC, such as '2027-01-31' or '2027-01-31 09:00:00'"
-            ))
-        })?;
-        (0..2).for_each(|_| self.parser.advance_token());
-        Ok(Some(since.as_micros()))
-    }
-
-    pub(super) fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
-        if let Some((place, argument)) = self.take_parameter()? {
-            return Ok(Some(Literal::Parameter(place, argument)));
-        }
-        if let Some(micros) = self.take_time()? {
-            return Ok(Some(Literal::Number(micros.to_string())));
-        }
-        let (literal, tokens) = match (self.peek(), self.peek_second()) {
-            (Token::Number(digits, false), _) => (Literal::Number(digits.clone()), 1),
-            (Token::Minus, Token::Number(digits, false)) => {
-                (Literal::Number(format!("-{digits}")), 2)
-            }
-            (Token::SingleQuotedString(text), _) => (Literal::Text(text.clone()), 1),
-            (Token::HexStringLiteral(digits), _) => (Literal::Hex(digits.clone()), 1),
-            (Token::Word(word), _) if word.keyword == Keyword::TRUE => (Literal::Bool(true), 1),
-            (Token::Word(word), _) if word.keyword == Keyword::FALSE => (Literal::Bool(false), 1),
-            (Token::Colon, Token::Word(word)) if word.value == "caller" => (Literal::Caller, 2),
-            (Token::Colon, _) => return Err(no_parameter()),
-            _ => return Ok(None),
-        };
-        (0..tokens).for_each(|_| self.parser.advance_token());
-        Ok(Some(literal))
+        self.formula().map(Operand::of)
     }
 }
 

@@ -114,7 +114,24 @@ impl<'a> Cursor<'a> {
         self.take_name().ok_or_else(|| self.expected(what))
     }
 
+    pub(super) fn table_name(&mut self) -> Result<String, Error> {
+        self.skip_schema(1);
+        self.name("a table")
+    }
+
+    /// Passes over a `public.` that so many names follow. It is the schema in which PostgreSQL's tools see every table.
+    fn skip_schema(&mut self, names: usize) {
+        let is_period = |name| self.parser.peek_nth_token_ref(2 * name + 1).token == Token::Period;
+        if matches!(self.peek(), Token::Word(word) if word.value == "public")
+            && !self.is_rule
+            && (0..names).all(is_period)
+        {
+            (0..2).for_each(|_| self.parser.advance_token());
+        }
+    }
+
     pub(super) fn column_name(&mut self) -> Result<ColumnName, Error> {
+        self.skip_schema(2);
         let first = self.name("a column")?;
         let (table, column) = match self.take(&Token::Period) {
             true => (Some(first), self.name("a column")?),
@@ -126,7 +143,7 @@ impl<'a> Cursor<'a> {
             }
             return Err(bad_query(format!(
                 "`{column:.64}(…)` is not supported here; the only functions are COUNT, SUM, MIN \
-                 and MAX, directly after SELECT or ORDER BY"
+                 and MAX, and for an administrator AVG, COALESCE and DATE_TRUNC"
             )));
         }
         Ok(ColumnName { table, column })
@@ -191,8 +208,8 @@ fn advice(found: &Token) -> Option<&'static str> {
     use Keyword::*;
     let keyword = match found {
         Token::Word(word) => word.keyword,
-        Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::Mod => {
-            return Some("there is no arithmetic, so compare a column with a constant");
+        Token::DoubleColon => {
+            return Some("only a constant can be cast; for a fraction, multiply by 1.0");
         }
         Token::Comma => return Some("to read two tables, write JOIN … ON"),
         _ => return None,
@@ -202,9 +219,7 @@ fn advice(found: &Token) -> Option<&'static str> {
             "a query only reads, so call a reducer, or have an administrator use `reprise sql`"
         }
         CREATE | DROP | ALTER => "to change the tables themselves, publish a module",
-        LEFT | RIGHT | FULL | CROSS | NATURAL | USING => "the only join is [INNER] JOIN … ON",
-        DISTINCT => "use GROUP BY",
-        HAVING => "groups cannot be filtered, so use ORDER BY and LIMIT",
+        RIGHT | FULL | CROSS | NATURAL | USING => "the only joins are JOIN … ON and LEFT JOIN … ON",
         UNION | INTERSECT | EXCEPT => "queries cannot be combined, so use OR and AND",
         SELECT | WITH => ON_SUBQUERIES,
         ILIKE | ESCAPE => "the only patterns are LIKE's, in which case matters and `\\` escapes",

@@ -4,10 +4,12 @@
 //! of its whole one. So whatever is outside the subset is refused by construction, and the parse
 //! never backtracks. `journal/decisions/parsing-sql.md` has the reasons.
 
+mod classify;
 mod condition;
 mod cursor;
+mod formula;
 mod lexer;
-mod report;
+mod literal;
 mod select;
 mod write;
 
@@ -19,10 +21,10 @@ use reprise_types::Error;
 use reprise_types::write::Operation;
 
 use cursor::Cursor;
+pub(crate) use formula::{Aggregate, Formula, Function, Piece};
 pub use lexer::{Lexeme, LexemeKind, lex};
-pub(crate) use report::{Aggregate, Function, ReportSyntax, parse_report};
 pub use write::is_write;
-pub(crate) use write::{Change, Formula, Piece, parse_writes};
+pub(crate) use write::{Change, parse_writes};
 
 /// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
 pub(crate) type Arguments<'a> = Option<&'a [String]>;
@@ -38,15 +40,17 @@ pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
     })
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Select {
     /// Whether it asks for its plan, and not for its rows.
     pub(crate) is_explained: bool,
+    pub(crate) is_distinct: bool,
     pub(crate) items: Vec<Item>,
     pub(crate) tables: Vec<FromTable>,
-    /// Every `ON` and the `WHERE`. All joins are inner, so they mean the same.
+    /// The `WHERE`, and the `ON` of every inner join, which means the same.
     pub(crate) conditions: Vec<Condition>,
-    pub(crate) groups: Vec<ColumnName>,
+    pub(crate) groups: Vec<Term>,
+    pub(crate) having: Option<Condition>,
     pub(crate) order: Vec<OrderBy>,
     pub(crate) limit: Option<usize>,
     pub(crate) offset: Option<usize>,
@@ -56,7 +60,7 @@ pub(crate) struct Select {
 }
 
 /// One entry of the list after `SELECT`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Item {
     /// `*` or `table.*`.
     Everything {
@@ -68,24 +72,28 @@ pub(crate) enum Item {
     },
 }
 
-#[derive(Debug)]
+/// A formula, with variants of their own for the forms that any query may have.
+#[derive(Clone, Debug)]
 pub(crate) enum Term {
     Column(ColumnName),
     Count(Option<ColumnName>),
     Sum(ColumnName),
     Min(ColumnName),
     Max(ColumnName),
-    /// A column plus a whole number, which only a subquery may select.
+    /// A column plus a whole number, which any subquery may select.
     Shifted(ColumnName, i128),
+    Formula(Formula),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct FromTable {
     pub(crate) table: String,
     pub(crate) alias: Option<String>,
+    /// Its `ON`, if it follows `LEFT JOIN`.
+    pub(crate) outer: Option<Condition>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct OrderBy {
     pub(crate) term: Term,
     pub(crate) is_descending: bool,
@@ -97,7 +105,7 @@ pub(crate) struct ColumnName {
     pub(crate) column: String,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Condition {
     And(Vec<Condition>),
     Or(Vec<Condition>),
@@ -115,6 +123,7 @@ pub(crate) enum Operand {
     Literal(Literal),
     /// The value in its first row.
     Subquery(Arc<Select>),
+    Formula(Formula),
 }
 
 /// A constant, which has no type until it meets a column.
@@ -163,7 +172,7 @@ impl Condition {
         let is_personal = |operand: &Operand| match operand {
             Operand::Column(_) => false,
             Operand::Literal(literal) => is_caller(literal),
-            Operand::Subquery(_) => true,
+            Operand::Subquery(_) | Operand::Formula(_) => true,
         };
         match self {
             Self::And(_) | Self::Or(_) => false,
@@ -237,19 +246,6 @@ impl Condition {
             Self::InSubquery(..) | Self::Like(..) => false,
             Self::Compare(..) | Self::In(..) | Self::IsNull(_) => true,
         }
-    }
-}
-
-impl Select {
-    /// Whether its rows stand for groups of rows.
-    pub(crate) fn is_grouped(&self) -> bool {
-        let selected = self.items.iter().filter_map(|item| match item {
-            Item::One { term, .. } => Some(term),
-            Item::Everything { .. } => None,
-        });
-        let mut terms = selected.chain(self.order.iter().map(|order| &order.term));
-        !self.groups.is_empty()
-            || terms.any(|term| !matches!(term, Term::Column(_) | Term::Shifted(..)))
     }
 }
 

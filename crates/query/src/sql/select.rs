@@ -7,7 +7,7 @@ use reprise_types::limits::MAX_COLUMNS;
 use sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
 use sqlparser::tokenizer::Token;
 
-use super::{Cursor, FromTable, Item, OrderBy, Select, Term};
+use super::{Cursor, FromTable, Item, Literal, OrderBy, Select, Term};
 use crate::bad_query;
 use crate::limits::{MAX_JOINED_TABLES, MAX_SUBQUERIES};
 
@@ -49,12 +49,16 @@ impl Cursor<'_> {
     fn select(&mut self) -> Result<Select, Error> {
         let mut select = Select::default();
         self.require_keyword(Keyword::SELECT)?;
+        select.is_distinct = self.take_keyword(Keyword::DISTINCT);
         select.items = self.list(Self::item)?;
 
         self.sources(&mut select)?;
         if self.take_keyword(Keyword::GROUP) {
             self.require_keyword(Keyword::BY)?;
-            select.groups = self.list(Self::column_name)?;
+            select.groups = self.list(Self::term)?;
+        }
+        if self.take_keyword(Keyword::HAVING) {
+            select.having = Some(self.condition()?);
         }
         if self.take_keyword(Keyword::ORDER) {
             self.require_keyword(Keyword::BY)?;
@@ -73,15 +77,17 @@ impl Cursor<'_> {
     }
 
     /// Reads `FROM`, its joins and `WHERE`.
-    pub(super) fn sources(&mut self, select: &mut Select) -> Result<(), Error> {
+    fn sources(&mut self, select: &mut Select) -> Result<(), Error> {
         self.require_keyword(Keyword::FROM)?;
         select.tables.push(self.table()?);
-        while self.take_keyword(Keyword::JOIN)
-            || self.parser.parse_keywords(&[Keyword::INNER, Keyword::JOIN])
-        {
-            select.tables.push(self.table()?);
+        while let Some(is_outer) = self.take_join() {
+            let mut table = self.table()?;
             self.require_keyword(Keyword::ON)?;
-            select.conditions.push(self.condition()?);
+            match is_outer {
+                true => table.outer = Some(self.condition()?),
+                false => select.conditions.push(self.condition()?),
+            }
+            select.tables.push(table);
         }
 
         if self.take_keyword(Keyword::WHERE) {
@@ -93,6 +99,17 @@ impl Cursor<'_> {
             )));
         }
         Ok(())
+    }
+
+    /// Takes the words of a join, if they are next, and returns whether it is outer.
+    fn take_join(&mut self) -> Option<bool> {
+        use Keyword::{INNER, JOIN, LEFT, OUTER};
+
+        let forms: [&[Keyword]; 4] = [&[JOIN], &[INNER, JOIN], &[LEFT, JOIN], &[LEFT, OUTER, JOIN]];
+        let form = forms
+            .into_iter()
+            .find(|it| self.parser.parse_keywords(it))?;
+        Some(form[0] == LEFT)
     }
 
     fn item(&mut self) -> Result<Item, Error> {
@@ -111,46 +128,19 @@ impl Cursor<'_> {
     }
 
     fn term(&mut self) -> Result<Term, Error> {
-        let term = if self.take_function(Keyword::COUNT) {
-            match self.take(&Token::Mul) {
-                true => Term::Count(None),
-                false => Term::Count(Some(self.column_name()?)),
-            }
-        } else if self.take_function(Keyword::SUM) {
-            Term::Sum(self.column_name()?)
-        } else if self.take_function(Keyword::MIN) {
-            Term::Min(self.column_name()?)
-        } else if self.take_function(Keyword::MAX) {
-            Term::Max(self.column_name()?)
-        } else {
-            return self.column_term();
-        };
-        self.require(&Token::RParen)?;
-        Ok(term)
-    }
-
-    fn column_term(&mut self) -> Result<Term, Error> {
-        let column = self.column_name()?;
-        let sign = match self.peek() {
-            Token::Plus => 1,
-            Token::Minus => -1,
-            _ => return Ok(Term::Column(column)),
-        };
-        self.parser.advance_token();
-        let amount: u64 = self.whole_number("a whole number")?;
-        Ok(Term::Shifted(column, sign * i128::from(amount)))
-    }
-
-    fn take_function(&mut self, name: Keyword) -> bool {
-        self.peek_second() == &Token::LParen && self.take_keyword(name) && self.take(&Token::LParen)
+        self.formula().map(Term::of)
     }
 
     fn table(&mut self) -> Result<FromTable, Error> {
-        let (table, alias) = (self.name("a table")?, self.alias()?);
-        Ok(FromTable { table, alias })
+        let (table, alias) = (self.table_name()?, self.alias()?);
+        Ok(FromTable {
+            table,
+            alias,
+            outer: None,
+        })
     }
 
-    pub(super) fn alias(&mut self) -> Result<Option<String>, Error> {
+    fn alias(&mut self) -> Result<Option<String>, Error> {
         if self.take_keyword(Keyword::AS) {
             return self.name("a name").map(Some);
         }
@@ -172,26 +162,22 @@ impl Cursor<'_> {
         })
     }
 
-    pub(super) fn row_count(&mut self, clause: Keyword) -> Result<Option<usize>, Error> {
+    fn row_count(&mut self, clause: Keyword) -> Result<Option<usize>, Error> {
         if !self.take_keyword(clause) {
             return Ok(None);
         }
-        self.whole_number("a number of rows").map(Some)
-    }
-
-    fn whole_number<T: std::str::FromStr>(&mut self, what: &str) -> Result<T, Error> {
-        if let Some((place, argument)) = self.take_parameter()? {
-            // Until its argument comes, any number will do.
-            let number = argument.as_deref().unwrap_or("1").parse();
-            return number.map_err(|_| bad_query(format!("${} must be {what}", place + 1)));
+        if !matches!(self.peek(), Token::Number(..) | Token::Placeholder(_)) {
+            return Err(self.expected("a number of rows"));
         }
-        let number = match self.peek() {
-            Token::Number(digits, false) => digits.parse().ok(),
+        let count = match self.take_literal()? {
+            Some(Literal::Number(text) | Literal::Parameter(_, Some(text))) => text.parse().ok(),
+            // Until its argument comes, any number will do.
+            Some(Literal::Parameter(_, None)) => Some(1),
             _ => None,
         };
-        let number = number.ok_or_else(|| self.expected(what))?;
-        self.parser.advance_token();
-        Ok(number)
+        count
+            .map(Some)
+            .ok_or_else(|| bad_query(format!("{clause:?} must be a number of rows")))
     }
 }
 

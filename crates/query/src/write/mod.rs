@@ -1,36 +1,36 @@
 //! Plans an administrator's `INSERT`, `UPDATE` and `DELETE`. The plan is logged, and the world runs it.
 
 mod search;
+mod subqueries;
 mod values;
 
-use std::collections::BTreeMap;
-
-use reprise_types::write::{Effect, Expression, Operation, Statement, Write};
+use reprise_types::write::{Effect, Expression, Operation, Statement, Subquery, Write};
 use reprise_types::{Bytes, Error, ErrorCode, Field, Identity, Signature, Table, TableKind, Type};
 
+use crate::plan::Scope;
 use crate::sql::{Arguments, Change, ColumnName, Formula, parse_writes};
-use crate::{Catalog, Outline, bad_query};
+use crate::{Catalog, Outline, bad_query, compute};
 
-/// The type that each of `$1`, `$2` and so on has met, by its place.
-type Parameters = BTreeMap<usize, Type>;
-
-/// Binds one statement to its table.
+/// Binds one statement, or one of its subqueries, to its table.
 struct Binder<'a> {
     table: &'a Table,
-    author: Identity,
-    parameters: &'a mut Parameters,
+    terms: compute::Binder<'a>,
+    /// All those of the statement so far.
+    subqueries: &'a mut Vec<Subquery>,
 }
 
 impl Catalog {
     /// Plans statements that are to be one transaction, with text for `$1`, `$2` and so on.
     pub fn write(&self, sql: &str, arguments: &[String], author: Identity) -> Result<Write, Error> {
-        let (statements, _) = self.bind_writes(sql, Some(arguments), author)?;
+        let statements = bind_writes(sql, Some(arguments), &Scope::new(self, author))?;
         let sql = sql.to_owned();
         Ok(Write { sql, statements })
     }
 
     pub(crate) fn outline_write(&self, sql: &str, author: Identity) -> Result<Outline, Error> {
-        let (_, mut met) = self.bind_writes(sql, None, author)?;
+        let scope = Scope::new(self, author);
+        bind_writes(sql, None, &scope)?;
+        let mut met = scope.parameters.take();
         let count = met.last_key_value().map_or(0, |(place, _)| place + 1);
         let parameters = (0..count)
             .map(|it| met.remove(&it).unwrap_or(Type::String))
@@ -40,41 +40,58 @@ impl Catalog {
             columns: Vec::new(),
         })
     }
+}
 
-    fn bind_writes(
-        &self,
-        sql: &str,
-        arguments: Arguments<'_>,
-        author: Identity,
-    ) -> Result<(Vec<Statement>, Parameters), Error> {
-        let (mut statements, mut parameters) = (Vec::new(), Parameters::new());
-        if !author.is_owner() {
-            return Err(ErrorCode::Forbidden.because("writing by SQL needs an admin token"));
-        }
-        for (name, change) in parse_writes(sql, arguments)? {
-            let table = self.schema().table(self.find_table(&name, author)?);
-            if table.kind == TableKind::Events {
-                return Err(bad_query(format!(
-                    "`{name}` has events, which are not stored"
-                )));
-            }
-            let mut binder = Binder {
-                table,
-                author,
-                parameters: &mut parameters,
-            };
-            let effect = binder.effect(&change, arguments.is_some())?;
-            statements.push(Statement {
-                table: name,
-                signature: Signature::of_table(table),
-                effect,
-            });
-        }
-        Ok((statements, parameters))
+fn bind_writes(
+    sql: &str,
+    arguments: Arguments<'_>,
+    scope: &Scope<'_>,
+) -> Result<Vec<Statement>, Error> {
+    if !scope.viewer.is_owner() {
+        return Err(ErrorCode::Forbidden.because("writing by SQL needs an admin token"));
     }
+    let bind = |(table, change): (String, Change)| {
+        let mut subqueries = Vec::new();
+        let mut binder = Binder::new(&table, &table, scope.clone(), &mut subqueries)?;
+        let (effect, signature) = (
+            binder.effect(&change, arguments.is_some())?,
+            Signature::of_table(binder.table),
+        );
+        Ok(Statement {
+            table,
+            signature,
+            subqueries,
+            effect,
+        })
+    };
+    parse_writes(sql, arguments)?
+        .into_iter()
+        .map(bind)
+        .collect()
 }
 
 impl<'a> Binder<'a> {
+    fn new(
+        name: &str,
+        alias: &'a str,
+        mut scope: Scope<'a>,
+        subqueries: &'a mut Vec<Subquery>,
+    ) -> Result<Self, Error> {
+        scope.add(alias, scope.catalog.find_table(name, scope.viewer)?)?;
+        let table = scope.sources[0].table;
+        if table.kind == TableKind::Events {
+            return Err(bad_query(format!(
+                "`{name}` has events, which are not stored"
+            )));
+        }
+        let terms = compute::Binder::new(scope);
+        Ok(Self {
+            table,
+            terms,
+            subqueries,
+        })
+    }
+
     fn effect(&mut self, change: &Change, has_arguments: bool) -> Result<Effect, Error> {
         Ok(match change {
             Change::Insert(names, rows) => {
@@ -150,19 +167,8 @@ impl<'a> Binder<'a> {
         Ok(places)
     }
 
-    fn place(&self, ColumnName { table, column }: &ColumnName) -> Result<u16, Error> {
-        let own = &self.table.name;
-        if let Some(other) = table.as_ref().filter(|it| *it != own) {
-            return Err(bad_query(format!(
-                "a write to `{own}` cannot read `{other:.64}`"
-            )));
-        }
-        self.table.column_place(column).ok_or_else(|| {
-            let names = Vec::from_iter(self.table.columns.iter().map(|it| &*it.name)).join(", ");
-            bad_query(format!(
-                "`{own}` has no column `{column:.64}`; try one of: {names}"
-            ))
-        })
+    fn place(&self, name: &ColumnName) -> Result<u16, Error> {
+        self.terms.scope.column(name).map(|it| it.place)
     }
 
     fn column(&self, place: u16) -> &'a Field {

@@ -10,9 +10,7 @@ use reprise_types::write::{Expression, Operation, Search};
 use reprise_types::{Bytes, Error, Index, IndexId, row};
 
 use super::Binder;
-use crate::bad_query;
-use crate::plan::{is_comparable, without_option};
-use crate::sql::{Comparison, Condition, Literal, Operand};
+use crate::sql::{Comparison, Condition, Operand};
 
 type Ranges = Vec<[Bound<Bytes>; 2]>;
 
@@ -25,101 +23,72 @@ struct Constraint {
 
 impl Binder<'_> {
     pub(super) fn search(&mut self, condition: Option<&Condition>) -> Result<Search, Error> {
-        let operations = condition.map(|it| self.condition(it)).transpose()?;
-        let tests = condition.into_iter().flat_map(Condition::conjuncts);
-        let constraints = Vec::from_iter(tests.filter_map(|it| self.constraint(it)));
+        let (mut operations, mut constraints, mut keyed) = (Vec::new(), Vec::new(), None);
+        for (number, test) in condition
+            .into_iter()
+            .flat_map(Condition::conjuncts)
+            .enumerate()
+        {
+            let term = self.terms.condition(test)?;
+            let compiled = self.compile(term)?;
+            constraints.extend(self.constraint(test, &compiled));
+            if let [Operation::Column(place), Operation::Among(subquery)]
+            | [
+                Operation::Column(place),
+                Operation::First(subquery),
+                Operation::Compare([false, true, false]),
+            ] = compiled[..]
+            {
+                let index = self
+                    .table
+                    .indexes
+                    .iter()
+                    .position(|it| it.columns[0] == place);
+                keyed = keyed.or(index.map(|it| (IndexId(it as _), subquery)));
+            }
+            operations.extend(compiled);
+            operations.extend((number > 0).then_some(Operation::And));
+        }
+        operations.extend(condition.is_none().then_some(Operation::Bool(true)));
+
         let indexes = (0..).map(IndexId).zip(&self.table.indexes);
         let ways = indexes.map(|(id, index)| (id, ranges(index, &constraints)));
-        let (index, (_, ranges)) = ways
+        let (index, (merit, ranges)) = ways
             .min_by_key(|(_, (merit, _))| Reverse(*merit))
             .expect("a stored table has a primary key");
+        // An equality with a constant is likely to find fewer rows than a subquery does.
+        let keyed = keyed.filter(|_| merit < 3);
         Ok(Search {
-            index,
+            index: keyed.map_or(index, |it| it.0),
             ranges,
-            condition: operations.unwrap_or_else(|| vec![Operation::Bool(true)]),
+            keys_from: keyed.map(|it| it.1),
+            condition: operations,
         })
     }
 
-    fn condition(&mut self, condition: &Condition) -> Result<Vec<Operation>, Error> {
-        match condition {
-            Condition::And(parts) => {
-                chain(parts.iter().map(|it| self.condition(it)), &Operation::And)
-            }
-            Condition::Or(parts) => {
-                chain(parts.iter().map(|it| self.condition(it)), &Operation::Or)
-            }
-            Condition::Not(inner) => Ok([self.condition(inner)?, vec![Operation::Not]].concat()),
-            Condition::Compare(left, comparison, right) => {
-                self.comparison(left, *comparison, right)
-            }
-            Condition::In(subject, list) => {
-                let equals = |it: &Literal| {
-                    self.comparison(subject, Comparison::Equal, &Operand::Literal(it.clone()))
-                };
-                chain(list.iter().map(equals), &Operation::Or)
-            }
-            Condition::IsNull(Operand::Column(name)) => Ok(vec![
-                Operation::Column(self.place(name)?),
-                Operation::IsNull,
-            ]),
-            Condition::IsNull(_) | Condition::InSubquery(..) | Condition::Like(..) => {
-                Err(unsupported())
-            }
-        }
-    }
-
-    fn comparison(
-        &mut self,
-        left: &Operand,
-        comparison: Comparison,
-        right: &Operand,
-    ) -> Result<Vec<Operation>, Error> {
-        let (place, other) = match (left, right) {
-            (Operand::Literal(_), Operand::Column(_)) => {
-                return self.comparison(right, comparison.mirrored(), left);
-            }
-            (Operand::Column(name), Operand::Literal(literal)) => {
-                let place = self.place(name)?;
-                (place, self.compared(literal, place)?)
-            }
-            (Operand::Column(left), Operand::Column(right)) => {
-                let places = [self.place(left)?, self.place(right)?];
-                let [first, second] = places.map(|it| self.column(it));
-                if !is_comparable(&first.ty)
-                    || without_option(&first.ty) != without_option(&second.ty)
-                {
-                    return Err(bad_query(format!(
-                        "`{}` cannot be compared with `{}`",
-                        first.name, second.name
-                    )));
-                }
-                (places[0], Operation::Column(places[1]))
-            }
-            _ => return Err(unsupported()),
-        };
-        Ok(vec![
-            Operation::Column(place),
-            other,
-            comparison.operation(),
-        ])
-    }
-
-    fn constraint(&mut self, test: &Condition) -> Option<Constraint> {
+    /// Takes a test with its operations, among which are its constants.
+    fn constraint(&self, test: &Condition, operations: &[Operation]) -> Option<Constraint> {
         use Operand::{Column, Literal};
 
-        let (name, comparison, literals) = match test {
-            Condition::Compare(Column(name), comparison, Literal(it)) => {
-                (name, *comparison, std::slice::from_ref(it))
+        let (name, comparison) = match test {
+            Condition::Compare(Column(name), comparison, Literal(_)) => (name, *comparison),
+            Condition::Compare(Literal(_), comparison, Column(name)) => {
+                (name, comparison.mirrored())
             }
-            Condition::Compare(Literal(it), comparison, Column(name)) => {
-                (name, comparison.mirrored(), std::slice::from_ref(it))
-            }
-            Condition::In(Column(name), list) => (name, Comparison::Equal, &list[..]),
+            Condition::In(Column(name), _) => (name, Comparison::Equal),
             _ => return None,
         };
-        let place = self.place(name).ok()?;
-        let keys = literals
-            .iter()
+        let place = self
+            .place(name)
+            .ok()
+            .filter(|&it| self.column(it).ty.is_indexable())?;
+        let constants = operations.iter().filter(|it| {
+            !matches!(
+                it,
+                Operation::Column(_) | Operation::Compare(_) | Operation::Or
+            )
+        });
+        let keys = constants
             .map(|it| self.key(it, place))
             .collect::<Option<_>>()?;
         Some(Constraint {
@@ -130,15 +99,10 @@ impl Binder<'_> {
     }
 
     /// A constant as an index has it, unless the column cannot hold it.
-    fn key(&mut self, literal: &Literal, place: u16) -> Option<Vec<u8>> {
-        let (ty, constant) = (
-            &self.column(place).ty,
-            [self.compared(literal, place).ok()?],
-        );
-        let (mut packed, mut key) = (Vec::new(), Vec::new());
-        Expression::new(&constant, &self.table.columns)
-            .and_then(|it| it.pack(&[], ty, &mut packed))
-            .ok()?;
+    fn key(&self, constant: &Operation, place: u16) -> Option<Vec<u8>> {
+        let (ty, mut packed, mut key) = (&self.column(place).ty, Vec::new(), Vec::new());
+        let expression = Expression::new(std::slice::from_ref(constant), &[]).ok()?;
+        expression.pack(&[], ty, &mut packed).ok()?;
         row::write_key_part(&mut key, ty, &packed);
         Some(key)
     }
@@ -187,23 +151,5 @@ fn ranges(index: &Index, constraints: &[Constraint]) -> (usize, Ranges) {
     (
         merit + ends.iter().flatten().count(),
         prefixes.iter().map(range).collect(),
-    )
-}
-
-fn chain(
-    parts: impl Iterator<Item = Result<Vec<Operation>, Error>>,
-    operator: &Operation,
-) -> Result<Vec<Operation>, Error> {
-    let mut operations = Vec::new();
-    for (number, part) in parts.enumerate() {
-        operations.extend(part?);
-        operations.extend((number > 0).then(|| operator.clone()));
-    }
-    Ok(operations)
-}
-
-fn unsupported() -> Error {
-    bad_query(
-        "a write's WHERE tests its table's columns, with no LIKE or subquery; SELECT the keys first, and list them after IN",
     )
 }

@@ -1,4 +1,4 @@
-//! The values that a write stores, and the constants that it compares with.
+//! The values that a write stores.
 
 use reprise_types::write::Operation;
 use reprise_types::{Error, Field, Type, json};
@@ -6,7 +6,8 @@ use serde_json::Value as Json;
 
 use super::Binder;
 use crate::bad_query;
-use crate::plan::{check_literal, compared_float, integer_range, whole_number, without_option};
+use crate::compute::{is_float, is_integer};
+use crate::plan::{check_literal, whole_number, without_option};
 use crate::sql::{Formula, Literal, Piece};
 
 impl Binder<'_> {
@@ -19,27 +20,50 @@ impl Binder<'_> {
     ) -> Result<Vec<Operation>, Error> {
         let Field { name, ty } = self.column(place);
         let refuse = |problem: &str| bad_query(format!("`{name}` is of type {ty}, {problem}"));
+        let fits = |source: &Type| are_alike(source, ty) || (is_integer(source) && is_float(ty));
+        if !has_row
+            && formula
+                .iter()
+                .any(|it| matches!(it, Piece::Column(_) | Piece::Subquery(_)))
+        {
+            return Err(bad_query(
+                "a new row cannot read a column or a subquery; write text in single quotes",
+            ));
+        }
+        // In plain arithmetic the constants take the column's type, so that `1 / 2` stores a half in a float.
+        let is_plain = |piece: &Piece| match piece {
+            Piece::Column(name) => self.place(name).is_ok(),
+            _ => matches!(piece, Piece::Null | Piece::Literal(_) | Piece::Operator(_)),
+        };
+        if !formula.iter().all(is_plain) {
+            let term = self.terms.term(formula)?;
+            return match fits(&term.field.ty) {
+                true => self.compile(term),
+                false => Err(refuse(&format!(
+                    "and its new value is of type {}",
+                    term.field.ty
+                ))),
+            };
+        }
         if formula.len() > 1 && !is_integer(ty) && !is_float(ty) {
             return Err(refuse("and arithmetic is only for numbers"));
         }
         let bind = |piece: &Piece| match piece {
             Piece::Null if matches!(ty, Type::Option(_)) => Ok(Operation::Null),
             Piece::Null => Err(refuse("which cannot be null")),
-            Piece::Field(_) | Piece::Total(_) => Err(bad_query(
-                "a write cannot read a struct's fields, or totals",
-            )),
+            Piece::Field(_) | Piece::Total(_) | Piece::Subquery(_) | Piece::Coalesce => {
+                unreachable!("it is plain")
+            }
             Piece::Operator(operator) => Ok(Operation::Arithmetic(*operator)),
-            Piece::Column(_) if !has_row => Err(bad_query(
-                "a new row cannot read a column; write text in single quotes",
-            )),
             Piece::Column(other) => {
                 let from = self.place(other)?;
-                let source = &self.column(from).ty;
-                let fits = are_alike(source, ty) || (is_integer(source) && is_float(ty));
-                fits.then_some(Operation::Column(from))
+                fits(&self.column(from).ty)
+                    .then_some(Operation::Column(from))
                     .ok_or_else(|| refuse(&format!("and `{}` is not", other.column)))
             }
-            Piece::Literal(literal) if self.awaits_argument(literal, ty) => Ok(Operation::Null),
+            Piece::Literal(literal) if self.terms.awaits_argument(literal, ty) => {
+                Ok(Operation::Null)
+            }
             Piece::Literal(literal) => {
                 let bound = match formula.len() {
                     1 => self.stored(literal, place),
@@ -49,37 +73,6 @@ impl Binder<'_> {
             }
         };
         formula.iter().map(bind).collect()
-    }
-
-    /// Binds a constant that the column at `place` is compared with, to mean what it does in a query.
-    pub(super) fn compared(&mut self, literal: &Literal, place: u16) -> Result<Operation, Error> {
-        let column = self.column(place);
-        check_literal(literal, column)?;
-        if self.awaits_argument(literal, &column.ty) {
-            return Ok(Operation::Null);
-        }
-        let text = text_of(literal).unwrap_or_default();
-        let bound = match without_option(&column.ty) {
-            Type::Enum(variants) => variants
-                .iter()
-                .position(|it| it.name == text)
-                .map(|tag| Operation::Variant(tag as u8)),
-            ty if is_float(ty) => {
-                compared_float(literal, text, ty).map(|it| Operation::Float(it.to_bits()))
-            }
-            ty if is_integer(ty) => whole_number(text).map(Operation::Integer),
-            _ => self.stored(literal, place).ok(),
-        };
-        bound.ok_or_else(|| bad_query(format!("`{}` cannot hold {literal}", column.name)))
-    }
-
-    /// Notes the type of a parameter, if its argument has yet to come.
-    fn awaits_argument(&mut self, literal: &Literal, ty: &Type) -> bool {
-        let Literal::Parameter(place, None) = *literal else {
-            return false;
-        };
-        self.parameters.insert(place, without_option(ty).clone());
-        true
     }
 
     /// A list, a struct or a variant with a payload is written as JSON, in quotes.
@@ -94,7 +87,7 @@ impl Binder<'_> {
                 check_literal(literal, self.column(place)).map_err(|_| mismatch())?;
                 text.starts_with(['t', 'T', '1']).into()
             }
-            (Type::Identity, Caller) => self.author.to_string().into(),
+            (Type::Identity, Caller) => self.terms.scope.viewer.to_string().into(),
             (Type::Bytes | Type::Identity, Hex(text)) | (Type::F32 | Type::F64, Number(text)) => {
                 text.as_str().into()
             }
@@ -143,12 +136,4 @@ fn are_alike(left: &Type, right: &Type) -> bool {
     without_option(left) == without_option(right)
         || (is_integer(left) && is_integer(right))
         || (is_float(left) && is_float(right))
-}
-
-fn is_integer(ty: &Type) -> bool {
-    integer_range(without_option(ty)).is_some()
-}
-
-fn is_float(ty: &Type) -> bool {
-    matches!(without_option(ty), Type::F32 | Type::F64)
 }

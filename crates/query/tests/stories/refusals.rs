@@ -13,19 +13,21 @@ const ONE_OFF: &str = "
     SELECT * FROM avatars                                    => try one of: location, avatar, item, whisper
     SELECT nam FROM avatar                                   => try one of: entity, name
     SELECT avatar.name FROM avatar a                         => goes by that alone
-    SELECT DISTINCT name FROM avatar                         => use GROUP BY
+    SELECT DISTINCT name FROM avatar                         => an administrator's one-off query
     SELECT x FROM location GROUP BY chunk                    => put it in GROUP BY
-    SELECT x FROM location GROUP BY x HAVING x > 1           => groups cannot be filtered
+    SELECT x FROM location GROUP BY x HAVING x > 1           => an administrator's one-off query
     SELECT chunk, COUNT(*) FROM location                     => put it in GROUP BY
-    SELECT COUNT(DISTINCT chunk) FROM location               => use GROUP BY
+    SELECT COUNT(DISTINCT chunk) FROM location               => an administrator's one-off query
     SELECT COUNT(*) FILTER (WHERE x = 1) FROM location       => expected FROM
     SELECT COUNT(*) FROM location ORDER BY x                 => put it in GROUP BY
-    SELECT AVG(x) FROM location                              => the only functions are COUNT, SUM
+    SELECT AVG(x) FROM location                              => an administrator's one-off query
+    SELECT ABS(x) FROM location                              => the only functions are COUNT, SUM
     SELECT x + 1 FROM location                               => no arithmetic
     SELECT SUM(name) FROM avatar                             => SUM needs a number
     SELECT x, y AS x FROM location                           => rename one with AS
     SELECT * FROM avatar, location                           => write JOIN
-    SELECT name FROM avatar LEFT JOIN location ON x = 1      => the only join is
+    SELECT name FROM avatar LEFT JOIN location ON x = 1      => an administrator's one-off query
+    SELECT name FROM avatar FULL JOIN location ON x = 1      => the only joins are
     SELECT name FROM avatar ANTI JOIN location ON x = 1      => found `ANTI`
     SELECT name FROM avatar JOIN location ON x = 1           => an equality with an indexed column
     SELECT name FROM avatar JOIN location ON entity = 1      => say which
@@ -34,7 +36,7 @@ const ONE_OFF: &str = "
     SELECT * FROM avatar UNION SELECT * FROM avatar          => cannot be combined
     SELECT * FROM avatar; SELECT * FROM avatar               => expected the end of the query
     SELECT * FROM avatar FOR UPDATE                          => expected the end of the query
-    SELECT * FROM avatar WHERE entity IN (SELECT 1)          => expected a column
+    SELECT * FROM avatar WHERE entity IN (SELECT 1)          => expected FROM
     SELECT * FROM avatar WHERE EXISTS (SELECT * FROM item)   => column IN (SELECT
     SELECT * FROM item WHERE id IN (SELECT * FROM avatar)    => selects one column
     SELECT * FROM item WHERE id IN (SELECT x FROM location)  => same simple type

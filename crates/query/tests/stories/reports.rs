@@ -91,9 +91,34 @@ fn an_administrator_can_compute_and_a_player_cannot() {
 }
 
 #[test]
+fn conditions_compute_and_outer_joins_keep_rows_with_no_partner() {
+    let cases = r#"
+        SELECT id FROM sale WHERE (price + id) * 2 > 25 AND NOT (lot.count = 2) => [[3]]
+        SELECT id FROM public.sale WHERE 1 = 1 AND public.sale.id % 2 = '0'::int AND (item LIKE 'g%') => [[4]]
+        SELECT id FROM sale WHERE price > (SELECT AVG(price) FROM sale) => [[2]]
+        SELECT id FROM sale WHERE id + 9 NOT IN (SELECT price FROM sale) => []
+        SELECT id FROM sale WHERE id + 9 IN (SELECT price FROM sale) => [[1]]
+        SELECT id / 2::float, * FROM sale LIMIT 1 => [[0.5, 1, "ore", 10, {"count": 1, "at": {"x": 0.5}}, -1]]
+        SELECT item FROM sale GROUP BY 1 HAVING item LIKE '_re' OR SUM(price) > 99 => [["ore"]]
+        SELECT id % 2 + 1, COUNT(*) FROM sale GROUP BY id % 2 => [[1, 2], [2, 2]]
+        SELECT DATE_TRUNC('week', time) / 86400000000 FROM sale LIMIT 2 => [[-3], [-3]]
+        SELECT a.id, b.lot.count FROM sale a LEFT JOIN sale b ON b.id = a.id AND b.item = 'gem' => [[1, null], [2, null], [3, 3], [4, 4]]
+        SELECT a.id FROM sale a LEFT OUTER JOIN sale b ON b.price = a.price AND b.id <> a.id WHERE b.id IS NULL => [[2], [4]]
+        SELECT a.id, COUNT(b.id), COALESCE(SUM(b.price), 0) FROM sale a LEFT JOIN sale b ON b.price = a.price GROUP BY 1 => [[1, 2, 20], [2, 1, 15], [3, 2, 20], [4, 0, 0]]
+        SELECT c.id FROM sale a LEFT JOIN sale b ON b.id = a.id AND b.id > 3 JOIN sale c ON c.item = b.item => [[3], [4]]"#;
+    for (sql, rows) in cases.lines().filter_map(|it| it.split_once("=>")) {
+        assert_eq!(ask(sql, Identity::OWNER), Ok(rows.parse().unwrap()), "{sql}");
+        assert!(ask(sql, ANN).is_err(), "{sql}");
+    }
+}
+
+#[test]
 fn a_report_that_makes_no_sense_is_refused() {
     for (sql, problem) in [
         ("SELECT id / (id - 2) FROM sale", "divides by zero"),
+        ("SELECT AVG(price) FROM sale GROUP item", "expected BY"),
+        ("SELECT id FROM sale WHERE SUM(id) > 1", "or in WHERE"),
+        ("SELECT a.id FROM sale a LEFT JOIN sale b ON b.id > a.id", "needs an equality"),
         ("SELECT AVG(item) FROM sale", "needs a number"),
         ("SELECT item, AVG(price) FROM sale", "put it in GROUP BY"),
         ("SELECT AVG(SUM(price)) FROM sale", "inside another"),

@@ -84,7 +84,7 @@ fn a_write_and_a_query_agree_on_every_condition() {
     let tests = "id = 7; id < 300; id > -1; id = 999; 9 >= id; id IN (3, 3, 200, 5); id IN (1, 999); \
         id BETWEEN 50 AND 20; n >= n; n IS NULL; n < 7; n >= 0; n <> 0; n = -1; n NOT IN (0, 7); n IN (0, 7); \
         name = 'a'; name > ''; name <= 'a'; name IN ('', 'ab'); ratio = 0.1; ratio = 0; ratio < 16777217; \
-        ratio = 16777217; ratio = 'NaN'; ratio > 1e39; kind = 'B'; kind <> 'A'";
+        ratio = 16777217; ratio = 'NaN'; ratio > 1e39; kind = 'B'; kind <> 'A'; name LIKE 'a_'; name NOT LIKE '%b'; id % 3 = n";
     let game = game();
     for (left, right) in tests
         .split(';')

@@ -1,11 +1,13 @@
 //! Runs an administrator's `INSERT`, `UPDATE` and `DELETE`. Rows are found and changed inside the
 //! transaction, so `gold = gold + 5` loses no player's purchase.
 
-use reprise_store::{Direction, KeyRange, Store};
-use reprise_types::write::{Effect, Expression, Operation, Search, Statement, Write};
+use reprise_store::{Direction, KeyRange, Store, Tables};
+use reprise_types::write::{
+    self, Effect, Expression, Found, Operation, Search, Statement, Subquery, Write,
+};
 use reprise_types::{
-    Answer, Bytes, Data, Error, ErrorCode, IndexId, Outcome, Revision, Signature, Table, TableId,
-    TableKind, probe, row,
+    Answer, Bytes, Data, Error, ErrorCode, IndexId, Outcome, Revision, Schema, Signature, Table,
+    TableId, TableKind, probe, row,
 };
 
 use super::{Game, Rules, never_runs, unpublished};
@@ -16,6 +18,8 @@ use crate::limits::{MAX_WRITE_SEARCH, MAX_WRITTEN_BYTES, MAX_WRITTEN_ROWS};
 /// Evaluating this many operations, on a row of this size, counts as looking at one more row.
 const OPERATIONS_PER_ROW: usize = 8;
 const BYTES_PER_ROW: usize = 256;
+/// What it takes to sort one of the rows that a subquery has found.
+const SORTING_OPERATIONS: usize = 16;
 
 impl Game {
     pub(crate) fn write(&mut self, write: &Write, clock: &Clock, out: &mut Output) -> Answer {
@@ -46,21 +50,24 @@ impl Game {
         let (schema, mut spent, mut counts) =
             (self.tables().schema().clone(), Spent::default(), Vec::new());
         for Statement {
-            table: name,
+            table,
             signature,
+            subqueries,
             effect,
         } in statements
         {
-            let table = schema.table_id(name).map(|id| (id, schema.table(id)));
-            let (id, table) = table
-                .filter(|(_, it)| {
-                    it.kind != TableKind::Events && Signature::of_table(it) == *signature
-                })
-                .ok_or_else(|| {
-                    ErrorCode::Unavailable
-                        .because(format!("an upgrade has just changed `{name}`; try again"))
-                })?;
+            let (id, table) = planned_table(&schema, table, *signature)?;
+            let mut found = Vec::new();
+            for subquery in subqueries {
+                found.push(run_subquery(
+                    subquery,
+                    self.store.tables(),
+                    &found,
+                    &mut spent,
+                )?);
+            }
             let mut writer = Writer {
+                found: &found,
                 store: &mut self.store,
                 id,
                 table,
@@ -72,6 +79,118 @@ impl Game {
             .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
         Ok(counts)
     }
+}
+
+fn planned_table<'a>(
+    schema: &'a Schema,
+    name: &str,
+    signature: Signature,
+) -> Result<(TableId, &'a Table), Error> {
+    let table = schema.table_id(name).map(|id| (id, schema.table(id)));
+    table
+        .filter(|(_, it)| it.kind != TableKind::Events && Signature::of_table(it) == signature)
+        .ok_or_else(|| {
+            ErrorCode::Unavailable
+                .because(format!("an upgrade has just changed `{name}`; try again"))
+        })
+}
+
+/// The rows that it finds do not count as changed, but it may find only as many as a write may change.
+fn run_subquery(
+    subquery: &Subquery,
+    tables: &Tables,
+    earlier: &[Found],
+    spent: &mut Spent,
+) -> Result<Found, Error> {
+    let (id, table) = planned_table(tables.schema(), &subquery.table, subquery.signature)?;
+    let mut own = Spent {
+        search: spent.search,
+        ..Spent::default()
+    };
+    let rows = find(&subquery.search, (tables, id), earlier, &mut own)?;
+    spent.search = own.search;
+
+    let formulas = subquery
+        .order
+        .iter()
+        .map(|it| &it.0)
+        .chain([&subquery.value]);
+    let expressions = formulas
+        .clone()
+        .map(|it| Expression::given(it, &table.columns, earlier));
+    let expressions = expressions
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(refusal)?;
+    let operations = SORTING_OPERATIONS + formulas.map(Vec::len).sum::<usize>();
+    let mut evaluated = Vec::with_capacity(rows.len());
+    for row in rows {
+        spent.evaluate(operations, row)?;
+        let values = expressions.iter().map(|it| it.evaluate(row));
+        evaluated.push(values.collect::<Result<Vec<_>, _>>().map_err(refusal)?);
+    }
+    evaluated.sort_by(|left, right| {
+        let mut orderings = subquery
+            .order
+            .iter()
+            .enumerate()
+            .map(|(place, key)| match key.1 {
+                true => write::order(&right[place], &left[place]),
+                false => write::order(&left[place], &right[place]),
+            });
+        orderings
+            .find(|it| it.is_ne())
+            .unwrap_or(std::cmp::Ordering::Equal)
+    });
+    let values = evaluated
+        .into_iter()
+        .filter_map(|mut it| Some(it.pop()?.into_owned()));
+    Ok(Found::new(values.take(subquery.limit as usize).collect()))
+}
+
+fn find<'a>(
+    search: &Search,
+    (tables, id): (&'a Tables, TableId),
+    subqueries: &[Found],
+    spent: &mut Spent,
+) -> Result<Vec<&'a [u8]>, Error> {
+    let table = tables.schema().table(id);
+    let index = table.indexes.get(usize::from(search.index.0));
+    let index = index.ok_or_else(|| refusal("there is no such index"))?;
+    let ranges: Vec<_> = match search
+        .keys_from
+        .and_then(|it| subqueries.get(usize::from(it)))
+    {
+        Some(found) => {
+            let keys = found.keys(&table.columns[usize::from(index.columns[0])].ty);
+            keys.iter().map(|it| KeyRange::prefix(it)).collect()
+        }
+        None => {
+            let ends = search
+                .ranges
+                .iter()
+                .map(|it| it.each_ref().map(|end| end.as_ref().map(|it| &it[..])));
+            ends.map(|[lower, upper]| KeyRange::new(lower, upper))
+                .collect()
+        }
+    };
+
+    let condition =
+        Expression::given(&search.condition, &table.columns, subqueries).map_err(refusal)?;
+    let weight = |it: &Operation| match it {
+        Operation::Like(_) | Operation::Among(_) => OPERATIONS_PER_ROW / 2,
+        _ => 1,
+    };
+    let (operations, mut found) = (search.condition.iter().map(weight).sum(), Vec::new());
+    for range in &ranges {
+        for row in tables.scan(id, search.index, range, Direction::Forward) {
+            spent.evaluate(operations, row)?;
+            if condition.holds(row).map_err(refusal)? {
+                spent.hold(1, row)?;
+                found.push(row);
+            }
+        }
+    }
+    Ok(found)
 }
 
 /// What a transaction has used so far. Players wait while it runs, so each of these has a limit.
@@ -99,7 +218,7 @@ impl Spent {
         (self.rows, self.bytes) = (self.rows + rows, self.bytes + row.len());
         let advice = || {
             format!(
-                "a write may change {MAX_WRITTEN_ROWS} rows, of {MAX_WRITTEN_BYTES} bytes in all; take a range of keys at a time"
+                "a write or its subquery may match {MAX_WRITTEN_ROWS} rows, of {MAX_WRITTEN_BYTES} bytes in all; take a range of keys at a time"
             )
         };
         let fits = self.rows <= MAX_WRITTEN_ROWS && self.bytes <= MAX_WRITTEN_BYTES;
@@ -113,6 +232,7 @@ struct Writer<'a> {
     store: &'a mut Store,
     id: TableId,
     table: &'a Table,
+    found: &'a [Found],
     spent: &'a mut Spent,
 }
 
@@ -141,29 +261,13 @@ impl Writer<'_> {
     }
 
     fn find(&mut self, search: &Search) -> Result<Vec<Bytes>, Error> {
-        if usize::from(search.index.0) >= self.table.indexes.len() {
-            return Err(refusal("there is no such index"));
-        }
-        let condition = Expression::new(&search.condition, &self.table.columns).map_err(refusal)?;
-        let mut found = Vec::new();
-        for [lower, upper] in &search.ranges {
-            let range = KeyRange::new(
-                lower.as_ref().map(|it| &it[..]),
-                upper.as_ref().map(|it| &it[..]),
-            );
-            for row in self
-                .store
-                .tables()
-                .scan(self.id, search.index, &range, Direction::Forward)
-            {
-                self.spent.evaluate(search.condition.len(), row)?;
-                if condition.holds(row).map_err(refusal)? {
-                    self.spent.hold(1, row)?;
-                    found.push(Bytes::copy_from_slice(row));
-                }
-            }
-        }
-        Ok(found)
+        let rows = find(
+            search,
+            (self.store.tables(), self.id),
+            self.found,
+            self.spent,
+        )?;
+        Ok(rows.into_iter().map(Bytes::copy_from_slice).collect())
     }
 
     /// Rows whose unique values change are all taken out before any is put back, so that `slot = slot + 1`
@@ -177,7 +281,7 @@ impl Writer<'_> {
         for (place, operations) in assignments {
             expressions.push((
                 *place,
-                Expression::new(operations, &table.columns).map_err(refusal)?,
+                Expression::given(operations, &table.columns, self.found).map_err(refusal)?,
             ));
         }
         let operations = assignments.iter().map(|it| it.1.len()).sum();

@@ -1,210 +1,311 @@
-//! Gives a report's formulas their types, and divides them between each row and each group.
+//! Divides a report between the ordinary planner, each row that it finds, and each group.
 
-use reprise_types::write::{Arithmetic, Operation};
-use reprise_types::{Error, Field, Type};
+use reprise_types::limits::MAX_COLUMNS;
+use reprise_types::write::Operation;
+use reprise_types::{Error, Field, IndexId};
 
+use super::matches::{Inputs, Join, Test};
 use super::{Computed, Report};
 use crate::bad_query;
-use crate::plan::{Column, Scope, SortKey, check_order, integer_range, without_option};
-use crate::sql::{Aggregate, ColumnName, Formula, Function, Literal, Piece, ReportSyntax};
-
-#[derive(Clone, PartialEq)]
-enum Node {
-    Constant(Operation),
-    /// A column, the places of any fields within it, and the type of that.
-    Input(Column, Vec<u16>, Type),
-    Apply(Operation, Box<[Node; 2]>),
-    /// With its argument, and its own type.
-    Total(Aggregate, Box<Term>, Type),
-}
-
-/// A formula with its usual name and its type.
-#[derive(Clone, PartialEq)]
-struct Term {
-    node: Node,
-    field: Field,
-}
+use crate::compute::{self, Step, Term, optional};
+use crate::limits::MAX_REPORT_TERMS;
+use crate::plan::{Column, Scope, SortKey, is_comparable, without_option};
+use crate::sql::{self, ColumnName, Comparison, Condition, Item, Literal, Operand, Piece, Select};
 
 struct Binder<'a> {
-    scope: &'a Scope<'a>,
+    terms: compute::Binder<'a>,
     report: Report,
     /// A group's keys, and then its totals.
-    grouped: Vec<Node>,
+    grouped: Vec<Vec<Step>>,
 }
 
 impl Report {
-    pub(crate) fn bind<'a>(syntax: &ReportSyntax, scope: &'a Scope<'a>) -> Result<Self, Error> {
-        syntax.check_size()?;
-        let report = Self {
-            selected: syntax.items.len(),
-            is_distinct: syntax.is_distinct,
-            ..Self::default()
-        };
+    /// Also returns the ordinary query that finds its rows, which selects nothing.
+    pub(crate) fn bind<'a>(select: &'a Select, scope: Scope<'a>) -> Result<(Self, Select), Error> {
         let mut binder = Binder {
-            scope,
-            report,
+            terms: compute::Binder::new(scope),
+            report: Self {
+                is_distinct: select.is_distinct,
+                ..Self::default()
+            },
             grouped: Vec::new(),
         };
-        let items = binder.items(syntax)?;
-        if !syntax.groups.is_empty()
-            || !syntax.having.is_empty()
-            || syntax.pieces().any(|it| matches!(it, Piece::Total(_)))
-        {
-            binder.group(syntax, &items)?;
+        let source = binder.source(select)?;
+        let items = binder.items(select)?;
+        if select.is_grouped() {
+            binder.group(select, &items)?;
         }
         items.iter().try_for_each(|it| binder.output(it))?;
-        for (formula, is_descending) in &syntax.order {
-            let term = item_named(formula, &items).map_or_else(|| binder.term(formula), Ok)?;
-            if syntax.is_distinct && !items.iter().any(|it| it.node == term.node) {
+        for order in &select.order {
+            let term =
+                item_named(&order.term, &items).map_or_else(|| binder.varying(&order.term), Ok)?;
+            if select.is_distinct && !items.iter().any(|it| it.steps == term.steps) {
                 return Err(bad_query("with DISTINCT, sort only by what is selected"));
             }
-            let place = binder.report.outputs.fields.len() as u16;
-            binder.report.order.push(SortKey::new(
-                Column { side: 0, place },
-                &varying(&term)?.field,
-                *is_descending,
-            )?);
+            let column = Column {
+                side: 0,
+                place: binder.report.outputs.fields.len() as u16,
+            };
+            binder
+                .report
+                .order
+                .push(SortKey::new(column, &term.field, order.is_descending)?);
             binder.output(&term)?;
         }
-        Ok(binder.report)
+
+        let report = Self {
+            selected: items.len(),
+            subqueries: binder.terms.subqueries.into_iter().map(|it| it.1).collect(),
+            ..binder.report
+        };
+        Ok((report, source))
     }
 }
 
-impl Binder<'_> {
-    fn items(&self, syntax: &ReportSyntax) -> Result<Vec<Term>, Error> {
+impl<'a> Binder<'a> {
+    /// The ordinary planner gets the tables before any `LEFT JOIN`, and what it can test of them, so indexes serve as usual.
+    fn source(&mut self, select: &'a Select) -> Result<Select, Error> {
+        let scope = &mut self.terms.scope;
+        for (from, is_outer) in select.tables.iter().zip(&mut self.terms.is_outer) {
+            scope.add(
+                from.name(),
+                scope.catalog.find_table(&from.table, scope.viewer)?,
+            )?;
+            *is_outer = from.outer.is_some();
+        }
+        scope.check_stored()?;
+        let inner = select
+            .tables
+            .iter()
+            .take_while(|it| it.outer.is_none())
+            .count();
+        let is_inner = |name: &ColumnName| scope.column(name).is_ok_and(|it| it.side < inner);
+        let conjuncts = select.conditions.iter().flat_map(Condition::conjuncts);
+        let (ordinary, rest): (Vec<_>, Vec<_>) =
+            conjuncts.partition(|it| it.is_ordinary(&is_inner));
+
+        for (side, from) in select.tables.iter().enumerate().skip(inner) {
+            let join = self.join(side, from.outer.as_ref(), &rest)?;
+            self.report.joins.push(join);
+        }
+        self.report.filter = (!rest.is_empty()).then(|| self.test(&rest)).transpose()?;
+        Ok(Select {
+            is_explained: select.is_explained,
+            tables: select.tables[..inner].to_vec(),
+            conditions: ordinary.into_iter().cloned().collect(),
+            limit: select.limit,
+            offset: select.offset,
+            ..Select::default()
+        })
+    }
+
+    fn join(
+        &mut self,
+        side: usize,
+        outer: Option<&Condition>,
+        rest: &[&Condition],
+    ) -> Result<Join, Error> {
+        let on = outer.map(|it| self.test(&[it])).transpose()?;
+        if on
+            .iter()
+            .flat_map(|it| &it.inputs.columns)
+            .any(|it| it.side > side)
+        {
+            return Err(bad_query("the ON of a LEFT JOIN cannot read a later table"));
+        }
+        let (scope, source) = (&self.terms.scope, &self.terms.scope.sources[side]);
+        let way = |test: &&Condition| {
+            let Condition::Compare(
+                Operand::Column(left),
+                Comparison::Equal,
+                Operand::Column(right),
+            ) = test
+            else {
+                return None;
+            };
+            let mut columns = [scope.column(left).ok()?, scope.column(right).ok()?];
+            columns.sort_by_key(|it| it.side);
+            let ([link, key], [one, other]) = (
+                columns,
+                columns.map(|it| without_option(&scope.field(it).ty)),
+            );
+            let index = source
+                .table
+                .indexes
+                .iter()
+                .position(|it| it.columns[0] == key.place);
+            let is_link =
+                key.side == side && link.side < side && one == other && is_comparable(one);
+            is_link.then_some((key, link, index.map(|it| IndexId(it as _))))
+        };
+        let tests = outer.map_or_else(|| rest.to_vec(), Condition::conjuncts);
+        let (key, link, index) = tests.iter().filter_map(way).min_by_key(|it| it.2.is_none()).ok_or_else(|| {
+            bad_query(format!(
+                "the join of `{:.64}` needs an equality between one of its columns and an earlier table's, of the same type",
+                source.name
+            ))
+        })?;
+        Ok(Join {
+            table: source.id,
+            key,
+            link,
+            index,
+            on,
+        })
+    }
+
+    fn test(&mut self, conditions: &[&Condition]) -> Result<Test, Error> {
+        let (term, mut inputs) = (
+            self.terms.all(conditions.iter().copied())?,
+            Inputs::default(),
+        );
+        let operations = of_row(&term.steps, &mut inputs, &self.terms)?;
+        Ok(Test { inputs, operations })
+    }
+
+    fn items(&mut self, select: &Select) -> Result<Vec<Term>, Error> {
+        if select.terms().map(|it| it.formula().len()).sum::<usize>() > MAX_REPORT_TERMS {
+            return Err(bad_query(format!(
+                "a query that computes has at most {MAX_COLUMNS} columns and {MAX_REPORT_TERMS} terms"
+            )));
+        }
         let mut items: Vec<Term> = Vec::new();
-        for (formula, alias) in &syntax.items {
-            let mut term = self.term(formula)?;
-            term.field.name = alias.clone().unwrap_or(term.field.name);
-            if items.iter().any(|it| it.field.name == term.field.name) {
-                return Err(bad_query(format!(
-                    "two columns of the result are called `{:.64}`; rename one with AS",
-                    term.field.name
-                )));
+        for item in &select.items {
+            for term in self.item(item)? {
+                let name = &term.field.name;
+                if items.iter().any(|it| it.field.name == *name) {
+                    return Err(bad_query(format!(
+                        "two columns of the result are called `{name:.64}`; list them, and rename one with AS"
+                    )));
+                }
+                self.terms.scope.spend(term.field.footprint())?;
+                items.push(term);
             }
-            items.push(term);
         }
         Ok(items)
     }
 
-    fn group(&mut self, syntax: &ReportSyntax, items: &[Term]) -> Result<(), Error> {
-        let mut keys = Vec::new();
-        for formula in &syntax.groups {
-            // As in SQL, a name here means a table's column before one of the result.
-            let own = self.term(formula).and_then(|it| varying(&it).cloned());
-            let key = own.or_else(|error| item_named(formula, items).ok_or(error))?;
-            self.measure(&key.node, key.field.clone())?;
-            self.report.group_fields.push(key.field);
-            keys.push(key.node);
-        }
-        (self.report.keys, self.grouped) = (Some(keys.len()), keys);
-
-        for (left, comparison, right) in &syntax.having {
-            let mut sides = [self.term(left)?, self.term(right)?];
-            if has_floats(&sides)? {
-                let one = constant(Operation::Float(1_f64.to_bits()), Type::F64);
-                for side in sides
-                    .iter_mut()
-                    .filter(|it| integer_range(without_option(&it.field.ty)).is_some())
-                {
-                    *side = arithmetic(Arithmetic::Multiply, [side.clone(), one.clone()])?;
-                }
+    fn item(&mut self, item: &Item) -> Result<Vec<Term>, Error> {
+        match item {
+            Item::One { term, alias } => {
+                let mut term = self.terms.term(&term.formula())?;
+                term.field.name = alias.clone().unwrap_or(term.field.name);
+                Ok(vec![term])
             }
-            let test = self.compile(
-                &Node::Apply(comparison.operation(), Box::new(sides.map(|it| it.node))),
-                true,
-            )?;
-            self.report.having.push(test);
+            Item::Everything { table } => {
+                let scope = &self.terms.scope;
+                let columns = |side: usize| {
+                    (0..scope.sources[side].table.columns.len() as u16)
+                        .map(move |place| Column { side, place })
+                };
+                Ok(scope
+                    .sides(table.as_deref())?
+                    .into_iter()
+                    .flat_map(columns)
+                    .map(|it| self.terms.read(it))
+                    .collect())
+            }
         }
+    }
+
+    fn group(&mut self, select: &Select, items: &[Term]) -> Result<(), Error> {
+        for term in &select.groups {
+            // As in SQL, a name here means a table's column before one of the result.
+            let key = self
+                .varying(term)
+                .or_else(|error| item_named(term, items).ok_or(error))?;
+            self.measure(&key.steps, key.field.clone())?;
+            self.report.group_fields.push(key.field);
+            self.grouped.push(key.steps);
+        }
+        self.report.keys = Some(self.grouped.len());
+
+        let having = self.terms.all(&select.having)?;
+        self.report.having = self.of_group(&having.steps)?;
         Ok(())
     }
 
+    fn varying(&mut self, term: &sql::Term) -> Result<Term, Error> {
+        match &term.formula()[..] {
+            [Piece::Literal(_)] => Err(bad_query("the result has no column of that number")),
+            formula => self.terms.term(formula),
+        }
+    }
+
     fn output(&mut self, term: &Term) -> Result<(), Error> {
-        let formula = self.compile(&term.node, self.report.keys.is_some())?;
+        let formula = match self.report.keys {
+            Some(_) => self.of_group(&term.steps)?,
+            None => of_row(&term.steps, &mut self.report.inputs, &self.terms)?,
+        };
         self.report.outputs.push(term.field.clone(), formula);
         Ok(())
     }
 
-    fn measure(&mut self, node: &Node, field: Field) -> Result<(), Error> {
-        let formula = self.compile(node, false)?;
+    fn measure(&mut self, steps: &[Step], field: Field) -> Result<(), Error> {
+        let formula = of_row(steps, &mut self.report.inputs, &self.terms)?;
         self.report.measures.push(field, formula);
         Ok(())
     }
 
-    /// The operations that work it out from a group, or else from the inputs.
-    fn compile(&mut self, node: &Node, is_of_group: bool) -> Result<Vec<Operation>, Error> {
-        if let Some(place) = self.grouped.iter().position(|it| is_of_group && it == node) {
-            return Ok(vec![Operation::Column(place as u16)]);
-        }
-        match node {
-            Node::Constant(constant) => Ok(vec![constant.clone()]),
-            Node::Apply(operation, sides) => Ok([
-                self.compile(&sides[0], is_of_group)?,
-                self.compile(&sides[1], is_of_group)?,
-                vec![operation.clone()],
-            ]
-            .concat()),
-            Node::Input(column, ..) if is_of_group => Err(bad_query(format!(
-                "`{}` may differ among the rows that are added up; put it in GROUP BY",
-                self.scope.field(*column).name
-            ))),
-            Node::Input(column, path, ty) => {
-                self.report.inputs.push((*column, path.clone()));
-                self.report.input_fields.push(Field::new("", ty.clone()));
-                Ok(vec![Operation::Column(self.report.inputs.len() as u16 - 1)])
-            }
-            Node::Total(..) if !is_of_group => Err(bad_query(
-                "a total cannot be inside another, or in GROUP BY",
-            )),
-            Node::Total(total, argument, ty) => {
-                self.measure(&argument.node, Field::new("", optional(&argument.field.ty)))?;
-                self.report.totals.push(*total);
-                self.report.group_fields.push(Field::new("", ty.clone()));
-                self.grouped.push(node.clone());
-                self.compile(node, true)
-            }
-        }
-    }
-
-    fn term(&self, formula: &Formula) -> Result<Term, Error> {
-        let mut stack: Vec<Term> = Vec::new();
-        for piece in formula {
-            let mut pop = || stack.pop().expect("operands come before their operator");
-            let term = match piece {
-                Piece::Literal(literal) => number(literal)?,
-                Piece::Null => return Err(only_numbers()),
-                Piece::Column(name) => self.column(name)?,
-                Piece::Field(name) => field_of(pop(), name)?,
-                Piece::Total(aggregate) => total(*aggregate, pop())?,
-                Piece::Operator(operator) => {
-                    let right = pop();
-                    arithmetic(*operator, [pop(), right])?
+    /// The operations that work it out from a group. Steps in a row that make up a key are always one operand.
+    fn of_group(&mut self, mut steps: &[Step]) -> Result<Vec<Operation>, Error> {
+        let mut operations = Vec::new();
+        while let Some(step) = steps.first() {
+            let known = (0..)
+                .zip(&self.grouped)
+                .filter(|(_, it)| steps.starts_with(it));
+            let (operation, length) = match (known.max_by_key(|(_, it)| it.len()), step) {
+                (Some((place, known)), _) => (Operation::Column(place), known.len()),
+                (None, Step::Apply(operation)) => (operation.clone(), 1),
+                (None, Step::Read(column)) => {
+                    let name = &self.terms.scope.field(*column).name;
+                    return Err(bad_query(format!(
+                        "`{name}` may differ among the rows that are added up; put it in GROUP BY"
+                    )));
+                }
+                (None, Step::Total(total, argument, ty)) => {
+                    self.measure(
+                        &argument.steps,
+                        Field::new("", optional(&argument.field.ty)),
+                    )?;
+                    self.report.totals.push(*total);
+                    self.report.group_fields.push(Field::new("", ty.clone()));
+                    self.grouped.push(vec![step.clone()]);
+                    continue;
                 }
             };
-            self.scope.spend(term.field.footprint())?;
-            stack.push(term);
+            operations.push(operation);
+            steps = &steps[length..];
         }
-        Ok(stack.pop().expect("a formula has a value"))
+        Ok(operations)
     }
+}
 
-    /// `a.b` is a table's column if there is one, and otherwise a column's field.
-    fn column(&self, name: &ColumnName) -> Result<Term, Error> {
-        let column = match (self.scope.column(name), &name.table) {
-            (Err(error), Some(first)) => {
-                let outer = self.column(&ColumnName {
-                    table: None,
-                    column: first.clone(),
-                });
-                return field_of(outer.map_err(|_| error)?, &name.column);
+/// The operations that work it out from a match. It adds what they read to the inputs.
+fn of_row(
+    steps: &[Step],
+    inputs: &mut Inputs,
+    terms: &compute::Binder<'_>,
+) -> Result<Vec<Operation>, Error> {
+    let operation = |step: &Step| match step {
+        Step::Apply(operation) => Ok(operation.clone()),
+        Step::Total(..) => Err(bad_query(
+            "a total cannot be inside another, or in WHERE, ON or GROUP BY",
+        )),
+        Step::Read(column) => {
+            let place = inputs
+                .columns
+                .iter()
+                .position(|it| it == column)
+                .unwrap_or(inputs.columns.len());
+            if place == inputs.columns.len() {
+                inputs.columns.push(*column);
+                inputs.fields.push(terms.read(*column).field);
             }
-            (found, _) => found?,
-        };
-        let field = self.scope.field(column).clone();
-        Ok(Term {
-            node: Node::Input(column, Vec::new(), field.ty.clone()),
-            field,
-        })
-    }
+            Ok(Operation::Column(place as u16))
+        }
+    };
+    steps.iter().map(operation).collect()
 }
 
 impl Computed {
@@ -215,8 +316,8 @@ impl Computed {
 }
 
 /// The column of the result that a bare name or a number stands for.
-fn item_named(formula: &Formula, items: &[Term]) -> Option<Term> {
-    match &formula[..] {
+fn item_named(term: &sql::Term, items: &[Term]) -> Option<Term> {
+    match &term.formula()[..] {
         [
             Piece::Column(ColumnName {
                 table: None,
@@ -228,113 +329,4 @@ fn item_named(formula: &Formula, items: &[Term]) -> Option<Term> {
             .cloned(),
         _ => None,
     }
-}
-
-fn varying(term: &Term) -> Result<&Term, Error> {
-    match term.node {
-        Node::Constant(_) => Err(bad_query("the result has no column of that number")),
-        _ => Ok(term),
-    }
-}
-
-fn constant(operation: Operation, ty: Type) -> Term {
-    Term {
-        node: Node::Constant(operation),
-        field: Field::new("value", ty),
-    }
-}
-
-fn number(literal: &Literal) -> Result<Term, Error> {
-    let integer = |text: &str| {
-        text.parse()
-            .ok()
-            .map(|it| constant(Operation::Integer(it), Type::I64))
-    };
-    let float = |text: &str| {
-        text.parse()
-            .ok()
-            .map(|it: f64| constant(Operation::Float(it.to_bits()), Type::F64))
-    };
-    let term = match literal {
-        Literal::Bool(flag) => Some(constant(Operation::Bool(*flag), Type::Bool)),
-        Literal::Number(text) => integer(text).or_else(|| float(text)),
-        // The result's types must be known before the argument is.
-        Literal::Parameter(_, argument) => integer(argument.as_deref().unwrap_or("1")),
-        _ => None,
-    };
-    term.ok_or_else(only_numbers)
-}
-
-fn field_of(Term { node, field }: Term, name: &str) -> Result<Term, Error> {
-    if let Node::Input(column, mut path, Type::Struct(fields)) = node
-        && let Some((place, field)) = (0..).zip(fields).find(|(_, it)| it.name == name)
-    {
-        path.push(place);
-        return Ok(Term {
-            node: Node::Input(column, path, field.ty.clone()),
-            field,
-        });
-    }
-    Err(bad_query(format!(
-        "`{}` is of type {}, which has no field `{name:.64}`",
-        field.name, field.ty
-    )))
-}
-
-fn arithmetic(operator: Arithmetic, sides: [Term; 2]) -> Result<Term, Error> {
-    let ty = if has_floats(&sides)? {
-        Type::F64
-    } else {
-        Type::I64
-    };
-    let node = Node::Apply(
-        Operation::Arithmetic(operator),
-        Box::new(sides.map(|it| it.node)),
-    );
-    Ok(Term {
-        node,
-        field: Field::new("value", optional(&ty)),
-    })
-}
-
-fn total(aggregate: Aggregate, argument: Term) -> Result<Term, Error> {
-    let is_float = || has_floats(std::slice::from_ref(&argument));
-    let ty = match aggregate.function {
-        Function::Count => Type::U64,
-        Function::Sum => optional(if is_float()? { &Type::F64 } else { &Type::I64 }),
-        Function::Avg => is_float().map(|_| optional(&Type::F64))?,
-        Function::Min | Function::Max => {
-            check_order(&argument.field).map(|()| optional(&argument.field.ty))?
-        }
-    };
-    let field = Field::new(
-        &format!("{:?}", aggregate.function).to_lowercase(),
-        ty.clone(),
-    );
-    Ok(Term {
-        node: Node::Total(aggregate, Box::new(argument), ty),
-        field,
-    })
-}
-
-/// Fails unless they are all numbers.
-fn has_floats(terms: &[Term]) -> Result<bool, Error> {
-    terms.iter().try_fold(false, |any, Term { field, .. }| {
-        match without_option(&field.ty) {
-            Type::F32 | Type::F64 => Ok(true),
-            ty if integer_range(ty).is_some() => Ok(any),
-            ty => Err(bad_query(format!(
-                "that needs a number, but `{}` is of type {ty}",
-                field.name
-            ))),
-        }
-    })
-}
-
-fn optional(ty: &Type) -> Type {
-    Type::Option(Box::new(without_option(ty).clone()))
-}
-
-fn only_numbers() -> Error {
-    bad_query("outside WHERE, a constant must be a number, and an argument a whole one")
 }

@@ -1,36 +1,38 @@
 //! An administrator's query that computes. An ordinary plan finds its rows, and this works out what is shown.
-//!
-//! Players have none of it: an error such as a division by zero could tell them about a row.
 
 mod bind;
+mod matches;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
-use reprise_types::write::{Expression, Operation};
-use reprise_types::{Bytes, Error, Field, Malformed, Type, Value, row};
+use reprise_types::write::{Expression, Found, Operation, operand};
+use reprise_types::{Bytes, Error, Field, Malformed, Schema, TableId, Type, Value, row};
 
-use super::join::{JoinPlan, Joined};
-use crate::plan::{Column, Datum, Halt, RowRef, SortKey, without_option};
+use self::matches::{Inputs, Join, Matcher, Test};
+use super::join::JoinPlan;
+use crate::plan::{Datum, Halt, RowRef, SortKey, without_option};
 use crate::sql::{Aggregate, Function};
-use crate::{Budget, bad_query};
+use crate::{Budget, Query, bad_query};
 
 /// Evaluating this many operations costs as much as reading a row.
 const OPERATIONS_PER_ROW: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Report {
-    /// What is read of each match: a column, and the places of any fields within it.
-    inputs: Vec<(Column, Vec<u16>)>,
-    input_fields: Vec<Field>,
+    /// Those that the ordinary plan does not run.
+    subqueries: Vec<Query>,
+    joins: Vec<Join>,
+    filter: Option<Test>,
+    inputs: Inputs,
     /// Of the inputs. If there are groups, their keys and then the argument of each total.
     measures: Computed,
     keys: Option<usize>,
     totals: Vec<Aggregate>,
     /// A group's keys and totals.
     group_fields: Vec<Field>,
-    having: Vec<Vec<Operation>>,
+    having: Vec<Operation>,
     /// Of a group, or of the inputs if there are none. The result's columns, and then any that it is sorted by.
     outputs: Computed,
     selected: usize,
@@ -39,6 +41,8 @@ pub(crate) struct Report {
 }
 
 type Packed = Result<Vec<u8>, Error>;
+/// Takes the packed inputs of a match.
+type Visit<'v> = dyn FnMut(&[u8], &mut Budget) -> Result<(), Halt> + 'v;
 
 /// Columns that are worked out from others.
 #[derive(Debug, Default)]
@@ -52,12 +56,19 @@ impl Computed {
     fn over<'a>(
         &'a self,
         columns: &'a [Field],
+        found: &'a [Found],
     ) -> Result<impl Fn(&[u8], &mut Budget) -> Packed + 'a, Error> {
-        let expressions = prepare(&self.formulas, columns)?;
+        let expressions = self
+            .formulas
+            .iter()
+            .map(|it| Expression::given(it, columns, found));
+        let expressions = expressions
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(failure)?;
         let cost = self.formulas.iter().map(Vec::len).sum::<usize>() / OPERATIONS_PER_ROW;
         Ok(move |row: &[u8], budget: &mut Budget| {
             budget.spend_rows(cost)?;
-            let mut out = Vec::new();
+            let mut out = Vec::with_capacity(32);
             for (expression, field) in expressions.iter().zip(&self.fields) {
                 expression.pack(row, &field.ty, &mut out).map_err(failure)?;
             }
@@ -71,6 +82,27 @@ impl Report {
         &self.outputs.fields[..self.selected]
     }
 
+    pub(super) fn reads(&self, table: TableId) -> bool {
+        self.joins.iter().any(|it| it.table == table)
+            || self.subqueries.iter().any(|it| it.reads(table))
+    }
+
+    /// The steps that follow those of its ordinary plan.
+    pub(super) fn describe(&self, schema: &Schema) -> Vec<String> {
+        let steps = [
+            (
+                self.filter.is_some(),
+                "test the rest of the condition on each row",
+            ),
+            (self.keys.is_some(), "add up the groups"),
+            (!self.order.is_empty(), "sort the rows"),
+        ];
+        let joins = self.joins.iter().map(|it| it.describe(schema));
+        joins
+            .chain(steps.iter().filter(|it| it.0).map(|it| it.1.to_owned()))
+            .collect()
+    }
+
     /// Gives at least the first `enough` rows, in order.
     pub(super) fn run(
         &self,
@@ -79,83 +111,83 @@ impl Report {
         enough: usize,
         budget: &mut Budget,
     ) -> Result<Vec<Bytes>, Error> {
-        let columns = if self.keys.is_some() {
-            &self.group_fields
-        } else {
-            &self.input_fields
+        let found = self
+            .subqueries
+            .iter()
+            .map(|it| run_subquery(it, tables, budget));
+        let found = found.collect::<Result<Vec<_>, _>>()?;
+        let matcher = Matcher::new(self, tables, &found, budget)?;
+        let each_match = |budget: &mut Budget, visit: &mut Visit<'_>| {
+            plan.run(tables, budget, &mut |rows, budget| {
+                matcher.extend(rows, 0, budget, &mut |rows, budget| {
+                    visit(&self.inputs.read(rows), budget)
+                })
+            })
         };
-        let (compute, fields) = (self.outputs.over(columns)?, &self.outputs.fields[..]);
-        let (mut rows, mut seen) = (Vec::new(), BTreeSet::new());
+
+        let columns = self
+            .keys
+            .map_or(&self.inputs.fields, |_| &self.group_fields);
+        let compute = self.outputs.over(columns, &found)?;
+        let (mut rows, mut seen, mut spare_bytes) = (Vec::new(), BTreeSet::new(), 0);
         let mut add = |row: &[u8], budget: &mut Budget| {
             let row = compute(row, budget)?;
             if !self.is_distinct || seen.insert(row.clone()) {
-                budget.spend_bytes(2 * (size_of_val(&row) + row.len()))?;
+                let reused = weight(&row).min(spare_bytes);
+                budget.spend_bytes(weight(&row) - reused)?;
+                spare_bytes -= reused;
                 rows.push(row);
+            }
+            // Only the first `enough` can be in the result, so a ranking of a large table holds few rows.
+            if rows.len() / 2 > enough.max(64) && !self.is_distinct {
+                self.sort(&mut rows);
+                spare_bytes += rows.drain(enough..).map(|it| weight(&it)).sum::<usize>();
             }
             Ok::<_, Error>(rows.len())
         };
         match self.keys {
             Some(keys) => {
-                for group in self.groups(keys, plan, tables, budget)? {
+                for group in self.groups(keys, each_match, &found, budget)? {
                     add(&group, budget)?;
                 }
             }
-            None => plan.run(tables, budget, &mut |found, budget| match add(
-                &self.read(found),
-                budget,
-            )? {
+            None => each_match(budget, &mut |inputs, budget| match add(inputs, budget)? {
                 count if count >= enough && self.order.is_empty() => Err(Halt::Enough),
                 _ => Ok(()),
             })?,
         }
 
-        rows.sort_by(|left, right| {
-            let [left, right] = [left, right].map(|bytes| [RowRef::with_fields(fields, bytes)]);
-            SortKey::compare(&self.order, &left, &right)
-        });
+        self.sort(&mut rows);
         Ok(rows
             .iter()
             .map(|row| Bytes::copy_from_slice(start_of(row, self.columns())))
             .collect())
     }
 
-    fn read(&self, found: &Joined<'_>) -> Vec<u8> {
-        let mut inputs = Vec::new();
-        for (Column { side, place }, path) in &self.inputs {
-            let (mut ty, mut value) = (
-                &found[*side].fields[usize::from(*place)].ty,
-                found[*side].packed(*place),
-            );
-            for &place in path {
-                let Type::Struct(fields) = ty else {
-                    unreachable!("only a struct has fields")
-                };
-                (ty, value) = (
-                    &fields[usize::from(place)].ty,
-                    row::column(fields, value, place),
-                );
-            }
-            inputs.extend_from_slice(value);
-        }
-        inputs
+    fn sort(&self, rows: &mut [Vec<u8>]) {
+        rows.sort_by(|left, right| {
+            let [left, right] =
+                [left, right].map(|bytes| [RowRef::with_fields(&self.outputs.fields, bytes)]);
+            SortKey::compare(&self.order, &left, &right)
+        });
     }
 
     /// The keys and totals of each group that passes `HAVING`.
     fn groups(
         &self,
         keys: usize,
-        plan: &JoinPlan,
-        tables: &Tables,
+        each_match: impl Fn(&mut Budget, &mut Visit<'_>) -> Result<(), Error>,
+        found: &[Found],
         budget: &mut Budget,
     ) -> Result<Vec<Vec<u8>>, Error> {
         let (measure, (key_fields, arguments)) = (
-            self.measures.over(&self.input_fields)?,
+            self.measures.over(&self.inputs.fields, found)?,
             self.measures.fields.split_at(keys),
         );
         let fresh = || vec![Tally::default(); self.totals.len()];
         let mut groups = BTreeMap::from_iter((keys == 0).then(|| (Vec::new(), fresh())));
-        plan.run(tables, budget, &mut |found, budget| {
-            let measures = measure(&self.read(found), budget)?;
+        each_match(budget, &mut |inputs, budget| {
+            let measures = measure(inputs, budget)?;
             let key = start_of(&measures, key_fields);
             let tallies = match groups.get_mut(key) {
                 Some(tallies) => tallies,
@@ -170,7 +202,8 @@ impl Report {
             Ok(())
         })?;
 
-        let (tests, mut rows) = (prepare(&self.having, &self.group_fields)?, Vec::new());
+        let having = Expression::given(&self.having, &self.group_fields, found).map_err(failure)?;
+        let mut rows = Vec::new();
         for (mut row, tallies) in groups {
             for (place, tally) in tallies.iter().enumerate() {
                 tally
@@ -181,11 +214,8 @@ impl Report {
                     )
                     .map_err(failure)?;
             }
-            if tests
-                .iter()
-                .try_fold(true, |all, it| Ok(all && it.holds(&row)?))
-                .map_err(failure)?
-            {
+            budget.spend_rows(self.having.len() / OPERATIONS_PER_ROW)?;
+            if having.holds(&row).map_err(failure)? {
                 rows.push(row);
             }
         }
@@ -273,14 +303,17 @@ fn start_of<'a>(row: &'a [u8], columns: &[Field]) -> &'a [u8] {
     &row[..row::columns(columns, row).map(<[u8]>::len).sum()]
 }
 
-fn prepare<'a>(
-    formulas: &'a [Vec<Operation>],
-    columns: &'a [Field],
-) -> Result<Vec<Expression<'a>>, Error> {
-    formulas
-        .iter()
-        .map(|it| Expression::new(it, columns).map_err(failure))
-        .collect()
+fn weight(row: &[u8]) -> usize {
+    2 * (size_of::<Vec<u8>>() + row.len())
+}
+
+fn run_subquery(query: &Query, tables: &Tables, budget: &mut Budget) -> Result<Found, Error> {
+    let rows = query.spend(tables, budget)?.into_iter();
+    let values = rows.map(|it| operand(&query.columns()[0].ty, &it));
+    values
+        .collect::<Result<_, _>>()
+        .map(Found::new)
+        .map_err(failure)
 }
 
 fn failure(problem: Malformed) -> Error {

@@ -1,0 +1,129 @@
+//! Conditions, as terms that are true, false or null.
+
+use reprise_types::pattern::Pattern;
+use reprise_types::write::{Arithmetic, Operation};
+use reprise_types::{Error, Field, Type};
+
+use super::{Binder, Bound, Term, arithmetic, is_float, is_integer};
+use crate::bad_query;
+use crate::plan::{is_comparable, without_option};
+use crate::sql::{Comparison, Condition, Literal};
+
+impl Binder<'_> {
+    pub(crate) fn condition(&mut self, condition: &Condition) -> Result<Term, Error> {
+        let (subject, operation) = match condition {
+            Condition::And(parts) => return self.all(parts),
+            Condition::Or(parts) => {
+                return chain(parts.iter().map(|it| self.condition(it)), &Operation::Or);
+            }
+            Condition::Compare(left, comparison, right) => {
+                let (left, right) = (self.bound(&left.formula())?, self.bound(&right.formula())?);
+                return self.comparison(left, *comparison, right);
+            }
+            Condition::In(subject, list) => {
+                let subject = self.term(&subject.formula())?;
+                self.scope
+                    .spend(list.len() * size_of_val(&subject.steps[..]))?;
+                let equals = |it: &Literal| {
+                    self.comparison(
+                        Bound::Term(subject.clone()),
+                        Comparison::Equal,
+                        Bound::Literal(it.clone()),
+                    )
+                };
+                return chain(list.iter().map(equals), &Operation::Or);
+            }
+            Condition::Not(inner) => (self.condition(inner)?, Operation::Not),
+            Condition::IsNull(subject) => (self.term(&subject.formula())?, Operation::IsNull),
+            Condition::Like(subject, pattern) => {
+                let subject = self.term(&subject.formula())?;
+                let pattern = self.pattern(pattern, &subject.field)?;
+                (subject, pattern)
+            }
+            Condition::InSubquery(subject, select) => {
+                let (subject, (place, field)) = (
+                    self.term(&subject.formula())?,
+                    self.subquery(select, false)?,
+                );
+                check_alike(&subject.field, &field)?;
+                (subject, Operation::Among(place))
+            }
+        };
+        Ok(subject.then(None, operation, Type::Bool))
+    }
+
+    pub(crate) fn all<'c>(
+        &mut self,
+        parts: impl IntoIterator<Item = &'c Condition>,
+    ) -> Result<Term, Error> {
+        chain(
+            parts.into_iter().map(|it| self.condition(it)),
+            &Operation::And,
+        )
+    }
+
+    fn comparison(&self, left: Bound, comparison: Comparison, right: Bound) -> Result<Term, Error> {
+        let [left, right] = self.alike(left, right)?;
+        Ok(left.then(Some(right), comparison.operation(), Type::Bool))
+    }
+
+    /// Makes two values comparable. A whole number that meets a float becomes one.
+    pub(super) fn alike(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
+        let mut sides = match (left, right) {
+            (left, Bound::Term(right)) => [self.settle(left, Some(&right.field))?, right],
+            (left, right) => {
+                let left = self.settle(left, None)?;
+                let right = self.settle(right, Some(&left.field))?;
+                [left, right]
+            }
+        };
+        if sides.iter().any(|it| is_float(&it.field.ty)) {
+            for side in sides.iter_mut().filter(|it| is_integer(&it.field.ty)) {
+                let one = Term::constant(Operation::Float(1_f64.to_bits()), Type::F64);
+                *side = arithmetic(Arithmetic::Multiply, [side.clone(), one])?;
+            }
+        }
+        check_alike(&sides[0].field, &sides[1].field).map(|()| sides)
+    }
+
+    fn pattern(&self, pattern: &Literal, Field { name, ty }: &Field) -> Result<Operation, Error> {
+        let text = match pattern {
+            _ if *without_option(ty) != Type::String => {
+                return Err(bad_query(format!(
+                    "LIKE needs text, but `{name}` is of type {ty}"
+                )));
+            }
+            Literal::Text(text) | Literal::Parameter(_, Some(text)) => text,
+            _ if self.awaits_argument(pattern, ty) => "",
+            _ => return Err(bad_query("write a pattern in single quotes")),
+        };
+        Pattern::parse(text).map_err(|problem| bad_query(problem.0))?;
+        Ok(Operation::Like(text.to_owned()))
+    }
+}
+
+fn check_alike(left: &Field, right: &Field) -> Result<(), Error> {
+    let [one, other] = [left, right].map(|it| without_option(&it.ty));
+    let are_alike = (is_integer(one) && is_integer(other))
+        || (is_float(one) && is_float(other))
+        || (one == other && (is_comparable(one) || matches!(one, Type::Enum(_))));
+    are_alike.then_some(()).ok_or_else(|| {
+        bad_query(format!(
+            "`{}` ({one}) cannot be compared with `{}` ({other})",
+            left.name, right.name
+        ))
+    })
+}
+
+/// With no parts, it is true.
+fn chain(
+    mut parts: impl Iterator<Item = Result<Term, Error>>,
+    operator: &Operation,
+) -> Result<Term, Error> {
+    let first = parts
+        .next()
+        .unwrap_or_else(|| Ok(Term::constant(Operation::Bool(true), Type::Bool)))?;
+    parts.try_fold(first, |all, part| {
+        Ok(all.then(Some(part?), operator.clone(), Type::Bool))
+    })
+}
