@@ -7,6 +7,7 @@
 
 mod addresses;
 mod calendar;
+mod census;
 mod config;
 mod crash_record;
 mod directory_snapshot;
@@ -42,6 +43,7 @@ mod waiting_writes;
 pub use self::outside::{AllowedOrigin, Fetch, Fetched, Mail, OutsideRequest};
 pub use addresses::{Addresses, Reservation};
 pub use calendar::AgreedCalendar;
+pub use census::{Census, Counted};
 pub use config::{Archiving, Config, Member, Tuning};
 pub use crash_record::{CrashRecord, Reach, quarantine_reason, quarantines};
 pub use directory_snapshot::{

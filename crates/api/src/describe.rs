@@ -62,7 +62,7 @@ pub(crate) fn schema(schema: &Schema) -> Json {
             .map(|field| (field.name.clone(), field.ty.to_string()))
             .collect()
     };
-    let table = |table: &Table| json!({"name": table.name, "columns": fields(&table.columns)});
+    let table = |table: &Table| json!({"name": table.name, "columns": fields(&table.columns), "indexes": table.indexes});
     let reducer = |reducer: &Reducer| {
         json!({
             "name": reducer.name,
@@ -121,6 +121,9 @@ impl Api<'_> {
             "archive": archive.map(|it| {
                 json!({"life": it.life.map(|it| it.to_string()), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),
+            "translating_clients": shown.and(world).map(|it| self.process.translating_clients.count(it)),
+            "rigid_clients": shown.and(world).map(|it| self.process.rigid_clients.count(it)),
+            "urls": shown.and(world).map(|it| self.directory.urls(it, config)),
             "overloaded": status.is_outrun || route.is_limiting(),
             "refused": self.process.refusals.describe(),
             "upgrade": catalog.and(route.upgrade()).map(upgrade),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reprise_types::type_names::{is_word, unlabelled};
+use reprise_types::type_names::{is_word, split_label, unlabelled};
 use reprise_types::{Field, Index, Reducer, Schema, Table, TableKind, Trigger, Type, Visibility};
 use serde::Serialize;
 
@@ -88,14 +88,15 @@ struct ReducerModel {
 impl Model {
     pub(crate) fn new(
         schema: &Schema,
-        mut errors: Vec<(String, Vec<String>)>,
+        mut errors: Vec<(String, Vec<Field>)>,
         audience: Audience,
         dialect: &dyn Dialect,
     ) -> Self {
         let tables: Vec<_> = (schema.tables.iter().filter(|it| audience.reads(it))).collect();
         let reducers: Vec<_> = (schema.reducers.iter().filter(|it| audience.calls(it))).collect();
         let (mut names, rows) = name_types(&tables, &reducers, dialect);
-        errors.sort();
+        errors.sort_by(|left, right| left.0.cmp(&right.0));
+        names.reducer = None;
         let errors = errors
             .iter()
             .filter_map(|(name, variants)| name_errors(name, variants, &mut names))
@@ -163,13 +164,27 @@ fn name_types(
     (names, rows)
 }
 
-fn name_errors(name: &String, variants: &[String], names: &mut TypeNames) -> Option<String> {
-    let mut parts = Vec::from_iter(variants.iter().map(|it| Field::new(it, Type::UNIT)));
-    let is_sound = variants.iter().chain([name]).all(|it| is_word(it));
+fn name_errors(name: &String, variants: &[Field], names: &mut TypeNames) -> Option<String> {
+    let (mut parts, is_sound) = (
+        variants.to_vec(),
+        is_word(name) && has_sound_names(&Type::Enum(variants.to_vec())),
+    );
     parts.first_mut().filter(|_| is_sound)?.name += &format!("@{name}");
     let ty = Type::Enum(parts);
     names.visit(name, &ty);
     Some(names.of(&ty).to_owned())
+}
+
+/// No node checks the types of errors, as it does those of a schema.
+fn has_sound_names(ty: &Type) -> bool {
+    match ty {
+        Type::Option(inner) | Type::List(inner) => has_sound_names(inner),
+        Type::Struct(parts) | Type::Enum(parts) => parts.iter().all(|part| {
+            let (own, label) = split_label(&part.name);
+            is_word(own) && label.is_none_or(is_word) && has_sound_names(&part.ty)
+        }),
+        _ => true,
+    }
 }
 
 struct Speller<'a> {

@@ -120,9 +120,13 @@ impl Calls {
         let mut payer = self.payer;
         if let (Some(call), Some(catalog)) = (&invocation, &route.catalog) {
             let schema = catalog.schema();
-            let reducer = schema.callable(&call.reducer, payer.caller)?;
-            schema.reducer(reducer).check_arguments(&call.arguments)?;
-            invocation = invocation.map(|it| it.signed(route.signatures[usize::from(reducer.0)]));
+            let (name, former) = call.target();
+            let reducer = schema.callable(name, payer.caller)?;
+            if former.is_none() {
+                schema.reducer(reducer).check_arguments(&call.arguments)?;
+                invocation =
+                    invocation.map(|it| it.signed(route.signatures[usize::from(reducer.0)]));
+            }
             payer = payer.running(reducer, schema);
             self.check_throttled(payer.reducer, now)?;
             route.check_time(payer.caller, self.unanswered.len(), tuning, now)?;

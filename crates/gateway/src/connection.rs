@@ -71,6 +71,7 @@ pub(super) struct Player {
     pub may_call: bool,
     pub calls: Calls,
     pub informed: Informed,
+    pub _counted: reprise_actor::Counted,
     pub view: View,
     pub pace: Pace,
     pub queries_in_flight: usize,
@@ -258,13 +259,13 @@ impl Gateway {
         let route = self.routes.get(world);
         calls.acknowledge(acknowledged);
 
-        let allowed = match &invocation {
+        let allowed = match invocation {
             Some(_) if !*may_call => Err(only_reads()),
-            Some(call) => informed.check(&call.reducer, &route.changed),
-            None => Ok(()),
+            Some(call) => informed.check(call, &route.changed).map(Some),
+            None => Ok(None),
         };
         let admitted =
-            allowed.and_then(|()| calls.admit(sequence, invocation, route, tuning, self.now));
+            allowed.and_then(|call| calls.admit(sequence, call, route, tuning, self.now));
         match admitted {
             Ok(()) => {}
             Err(error) if calls.should_wait(&error, self.now) => return Reading::Deferred,

@@ -258,6 +258,11 @@ impl Gateway {
             may_call: greeting.may_call,
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             informed: Informed::at(position),
+            // The libraries that know hashes are those that translate types.
+            _counted: match connection.knows_hashes {
+                true => self.process.translating_clients.add(world),
+                false => self.process.rigid_clients.add(world),
+            },
             view: View::default(),
             pace: Default::default(),
             queries_in_flight: 0,

@@ -5,14 +5,22 @@
 
 use std::collections::BTreeMap;
 
+use reprise_types::evolution::can_call;
+use reprise_types::input::Invocation;
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Position, Schema, Signature};
+use reprise_types::{Error, ErrorCode, Position, Reducer, Schema, Signature};
 
 use crate::limits::MAX_CHANGED_REDUCERS;
 
 /// Where an upgrade last changed or dropped each reducer, while some client may not know of that.
 #[derive(Default)]
-pub(super) struct ChangedReducers(BTreeMap<String, Position>);
+pub(super) struct ChangedReducers(BTreeMap<String, Change>);
+
+struct Change {
+    at: Position,
+    /// The form that it had before, if it has only grown, and where it got that form.
+    former: Option<(Reducer, Position)>,
+}
 
 /// How much one client is known to have read.
 pub(super) struct Informed {
@@ -28,10 +36,15 @@ impl ChangedReducers {
         position: Position,
         known_to_all: Position,
     ) -> bool {
-        self.0.retain(|_, at| *at > known_to_all);
+        self.0.retain(|_, it| it.at > known_to_all);
         let has_room = self.0.len() <= MAX_CHANGED_REDUCERS;
-        let changed = old.reducers_changed_in(new);
-        (self.0).extend(changed.map(|name| (name.to_owned(), position)));
+        for name in old.reducers_changed_in(new) {
+            let [before, after] = [old, new].map(|it| it.reducer_id(name).map(|id| it.reducer(id)));
+            let grown = before.filter(|before| after.is_some_and(|after| can_call(before, after)));
+            let since = self.0.get(name).map_or(Position(0), |it| it.at);
+            let (at, former) = (position, grown.map(|it| (it.clone(), since)));
+            self.0.insert(name.to_owned(), Change { at, former });
+        }
         has_room
     }
 }
@@ -41,14 +54,32 @@ impl Informed {
         Self { position }
     }
 
-    /// Refuses a call that may have been packed for another form of its reducer.
+    /// If a call was packed for another form of its reducer, this signs it with that form for the world to
+    /// translate, or else refuses it.
     #[inline]
-    pub(super) fn check(&self, reducer: &str, changed: &ChangedReducers) -> Result<(), Error> {
-        if changed.0.get(reducer).is_none_or(|at| *at <= self.position) {
-            return Ok(());
+    pub(super) fn check(
+        &self,
+        call: Invocation,
+        changed: &ChangedReducers,
+    ) -> Result<Invocation, Error> {
+        if call.target().1.is_some() {
+            return Err(ErrorCode::UnknownReducer.because("no reducer has `@` in its name"));
         }
+        let Some(change) = changed
+            .0
+            .get(&call.reducer)
+            .filter(|it| it.at > self.position)
+        else {
+            return Ok(call);
+        };
         reached("node: a call may have been packed before an upgrade");
-        Err(Signature::misfit(reducer))
+        match &change.former {
+            Some((former, since)) if *since <= self.position => {
+                former.check_arguments(&call.arguments)?;
+                Ok(call.signed(Signature::of(former)))
+            }
+            _ => Err(Signature::misfit(&call.reducer)),
+        }
     }
 }
 

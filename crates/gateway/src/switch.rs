@@ -24,6 +24,14 @@ fn informed_to(connection: &Connection) -> Option<Position> {
     }
 }
 
+fn has_account(connection: &Connection) -> bool {
+    let identity = match &connection.stage {
+        Stage::Playing(player) => Some(player.identity),
+        Stage::Greeting(greeting) => greeting.identity(),
+    };
+    identity.is_some_and(|it| !it.is_guest() && !it.is_owner())
+}
+
 impl Gateway {
     fn note_changed_reducers(&mut self, world: WorldId, switch: &Switch) {
         let route = self.routes.get(world);
@@ -34,8 +42,13 @@ impl Gateway {
         let known_to_all = connections.filter_map(|(_, it)| informed_to(it)).min();
         let known_to_all = known_to_all.unwrap_or(switch.position);
         let schemas = (&**old.schema(), &**switch.catalog.schema());
+        let begins_to_take_accounts =
+            schemas.1.connect_takes_account() && !schemas.0.connect_takes_account();
         if !route.changed.note(schemas, switch.position, known_to_all) {
             self.close_all(world, &reconnect(), Connection::is_playing);
+        } else if begins_to_take_accounts {
+            // Only a new connection brings an account to its session.
+            self.close_all(world, &reconnect(), has_account);
         }
     }
 

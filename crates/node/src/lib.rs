@@ -85,6 +85,8 @@ impl Node {
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
             crowding: Default::default(),
+            rigid_clients: Default::default(),
+            translating_clients: Default::default(),
             pulse: reprise_actor::Pulse::default(),
             calendar: reprise_actor::AgreedCalendar::default(),
             changes: reprise_actor::Tally::default(),

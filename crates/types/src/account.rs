@@ -1,4 +1,4 @@
-//! What a game's `connect` may learn of a player whom the studio has vouched for.
+//! What a game may learn of a player whom the studio has vouched for.
 
 use std::sync::Arc;
 
@@ -21,6 +21,27 @@ impl Account {
     /// The claim with this name, or its first item if it is a list.
     pub fn claim(&self, name: &str) -> Option<&str> {
         self.claims.iter().find(|it| it.0 == name).map(|it| &*it.1)
+    }
+
+    /// One text of it, as a host gives it to a module: the issuer, the subject, the guest or an empty text,
+    /// and then each claim's name and value.
+    pub fn part(self, number: u16) -> Option<String> {
+        let guest = self.guest.map(|it| it.to_string()).unwrap_or_default();
+        let claims = self.claims.into_iter().flat_map(<[String; 2]>::from);
+        [self.issuer, self.subject, guest]
+            .into_iter()
+            .chain(claims)
+            .nth(number.into())
+    }
+
+    /// The reverse of [`part`](Self::part).
+    pub fn from_parts(mut parts: impl Iterator<Item = String>) -> Option<Self> {
+        Some(Self {
+            issuer: parts.next()?,
+            subject: parts.next()?,
+            guest: Identity::parse(&parts.next()?),
+            claims: std::iter::from_fn(|| Some((parts.next()?, parts.next()?))).collect(),
+        })
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::limits::MAX_TYPE_DEPTH;
 use crate::ty::variant;
-use crate::{Data, Field, Malformed, Reader, Reducer, Type, Value, write_length};
+use crate::{Bytes, Data, Field, Malformed, Reader, Reducer, Type, Value, write_length};
 
 /// Whether each value of `old` has an equal in `new`: numbers are no narrower, and new fields are optional.
 /// It decides whether an upgrade is accepted, so a change to it needs a new revision.
@@ -34,6 +34,7 @@ pub fn can_widen(old: &Type, new: &Type) -> bool {
 }
 
 /// Whether a client that knows `old` can read values of `new`, passing over what it does not know.
+/// It can read a number that has become wider for as long as the value fits.
 pub fn can_read(old: &Type, new: &Type) -> bool {
     match (old, new) {
         (Type::Option(old), Type::Option(new)) | (Type::List(old), Type::List(new)) => {
@@ -44,9 +45,27 @@ pub fn can_read(old: &Type, new: &Type) -> bool {
         (Type::Enum(known), Type::Enum(live)) => {
             keeps_variants(known, live, can_read) && old.is_indexable() == new.is_indexable()
         }
-        _ => old == new,
+        _ => can_widen(old, new),
     }
 }
+
+/// Whether `new` may hold a whole number that `old` cannot. The types must pass [`can_read`].
+pub fn may_overflow(old: &Type, new: &Type) -> bool {
+    match (old, new) {
+        (Type::Option(old), Type::Option(new)) | (Type::List(old), Type::List(new)) => {
+            may_overflow(old, new)
+        }
+        (Type::Struct(old), Type::Struct(new)) | (Type::Enum(old), Type::Enum(new)) => {
+            paired(old, new).any(|(old, new)| old.is_some_and(|it| may_overflow(&it.ty, &new.ty)))
+        }
+        _ => old != new && *old != Type::F32,
+    }
+}
+
+/// What [`project`] says of such a number.
+pub const OVERFLOW: Malformed = Malformed(
+    "a number no longer fits the type that it had when this client was built: run `reprise generate` again",
+);
 
 /// Whether a client that knows `old` can call `new`.
 pub fn can_call(old: &Reducer, new: &Reducer) -> bool {
@@ -137,8 +156,37 @@ pub fn project(
             out.push(tag);
             project_part(old.get(usize::from(tag)), variant(new, tag)?, value, out)
         }
-        _ => new.take(value).map(|it| out.extend_from_slice(it)),
+        (Type::F32, Type::F64) => {
+            let float = f64::unpack(value)?;
+            // As in `widen`, every copy must get the same NaN.
+            let bits = if float.is_nan() {
+                0x7fc0 << 16
+            } else {
+                (float as f32).to_bits()
+            };
+            bits.pack(out);
+            Ok(())
+        }
+        _ if old == new => new.take(value).map(|it| out.extend_from_slice(it)),
+        _ => Value::unpack(new, value)?
+            .pack(old, out)
+            .map_err(|_| OVERFLOW),
     }
+}
+
+/// A function such as [`widen`] or [`project`].
+type Translation = fn(&Type, &Type, &mut Reader<'_>, &mut Vec<u8>) -> Result<(), Malformed>;
+
+/// Applies one of those to the whole of some bytes.
+pub fn translate(
+    how: Translation,
+    old: &Type,
+    new: &Type,
+    packed: &[u8],
+) -> Result<Bytes, Malformed> {
+    let (mut reader, mut out) = (Reader::new(packed), Vec::new());
+    how(old, new, &mut reader, &mut out)?;
+    reader.finish().map(|()| out.into())
 }
 
 fn project_part(
@@ -253,7 +301,7 @@ mod tests {
                 false,
                 false,
             ),
-            ("option<u32>", "option<i64>", true, false),
+            ("option<u32>", "option<i64>", true, true),
             ("i8", "u64", false, false),
             ("u64", "f64", false, false),
         ] {
@@ -274,6 +322,16 @@ mod tests {
             out,
             vec![(-3_i64, None::<u8>, 0.5_f64, i64::from(u32::MAX))].to_packed()
         );
+    }
+
+    #[test]
+    fn a_wider_number_is_read_only_while_it_fits() {
+        let (old, new) = (ty("{a: u8, b: f32}"), ty("{a: i64, b: f64}"));
+        let read = |a: i64| translate(project, &old, &new, &(a, 0.1_f64).to_packed());
+
+        assert!(may_overflow(&old, &new) && !may_overflow(&Type::F32, &Type::F64));
+        assert_eq!(read(255), Ok((255_u8, 0.1_f32).to_packed().into()));
+        assert_eq!([read(256), read(-1)], [Err(OVERFLOW), Err(OVERFLOW)]);
     }
 
     #[test]

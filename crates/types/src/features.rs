@@ -106,6 +106,8 @@ features! {
     imports_edit_rows: 6,
     /// The parts of an import may be for several tables, and it may replace a table in proportion to its own size.
     imports_span_tables: 6,
+    /// An import may be as large as its world's nodes have the memory for.
+    imports_grow_with_memory: 6,
     /// An administrator may insert, update and delete rows by SQL.
     sql_writes: 6,
 
@@ -144,6 +146,8 @@ features! {
     migrations_consume_columns: 6,
     /// A number may become wider, and a struct may gain optional fields, without a migration function.
     upgrades_widen_columns: 6,
+    /// A session's call that was packed before its reducer's types grew is translated, and not refused.
+    translates_calls: 6,
 
     // The directory.
 

@@ -21,15 +21,41 @@ thread_local! {
 pub struct Vocabulary {
     /// One for each row, struct and enum that has parts, in the order of the schema. It is empty for one with no name.
     pub types: Vec<String>,
-    /// Each enum of errors, with its variants. A reducer that fails with one has the variant's name as its message.
-    pub errors: Vec<(String, Vec<String>)>,
+    /// Each enum of errors, with its variants, whose types keep their labels. See [`write_refusal`].
+    pub errors: Vec<(String, Vec<Field>)>,
+}
+
+/// The message of a reducer that fails with a variant which holds a value: `TooPoor(5) #00000005`. People read
+/// what is in the brackets, and bindings read the packed value after it. Any other variant is only its name.
+pub fn write_refusal(variant: &str, shown: &str, packed: &[u8]) -> String {
+    packed
+        .iter()
+        .fold(format!("{variant}({shown:.200}) #"), |message, byte| {
+            message + &format!("{byte:02x}")
+        })
+}
+
+/// The packed value in such a message, if it is of this variant.
+pub fn read_refusal(message: &str, variant: &str) -> Option<Vec<u8>> {
+    let digits = match message.strip_prefix(variant)? {
+        "" => "",
+        rest => rest.strip_prefix('(')?.rsplit_once(") #")?.1,
+    };
+    let byte = |place| u8::from_str_radix(digits.get(place..place + 2)?, 16).ok();
+    (0..digits.len()).step_by(2).map(byte).collect()
+}
+
+/// Returns what `describe` makes, with a label on each derived type.
+pub fn labelled<T>(describe: impl FnOnce() -> T) -> T {
+    IS_LABELLING.set(true);
+    let described = describe();
+    IS_LABELLING.set(false);
+    described
 }
 
 /// Returns the schema that `describe` makes, and the names of its derived types.
 pub fn gather(describe: impl FnOnce() -> Schema) -> (Schema, Vec<String>) {
-    IS_LABELLING.set(true);
-    let (mut schema, mut names) = (describe(), Vec::new());
-    IS_LABELLING.set(false);
+    let (mut schema, mut names) = (labelled(describe), Vec::new());
     visit_first_parts(&mut schema, &mut |part| {
         let (own, label) = split_label(part);
         names.push(label.unwrap_or_default().to_owned());

@@ -124,7 +124,7 @@ pub const MAX_REPLACED_ROWS: u64 = 100_000;
 pub const REPLACED_ROWS_PER_ROW: u64 = 4;
 /// What the rows that an import replaces or deletes may weigh.
 pub const MAX_REPLACED_BYTES: u64 = 256 << 20;
-/// What the parts of an import may weigh together. Its transaction holds each row several times over.
+/// What the parts of an import may weigh together, unless that grows with the nodes' memory. Its transaction holds each row several times over.
 pub const MAX_STAGED_BYTES: u64 = 256 << 20;
 /// One caller's imports that wait in a world may weigh as much as so many of the largest, and be so many.
 pub(crate) const FULL_STAGED_IMPORTS: u64 = 4;

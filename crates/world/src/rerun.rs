@@ -19,6 +19,7 @@ impl World {
     /// inputs meet the same sessions and draw the same random numbers. Returns what became of the
     /// tables, if it had a module.
     pub fn substitute(&mut self, module: &Bytes) -> Result<Option<Arc<Plan>>, LoadError> {
+        self.game.assumes_accounts = true;
         self.game.substitute(module, &self.clock)
     }
 

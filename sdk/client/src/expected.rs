@@ -5,8 +5,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use reprise_types::evolution::{can_read, can_widen, parse_type, project, widen};
-use reprise_types::{Bytes, Error, ErrorCode, Field, Reader, Reducer, Schema, Table, Type};
+use reprise_types::evolution::{
+    can_read, can_widen, may_overflow, parse_type, project, translate, widen,
+};
+use reprise_types::{Bytes, Error, ErrorCode, Field, Reducer, Schema, Table, TableId, Type};
 
 /// Ends the variants of an enum for which the bindings can hold others too.
 const MORE_VARIANTS: &str = " | ..";
@@ -43,6 +45,23 @@ impl Expected {
         })
     }
 
+    pub(crate) fn widened_columns(&self, schema: &Schema) -> Vec<Widened> {
+        let mut widened = Vec::new();
+        for shape in self.tables {
+            widened.extend(shape.columns.iter().filter_map(|(name, ty)| {
+                let table = schema.table_id(shape.table)?;
+                let (place, known) = (schema.table(table).column_place(name)?, growable(ty)?);
+                let live = &schema.table(table).columns[usize::from(place)].ty;
+                (can_read(&known, live) && may_overflow(&known, live)).then_some(Widened {
+                    table,
+                    place,
+                    known,
+                })
+            }));
+        }
+        widened
+    }
+
     pub(crate) fn changed_reducers(&self, schema: &Schema) -> ChangedReducers {
         let changed = |&(name, expected): &(&'static str, &str)| {
             let live = schema.reducer_id(name).map(|id| schema.reducer(id));
@@ -52,6 +71,15 @@ impl Expected {
         };
         self.reducers.iter().filter_map(changed).collect()
     }
+}
+
+/// A column that may hold a number which the bindings cannot.
+#[derive(Debug)]
+pub(crate) struct Widened {
+    pub(crate) table: TableId,
+    pub(crate) place: u16,
+    /// Its type in the bindings.
+    pub(crate) known: Type,
 }
 
 /// Translates the calls of a reducer whose types have grown since the bindings were written.
@@ -78,22 +106,17 @@ impl Adapter {
     }
 
     pub(crate) fn arguments(&self, packed: &[u8]) -> Result<Bytes, Error> {
-        let (mut reader, mut out) = (Reader::new(packed), Vec::new());
-        widen(
-            &self.known_parameters,
-            &self.parameters,
-            &mut reader,
-            &mut out,
-        )
-        .and_then(|()| reader.finish())
-        .map_err(|problem| ErrorCode::BadArguments.because(problem.0))?;
-        Ok(out.into())
+        translate(widen, &self.known_parameters, &self.parameters, packed)
+            .map_err(|problem| ErrorCode::BadArguments.because(problem.0))
+    }
+
+    /// Whether a result reads the same under this adapter as under an earlier one, or under none.
+    pub(crate) fn has_same_result(&self, earlier: Option<&Self>) -> bool {
+        self.result == *earlier.map_or(&self.known_result, |it| &it.result)
     }
 
     pub(crate) fn result(&self, packed: &[u8]) -> Option<Bytes> {
-        let (mut reader, mut out) = (Reader::new(packed), Vec::new());
-        project(&self.known_result, &self.result, &mut reader, &mut out).ok()?;
-        reader.finish().ok().map(|()| out.into())
+        translate(project, &self.known_result, &self.result, packed).ok()
     }
 }
 

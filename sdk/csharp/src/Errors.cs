@@ -1,6 +1,8 @@
 // Why a request was not carried out.
 
 using System;
+using System.Linq;
+using System.Text.RegularExpressions;
 
 namespace Reprise
 {
@@ -36,6 +38,24 @@ namespace Reprise
         RowChanged,
         KeyExpired,
         NonceRequired,
+    }
+
+    /// <summary>Reads the typed errors of reducers. Generated bindings use it.</summary>
+    public static class Refusal
+    {
+        /// <summary>The message is the variant's name, or else as in <c>TooPoor(5) #00000005</c>, which ends in the packed value.</summary>
+        public static bool TryRead<T>(RepriseException error, string variant, Func<Reader, T> read, out T value)
+        {
+            value = default(T);
+            if (error?.Code != ErrorCode.ReducerFailed) return false;
+            var match = Regex.Match(error.Message, @"\A(\w+)(?:\(.*\) #([0-9a-f]{2})*)?\z", RegexOptions.Singleline);
+            if (match.Groups[1].Value != variant) return false;
+            var packed = match.Groups[2].Captures.Cast<Capture>().Select(it => Convert.ToByte(it.Value, 16));
+            var reader = new Reader(packed.ToArray());
+            try { value = read(reader); }
+            catch (Exception) { return false; }
+            return reader.IsAtEnd;
+        }
     }
 
     /// <summary>A code for programs, and a message that says what to fix.</summary>

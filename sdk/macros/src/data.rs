@@ -154,7 +154,7 @@ fn as_data(ty: &syn::Type) -> TokenStream {
     quote_spanned! { ty.span()=> <#ty as __types::Data> }
 }
 
-fn ty(fields: &Fields) -> TokenStream {
+pub(crate) fn ty(fields: &Fields) -> TokenStream {
     if let Some(inner) = wrapped(fields).map(as_data) {
         return quote! { #inner::ty() };
     }
@@ -166,17 +166,17 @@ fn ty(fields: &Fields) -> TokenStream {
     quote! { __types::Type::Struct(::std::vec![#(__types::Field::new(#names, #types::ty())),*]) }
 }
 
-fn bindings(fields: &Fields) -> impl Iterator<Item = Ident> {
+pub(crate) fn bindings(fields: &Fields) -> impl Iterator<Item = Ident> {
     (0..fields.len()).map(|place| format_ident!("field_{place}"))
 }
 
 /// Braces serve for every shape of struct or variant: `Pair { 0: field_0, 1: field_1 }`.
-fn pattern(fields: &Fields) -> TokenStream {
+pub(crate) fn pattern(fields: &Fields) -> TokenStream {
     let (members, bindings) = (fields.members(), bindings(fields));
     quote! { { #(#members: #bindings),* } }
 }
 
-fn pack(fields: &Fields) -> TokenStream {
+pub(crate) fn pack(fields: &Fields) -> TokenStream {
     let (types, bindings) = (fields.iter().map(|it| as_data(&it.ty)), bindings(fields));
     quote! { #(#types::pack(#bindings, out);)* }
 }

@@ -106,6 +106,7 @@ pub fn module_data(item: TokenStream) -> TokenStream {
 }
 
 /// Lets a reducer fail with a variant of this enum, as in `.ok_or(ShopError::SoldOut)?`. Bindings have the enum too.
+/// A variant may hold values of any types that are `Data` and `Debug`.
 #[proc_macro_derive(Refusal)]
 pub fn derive_refusal(item: TokenStream) -> TokenStream {
     refusal::derive(&parse_macro_input!(item)).into()

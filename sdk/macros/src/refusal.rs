@@ -1,29 +1,52 @@
-//! Derives `Refusal`: each variant becomes an error whose message is its name, and the enum is declared for bindings.
+//! Derives `Refusal`: each variant becomes an error whose message has its name and its values, and the enum is
+//! declared for bindings.
 
 use proc_macro2::TokenStream;
 use quote::quote;
-use syn::{Error, ItemEnum};
+use syn::{ItemEnum, Variant};
 
-use crate::{internal, plain_name};
+use crate::{data, internal, plain_name};
 
 pub(crate) fn derive(item: &ItemEnum) -> TokenStream {
-    if let Some(variant) = item.variants.iter().find(|it| !it.fields.is_empty()) {
-        return Error::new_spanned(variant, "a refusal is only a name, and holds no value")
-            .into_compile_error();
-    }
     let (internal, ty, name) = (internal(), &item.ident, plain_name(&item.ident));
-    let variants = item.variants.iter().map(|it| &it.ident);
-    let names = Vec::from_iter(variants.clone().map(plain_name));
+    let arms = item.variants.iter().map(|it| {
+        let (variant, pattern, message) = (&it.ident, data::pattern(&it.fields), message(it));
+        quote! { #ty::#variant #pattern => Self::from(#message) }
+    });
+    let names = item.variants.iter().map(|it| plain_name(&it.ident));
+    let types = item.variants.iter().map(|it| data::ty(&it.fields));
     quote! {
         const _: () = {
-            use #internal as __sdk;
+            use #internal as __types;
 
-            impl ::std::convert::From<#ty> for __sdk::Error {
+            impl ::std::convert::From<#ty> for __types::Error {
                 fn from(refusal: #ty) -> Self {
-                    Self::from(match refusal { #(#ty::#variants => #names),* })
+                    match &refusal { #(#arms),* }
                 }
             }
-            __sdk::inventory::submit!(__sdk::Declaration::Errors(#name, &[#(#names),*]));
+            __types::inventory::submit!(__types::Declaration::Errors(
+                #name,
+                || ::std::vec![#(__types::Field::new(#names, #types)),*],
+            ));
         };
     }
+}
+
+fn message(Variant { ident, fields, .. }: &Variant) -> TokenStream {
+    let name = plain_name(ident);
+    if fields.is_empty() {
+        return quote! { #name };
+    }
+    let label = |it: &syn::Field| {
+        it.ident
+            .as_ref()
+            .map_or_else(String::new, |it| plain_name(it) + ": ")
+    };
+    let format = Vec::from_iter(fields.iter().map(|it| label(it) + "{:?}")).join(", ");
+    let (pack, values) = (data::pack(fields), data::bindings(fields));
+    quote! {{
+        let out = &mut ::std::vec::Vec::new();
+        #pack
+        __types::write_refusal(#name, &::std::format!(#format, #(#values),*), out)
+    }}
 }

@@ -110,8 +110,8 @@ pub struct ReducerDeclaration {
 pub enum Declaration {
     Table(&'static TableDeclaration),
     Reducer(&'static ReducerDeclaration),
-    /// The name of an enum of errors, and those of its variants.
-    Errors(&'static str, &'static [&'static str]),
+    /// The name of an enum of errors, and what gives its variants.
+    Errors(&'static str, fn() -> Vec<Field>),
     /// Computes a static.
     Precomputed(fn()),
 }

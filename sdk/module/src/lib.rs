@@ -67,6 +67,7 @@ pub mod prelude {
 pub mod internal {
     pub use inventory;
     pub use reprise_types::resources::{MEMORY_MIB, PREPARE_MS};
+    pub use reprise_types::type_names::write_refusal;
     pub use reprise_types::{
         Data, Field, KeyPart, Malformed, Reader, Trigger, Type, describe_once,
     };

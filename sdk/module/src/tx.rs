@@ -3,7 +3,8 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_types::abi::Context;
-use reprise_types::{Identity, Position, Timestamp};
+use reprise_types::outside::operation;
+use reprise_types::{Account, Identity, Position, Timestamp};
 
 use crate::{Event, Row, Table, host};
 
@@ -23,6 +24,13 @@ impl Tx {
     /// Who is calling. For a timer, that is [`Identity::WORLD`].
     pub fn caller(&self) -> Identity {
         self.context.caller
+    }
+
+    /// What the caller's token said, or `None` for a guest, an administrator or a timer. Accounts are personal
+    /// data, so a world keeps them only if its `connect` takes an `Option<Account>`. In any other, this fails the call.
+    pub fn caller_account(&self) -> Option<Account> {
+        let part = |number: u16| host::outside(operation::ACCOUNT, &number.to_be_bytes());
+        Account::from_parts((0..).map_while(part))
     }
 
     /// The id of the session that the call was made in, or that `connect` or `disconnect` is about.

@@ -1,5 +1,6 @@
 // The SDK for modules in TypeScript. `docs/guide/typescript.md` is its guide.
 
+export { callerAccount } from "./accounts.js";
 export {
   http,
   type HttpCall,

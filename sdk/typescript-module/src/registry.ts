@@ -53,7 +53,7 @@ export interface Declared<Declaration> {
 export const registry = {
   tables: [] as Declared<TableDeclaration>[],
   reducers: [] as Declared<ReducerDeclaration>[],
-  errors: [] as [name: string, variants: string[]][],
+  errors: [] as [name: string, variants: [string, Type][]][],
   /** The types of its messages. They are encoded as the script is loaded, so that no call pays for it. */
   sentTypes: [] as Type[],
   /** Whether the whole script has been loaded. */

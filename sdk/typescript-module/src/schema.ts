@@ -90,7 +90,10 @@ function writeVocabulary(out: Writer, tables: TableDeclaration[], reducers: Name
   );
   out.list(registry.errors, ([name, variants]) => {
     out.text(name);
-    out.list(variants, (it) => out.text(it));
+    out.list(variants, ([variant, type]) => {
+      out.text(variant);
+      writeType(out, type, true);
+    });
   });
 }
 
@@ -98,8 +101,11 @@ function flatten(type: Type): Type[] {
   return [type, ...type.parts.flatMap(flatten)];
 }
 
-function writeType(out: Writer, type: Type): void {
-  out.list(flatten(type), ({ kind, code, names }) => {
+function writeType(out: Writer, type: Type, hasLabels = false): void {
+  out.list(flatten(type), ({ kind, code, names: own, label }) => {
+    const names = own.map((it, place) =>
+      hasLabels && label && place === 0 ? `${it}@${label}` : it,
+    );
     const node = NODES[kind];
     out.number(node ?? 0);
     if (node === undefined) out.number(code);

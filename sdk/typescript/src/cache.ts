@@ -7,6 +7,7 @@
 import { malformed } from "./errors.js";
 import { RowSet } from "./rows.js";
 import { Reader, Writer } from "./wire/bytes.js";
+import type { Narrower } from "./wire/evolution.js";
 import type { ColumnSource } from "./wire/messages.js";
 import { hashRows } from "./wire/rows-hash.js";
 import { readFields, type Schema, type TableSchema } from "./wire/schema.js";
@@ -28,6 +29,8 @@ interface Source {
   /** Where its rows are shown: in their table, or in its result if it names columns or totals. */
   shown: RowSet;
   hasOwnResult: boolean;
+  /** Set if the table has a number that is wider than the bindings know. */
+  narrow?: Narrower | undefined;
   /** For a query of whole rows, its result, once the game has asked for that. */
   result?: RowSet | undefined;
 }
@@ -175,12 +178,12 @@ export class Cache {
     const table = this.schema.tables[id];
     if (!table) throw malformed("a query reads a table that the schema lacks");
     const shown = this.table(table.name);
-    shown.checkFit(table.columns);
+    const narrow = shown.checkFit(table.columns);
     shown.checkKey(table.indexes[0]?.columns ?? []);
     const result = this.#results.get(sql);
     if (result) result.schema = table;
     const rows = this.#sources.get(query)?.rows ?? new Map<string, Fields>();
-    const source = { table, rows, sql, shown, hasOwnResult: false, result };
+    const source = { table, rows, sql, shown, hasOwnResult: false, result, narrow };
     this.#sources.set(query, source);
     return source;
   }
@@ -202,8 +205,11 @@ export class Cache {
 
     const { columns, indexes } = source.table;
     const row = unpackFields(new Reader(bytes), columns);
-    if (kind === PUT) this.#write(source, keyText(packKey(indexes[0]?.columns ?? [], row)), row);
-    else this.#notes.push({ shown: source.shown, after: row });
+    if (kind === PUT) {
+      return this.#write(source, keyText(packKey(indexes[0]?.columns ?? [], row)), row);
+    }
+    source.narrow?.(row);
+    this.#notes.push({ shown: source.shown, after: row });
   }
 
   #patch(source: Source, key: string, operations: Reader): void {
@@ -220,7 +226,8 @@ export class Cache {
     this.#write(source, key, row);
   }
 
-  #write({ rows, shown, result }: Source, key: string, row: Fields | undefined): void {
+  #write({ rows, shown, result, narrow }: Source, key: string, row: Fields | undefined): void {
+    if (row) narrow?.(row);
     if (row) rows.set(key, row);
     else rows.delete(key);
     this.#touch(shown, key, rows);

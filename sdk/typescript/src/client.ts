@@ -10,10 +10,10 @@ import type { Update } from "./session/view.js";
 import type { Unsubscribe } from "./signal.js";
 import { Events, type LiveResult, Table } from "./tables.js";
 import { Reader, Writer } from "./wire/bytes.js";
-import { canCall } from "./wire/evolution.js";
+import { canCall, narrower, parse } from "./wire/evolution.js";
 import type { Freshness, Rows } from "./wire/messages.js";
 import { isUnit, type ReducerSchema, type Schema, signature } from "./wire/schema.js";
-import { type Fields, pack, unpack } from "./wire/values.js";
+import { type Fields, isSame, pack, unpack, unpackFields } from "./wire/values.js";
 
 export interface CallOptions {
   /** When to stop trying. Without it, the client tries until it knows. */
@@ -120,7 +120,8 @@ export class Client {
   query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
     return Query.fetch(query, async (sql) => {
       const found = await this.sql(sql, freshness);
-      this.#cache.table(query.table).checkFit(found.columns);
+      const narrow = this.#cache.table(query.table).checkFit(found.columns);
+      if (narrow) found.rows.forEach(narrow);
       return found;
     });
   }
@@ -176,18 +177,28 @@ export class Client {
     const packed = packArguments(reducer, values);
     if (packed instanceof RepriseError) return { outcome: "refused", error: packed };
 
-    const { schema } = this;
-    const misfit = () => {
-      const now = schema === this.schema ? reducer : this.#findReducer(name, signature(reducer));
-      return now instanceof RepriseError ? now : undefined;
+    let form = { schema: this.schema, reducer, packed };
+    const repack = (isInDoubt: boolean) => {
+      if (form.schema === this.schema) return form.packed;
+      const now = this.#findReducer(name, signature(form.reducer));
+      if (now instanceof RepriseError) return now;
+      // A call in doubt may have run under either form, so its result must be the same under both.
+      if (isInDoubt && !isSame(now.returns, form.reducer.returns)) {
+        return outdated(name, signature(form.reducer), signature(now));
+      }
+      const given = unpackFields(new Reader(form.packed), form.reducer.parameters);
+      const repacked = packArguments(now, given);
+      if (repacked instanceof RepriseError) return repacked;
+      form = { schema: this.schema, reducer: now, packed: repacked };
+      return repacked;
     };
     const deadline = performance.now() + timeoutMs;
     const verdict = await new Promise<Verdict<Uint8Array>>((settle) => {
-      this.#session.calls.add({ reducer: name, packed, deadline, misfit, settle });
+      this.#session.calls.add({ reducer: name, packed, deadline, repack, settle });
       this.#session.wake();
     });
     if (verdict.outcome !== "committed") return verdict;
-    const read = readResult(reducer, verdict.value);
+    const read = readResult(form.reducer, verdict.value, expected);
     if (read) return { ...verdict, value: read.value };
     const error = new RepriseError("outdated_client", "its result is of another type");
     return { outcome: "unknown", error };
@@ -250,12 +261,15 @@ export class Client {
 }
 
 function readResult(
-  { returns }: ReducerSchema,
+  { name, returns }: ReducerSchema,
   packed: Uint8Array,
+  expected: string | undefined,
 ): { value: unknown } | undefined {
   const reader = new Reader(packed);
+  const known = isUnit(returns) ? undefined : expected?.split(" -> ")[1];
+  const narrow = known === undefined ? undefined : narrower(parse(known), returns, name);
   try {
-    const value = unpack(reader, returns);
+    const value = narrow ? narrow(unpack(reader, returns)) : unpack(reader, returns);
     return reader.remaining > 0 ? undefined : { value: isUnit(returns) ? undefined : value };
   } catch {
     return undefined;

@@ -5,6 +5,7 @@ export { CALLER, type Column, type Condition } from "./conditions.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
 export { createMatch, type Match, type MatchOptions } from "./matches.js";
 export type { Columns, Query } from "./query.js";
+export { readRefusal } from "./refusals.js";
 export type { Socket, SocketClass } from "./session/link.js";
 export type { Options } from "./session/session.js";
 export type { Update } from "./session/view.js";

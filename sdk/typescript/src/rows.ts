@@ -3,7 +3,7 @@
 import { badArguments, mention, RepriseError } from "./errors.js";
 import { valueText } from "./matching.js";
 import { Signal } from "./signal.js";
-import { canRead } from "./wire/evolution.js";
+import { canRead, type Narrower, narrower, parse } from "./wire/evolution.js";
 import { describe, type Field, type TableSchema } from "./wire/schema.js";
 import { type Fields, isRecord, isSame } from "./wire/values.js";
 
@@ -73,14 +73,20 @@ export class RowSet {
     this.#schema = schema;
   }
 
-  /** Throws unless rows with these columns have all that the bindings promise. */
-  checkFit(columns: Field[]): void {
+  /** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
+  checkFit(columns: Field[]): Narrower | undefined {
+    const grown: Field[] = [];
     for (const [name, expected] of Object.entries(this.expected)) {
       const column = columns.find((it) => it.name === name);
       const found = column ? describe(column.type) : "gone";
-      if (found === expected || (column && canRead(expected, column.type))) continue;
-      throw outdated(`${this.name}.${name}`, expected, found);
+      if (found === expected) continue;
+      if (!column || !canRead(expected, column.type)) {
+        throw outdated(`${this.name}.${name}`, expected, found);
+      }
+      grown.push({ name, type: parse(expected) });
     }
+    const known = { kind: "struct", fields: grown } as const;
+    return narrower(known, { kind: "struct", fields: columns }, this.name);
   }
 
   /** Throws unless the bindings' key is the one that tells these rows apart. */

@@ -98,7 +98,10 @@ internal static class Player
             case "invent": await world.Reducers.Store(1, Invention); break;
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
-            case "haggle": return new[] { (await world.Reducers.Haggle(number(0)).Verdict).Error.AsShopError().ToString() };
+            case "haggle":
+                var refusal = (await world.Reducers.Haggle(number(0)).Verdict).Error;
+                if (refusal.AsBidError() is BidError.Outbid outbid) return new[] { outbid.Value.By.ToString(), outbid.Value.Rival };
+                return new[] { refusal.AsBidError()?.ToString() ?? refusal.AsShopError().ToString() };
             case "garble": return await Garble();
             case "edges": return await Edges();
             case "misuse": return await Misuse();

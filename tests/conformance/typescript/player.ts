@@ -9,6 +9,7 @@ import {
   type Piece,
   RepriseError,
   type Sample,
+  BidError,
   ShopError,
   World,
 } from "bindings/world.js";
@@ -194,8 +195,14 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return void (authority = readFileSync(words.join(" ")));
     case "spare":
       return void (refreshToken = async () => words[0] ?? "");
-    case "haggle":
-      return [String(await world.reducers.haggle({ offer: Number(words[0]) }).catch(ShopError.of))];
+    case "haggle": {
+      const error = await world.reducers
+        .haggle({ offer: Number(words[0]) })
+        .catch((it: unknown) => it);
+      const bid = BidError.of(error);
+      if (bid?.tag === "Outbid") return [String(bid.value.by), bid.value.rival];
+      return [String(bid?.tag ?? ShopError.of(error))];
+    }
     case "confine":
       return void (discover = false);
     case "connect":

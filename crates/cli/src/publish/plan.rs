@@ -28,6 +28,8 @@ pub(super) struct Step {
     pub(super) breaks_players: bool,
     #[serde(default)]
     is_growth: bool,
+    #[serde(default)]
+    pub(super) grows_for_players: bool,
 }
 
 impl Plan {

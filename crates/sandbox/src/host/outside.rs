@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_types::outside::{
     MAX_DESTINATION_BYTES, MAX_REQUEST_BYTES, Outcome, Request, Response, Target, operation,
 };
-use reprise_types::{Data, Failure, Schema, Trigger, abi, wire};
+use reprise_types::{Account, Bytes, Data, Failure, FailureKind, Schema, Trigger, abi, wire};
 use wasmtime::{Caller, Linker};
 
 use super::Host;
@@ -33,6 +33,8 @@ pub struct OutsideCall {
     pub surroundings: Option<Arc<dyn Surroundings>>,
     /// The world whose message or outcome is being taken.
     pub sender: Option<String>,
+    /// The caller's packed `Option<Account>`, if the world knows it.
+    pub account: Option<Bytes>,
     /// What is to be sent if the call commits.
     pub requests: Vec<Request>,
     /// What those take, encoded.
@@ -62,10 +64,14 @@ impl Host {
         else {
             return Err(misuse("reached for the outside, which only a reducer may"));
         };
-        let refusal;
+        let (refusal, part);
         let answer = match operation {
             operation::WORLD_NAME => Some(surroundings.name()),
             operation::SENDER => call.sender.as_deref(),
+            operation::ACCOUNT => {
+                part = call.account_part(guest, argument, self.store.tables().schema())?;
+                part.as_deref()
+            }
             operation::SETTING => {
                 surroundings.setting(&String::from_utf8_lossy(guest.read(argument)?))
             }
@@ -101,6 +107,28 @@ impl Host {
 }
 
 impl OutsideCall {
+    /// A player who has signed in is never passed off as a guest, so this fails if their account is unknown.
+    fn account_part(
+        &self,
+        guest: &mut Guest<'_>,
+        argument: Span,
+        schema: &Schema,
+    ) -> Result<Option<String>, Failure> {
+        if !schema.connect_takes_account() {
+            return Err(misuse(
+                "read an account, but accounts are kept only if `connect` takes one",
+            ));
+        }
+        let packed = self.account.as_ref().ok_or_else(|| Failure {
+            kind: FailureKind::Error,
+            message: "an upgrade has just begun to take accounts; try again".to_owned(),
+        })?;
+        guest.pay(packed.len() as i64 * price::REQUEST_BYTE)?;
+        let number = u16::from_packed(guest.read(argument)?).map_err(misuse)?;
+        let account = Option::<Account>::from_packed(packed).map_err(misuse)?;
+        Ok(account.and_then(|it| it.part(number)))
+    }
+
     /// These refusals can come of a player's text or of bad luck, so the module may handle them.
     fn add(
         &mut self,

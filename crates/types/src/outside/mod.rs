@@ -32,6 +32,8 @@ pub mod operation {
     pub const SETTING: u32 = 2;
     /// Puts the argument, an encoded [`Request`](super::Request), in the outbox. It gives nothing, or why it cannot.
     pub const SEND: u32 = 3;
+    /// Gives a [part](crate::Account::part) of the caller's account. The argument is its number, as a packed `u16`.
+    pub const ACCOUNT: u32 = 16;
 }
 
 /// What a reducer asks to have sent.

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
-use crate::evolution::{can_call, can_read};
+use crate::evolution::{can_call, can_read, may_overflow};
 use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value, Visibility};
 
 /// One thing that an upgrade does.
@@ -21,6 +21,8 @@ pub struct Step {
     /// Whether a type only grows. That breaks only clients of releases that cannot translate types, which
     /// `breaks_players` leaves out too.
     pub is_growth: bool,
+    /// Whether a player can use the type that grows.
+    pub grows_for_players: bool,
 }
 
 impl Step {
@@ -31,6 +33,7 @@ impl Step {
             breaks_clients: false,
             breaks_players: false,
             is_growth: false,
+            grows_for_players: false,
         }
     }
 
@@ -44,6 +47,7 @@ impl Step {
 
     fn about(mut self, old: &Table) -> Self {
         self.breaks_players &= old.visibility != Visibility::Private;
+        self.grows_for_players &= old.visibility != Visibility::Private;
         self
     }
 
@@ -150,6 +154,7 @@ impl Plan {
             steps.push(Step {
                 breaks_clients: is_called(old),
                 is_growth: still_fits,
+                grows_for_players: old.trigger == Trigger::Anyone && still_fits,
                 breaks_players: old.trigger == Trigger::Anyone && !still_fits,
                 ..Step::harmless(format!("{verb} reducer `{}`", old.name))
             });
@@ -203,11 +208,16 @@ fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<
             steps.push(Step::breaking(text));
         }
         if before.ty != *ty {
-            let text = format!("change column `{name}` from {} to {ty}", before.ty);
+            let mut text = format!("change column `{name}` from {} to {ty}", before.ty);
             let is_growth = can_read(&before.ty, ty);
+            if is_growth && may_overflow(&before.ty, ty) && old.visibility != Visibility::Private {
+                text +=
+                    ", which closes an earlier client once it is sent a number that it cannot hold";
+            }
             steps.push(Step {
                 breaks_players: !is_growth,
                 is_growth,
+                grows_for_players: is_growth,
                 ..Step::breaking(text)
             });
         }

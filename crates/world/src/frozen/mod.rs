@@ -15,7 +15,7 @@ use crate::clock::Clock;
 use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
 use crate::inputs::known;
 use crate::keys::Keys;
-use crate::sessions::{Session, Sessions};
+use crate::sessions::{KeptAccount, Session, Sessions};
 use crate::{Checksums, Hashes, World};
 
 /// A header begins with this. It rises only if the fixed part changes, since new state goes in [`Sections`].
@@ -60,7 +60,15 @@ impl Header {
     /// As a snapshot holds it: its version, its fixed part, and its tagged sections.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = wire::encode(&(HEADER_VERSION, self));
-        self.sections.write(&mut bytes);
+        let accounts = self
+            .sessions
+            .iter()
+            .filter_map(|it| Some((it.id, it.account()?)));
+        let sections = Sections {
+            accounts: accounts.collect(),
+            ..self.sections.clone()
+        };
+        sections.write(&mut bytes);
         bytes
     }
 
@@ -71,6 +79,11 @@ impl Header {
         }
         let mut header: Self = wire::take(&mut bytes)?;
         header.sections = Sections::decode(bytes)?;
+        let accounts = std::mem::take(&mut header.sections.accounts);
+        for session in &mut header.sessions {
+            let account = accounts.get(&session.id).map(|it| KeptAccount::new(it));
+            triomphe::Arc::make_mut(session).account = account;
+        }
         Ok(header)
     }
 }
@@ -119,6 +132,7 @@ impl World {
                 receipt_limit_bytes: self.receipt_limit_bytes(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
+                accounts: Default::default(),
                 service: self.service.clone(),
                 relapses: self.game.relapses.clone(),
                 // They may be large, so they have their own checksum and are added below.

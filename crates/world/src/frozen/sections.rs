@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use reprise_types::{Bytes, Malformed, wire};
+use reprise_types::{Bytes, Malformed, SessionId, wire};
 use serde::Serialize;
 
 use crate::game::{DraftRoom, FailedTimers, FormerReducers, Relapses, Trace};
@@ -63,6 +63,8 @@ sections! {
 
     /// What is added to a position to make a session's id.
     "session-offset" => session_offset: u64,
+    /// The sessions' accounts. In memory each session holds its own, and this is empty.
+    "accounts" => accounts: BTreeMap<SessionId, Bytes>,
 
     /// The memory that the pending upgrade has been given.
     "upgrade-room" => upgrade_room: Option<DraftRoom>,

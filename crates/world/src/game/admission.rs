@@ -5,11 +5,11 @@
 
 use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
 use reprise_types::{
-    Bytes, Error, ErrorCode, FailureKind, Features, Identity, ReducerId, SessionId, Timestamp,
-    Trigger,
+    Account, Bytes, Data, Error, ErrorCode, FailureKind, Features, Identity, ReducerId, SessionId,
+    Timestamp, Trigger,
 };
 
-use super::{Game, Rules, cost};
+use super::{Game, Live, Rules, cost};
 use crate::Output;
 use crate::clock::Clock;
 
@@ -110,23 +110,32 @@ impl Game {
         caller: Identity,
         account: Option<Bytes>,
     ) -> Result<Bytes, Error> {
-        match account {
-            _ if self
-                .tables()
-                .schema()
-                .reducer(connect)
-                .parameters
-                .is_empty() =>
-            {
-                Ok(Bytes::new())
-            }
-            Some(account) => Ok(account),
-            None if caller.is_guest() || caller.is_owner() => Ok(Bytes::from_static(&[0])),
-            None => {
-                Err(ErrorCode::Unavailable
-                    .because("an upgrade has just changed `connect`; try again"))
-            }
+        if self
+            .tables()
+            .schema()
+            .reducer(connect)
+            .parameters
+            .is_empty()
+        {
+            return Ok(Bytes::new());
         }
+        account_of(caller, account.as_ref(), self.assumes_accounts).ok_or_else(|| {
+            ErrorCode::Unavailable.because("an upgrade has just changed `connect`; try again")
+        })
+    }
+
+    /// Tells the game that a player has left.
+    pub(crate) fn disconnect(
+        &mut self,
+        (caller, session): (Identity, SessionId),
+        account: Option<Bytes>,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Finished, HostFault> {
+        self.account = account;
+        let finished = self.hook(Trigger::Disconnect, (caller, Some(session)), clock, out);
+        self.account = None;
+        finished
     }
 
     /// Administrators are always let in, so that no module can lock them out.
@@ -159,11 +168,38 @@ impl Game {
             budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
             revision: clock.revision,
         };
-        live.show_outside(&self.outside);
+        if live.show_outside(&self.outside) {
+            live.show_account(Some(&Bytes::copy_from_slice(arguments)), false, caller);
+        }
         let finished = (live.instance).call(&mut self.store, context, &mut Emitted::default());
         self.collect_requests(false, clock);
         self.store.rollback();
         finished
+    }
+}
+
+impl Live {
+    /// Lets the next call read its caller's account.
+    pub(super) fn show_account(
+        &mut self,
+        logged: Option<&Bytes>,
+        is_assumed: bool,
+        caller: Identity,
+    ) {
+        if let Some(call) = self.instance.outside() {
+            call.account = account_of(caller, logged, is_assumed);
+        }
+    }
+}
+
+/// The caller's packed `Option<Account>`, unless they have an account that the log does not show.
+fn account_of(caller: Identity, logged: Option<&Bytes>, is_assumed: bool) -> Option<Bytes> {
+    match logged {
+        Some(account) => Some(account.clone()),
+        None if caller.is_guest() || caller.is_owner() || caller == Identity::WORLD => {
+            Some(Bytes::from_static(&[0]))
+        }
+        None => is_assumed.then(|| Some(Account::default()).to_packed().into()),
     }
 }
 

@@ -2,16 +2,23 @@
 
 use std::sync::Arc;
 
+use reprise_sandbox::HostFault;
+use reprise_types::evolution::{can_call, project, translate, widen};
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Stage;
-use reprise_types::{Features, Position, Reducer, Revision, Schema, Signature, wire};
+use reprise_types::{
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Position, Reducer, ReducerId,
+    Revision, Schema, SessionId, Signature, Type, probe, wire,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Game;
+use super::{Game, never_runs};
+use crate::Output;
+use crate::clock::Clock;
 use crate::limits::{MAX_FORMER_BYTES, MAX_FORMS_TRIED};
 
-/// No outcome depends on these. They are kept so that any gateway knows them, however new its copy is.
+/// They are part of the world's state, so that every copy translates the same calls, however new it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerReducers {
     /// None of them is live.
@@ -31,6 +38,37 @@ impl Game {
             Stage::Switched(position) => position,
             _ => standing.began,
         })
+    }
+
+    /// Takes a call that cannot run as it is. If a session packed it before its reducer's types grew, it runs
+    /// all the same, and its result is given in the form that its client expects.
+    #[cold]
+    pub(super) fn translate_or_refuse(
+        &mut self,
+        (invocation, refusal): (&Invocation, Error),
+        caller: (Identity, Option<SessionId>),
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Answer, HostFault> {
+        // A gateway packs an HTTP call again by itself.
+        let may_translate = refusal.code == ErrorCode::OutdatedClient
+            && caller.1.is_some()
+            && Features::at(clock.revision).translates_calls;
+        let (former, schema) = (self.former.clone(), self.tables().schema().clone());
+        let translated = may_translate.then(|| former.translate(invocation, &schema));
+        let Some((form, id, arguments)) = translated.flatten() else {
+            return Ok(never_runs(refusal));
+        };
+
+        probe::reached("world: a call is translated for a reducer that has grown");
+        let finished = self.run(id, &arguments, caller, clock, out)?;
+        // A number that the client cannot hold leaves the result empty, which the client reports as unreadable.
+        let result = finished.result.map(|value| {
+            translate(project, &form.returns, &schema.reducer(id).returns, &value)
+                .unwrap_or_default()
+        });
+        let position = clock.position;
+        Ok(Answer::Ran(Outcome { position, result }))
     }
 
     pub(crate) fn begin_recording_forms(&mut self, before: Revision, now: Revision) {
@@ -73,6 +111,25 @@ impl FormerReducers {
             self.hash = xxh3_128(&wire::encode(&self));
         }
         self
+    }
+
+    /// The form that a call was packed for, the reducer that it has grown into, and the arguments for that.
+    fn translate(
+        &self,
+        call: &Invocation,
+        schema: &Schema,
+    ) -> Option<(&Reducer, ReducerId, Bytes)> {
+        let (name, signature) = call.target();
+        let id = schema.reducer_id(name)?;
+        let (live, forms) = (schema.reducer(id), self.forms.iter().rev());
+        let mut forms = forms.filter(|it| it.name == name).take(MAX_FORMS_TRIED);
+        let form = forms.find(|it| Some(Signature::of(it)) == signature && can_call(it, live))?;
+
+        let [old, new] = [form, live].map(|it| Type::Struct(it.parameters.clone()));
+        form.check_arguments(&call.arguments).ok()?;
+        let arguments = translate(widen, &old, &new, &call.arguments).ok()?;
+        live.check_arguments(&arguments).ok()?;
+        Some((form, id, arguments))
     }
 
     /// Whether these very bytes may be a call of one of them.

@@ -35,10 +35,25 @@ pub fn import_columns(columns: &[Field]) -> Vec<Field> {
 
 impl Game {
     pub(crate) fn import(&mut self, tables: &[Import], clock: &Clock, out: &mut Output) -> Answer {
+        self.import_within(tables, 0, clock, out)
+    }
+
+    /// It may replace as many bytes as the world's nodes have room for it to bring, if that is more than usual.
+    pub(crate) fn import_within(
+        &mut self,
+        tables: &[Import],
+        room_bytes: u64,
+        clock: &Clock,
+        out: &mut Output,
+    ) -> Answer {
         if !matches!(self.rules, Rules::Module(_)) {
             return never_runs(unpublished());
         }
-        let result = match self.write_tables(tables, clock.revision) {
+        let most_replaced = match Features::at(clock.revision).bounded_import_replacement {
+            true => MAX_REPLACED_BYTES.max(room_bytes),
+            false => u64::MAX,
+        };
+        let result = match self.write_tables(tables, most_replaced, clock.revision) {
             Ok(result) => Ok(result),
             Err(error) => {
                 self.store.rollback();
@@ -51,17 +66,22 @@ impl Game {
     }
 
     /// The result is that of the last table, whose counts include the others'.
-    fn write_tables(&mut self, tables: &[Import], revision: Revision) -> Result<Bytes, Error> {
+    fn write_tables(
+        &mut self,
+        tables: &[Import],
+        most_replaced: u64,
+        revision: Revision,
+    ) -> Result<Bytes, Error> {
         let (mut result, mut counts) = (Bytes::new(), Counts::default());
         for import in tables {
-            result =
-                self.write_import(import, &mut counts, revision)
-                    .map_err(|error| match tables {
-                        [_] => error,
-                        _ => error
-                            .code
-                            .because(format!("table `{}`: {}", import.table, error.message)),
-                    })?;
+            result = self
+                .write_import(import, &mut counts, most_replaced, revision)
+                .map_err(|error| match tables {
+                    [_] => error,
+                    _ => error
+                        .code
+                        .because(format!("table `{}`: {}", import.table, error.message)),
+                })?;
         }
         self.check_quota(None, revision)
             .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
@@ -72,6 +92,7 @@ impl Game {
         &mut self,
         import: &Import,
         counts: &mut Counts,
+        most_replaced: u64,
         revision: Revision,
     ) -> Result<Bytes, Error> {
         let (schema, name) = (self.tables().schema().clone(), &import.table);
@@ -91,7 +112,7 @@ impl Game {
         }
 
         if import.is_whole {
-            check_replaced(self.tables().table_bytes(id), revision)?;
+            check_replaced(self.tables().table_bytes(id), most_replaced)?;
             let most_rows = match Features::at(revision).imports_span_tables {
                 true => MAX_REPLACED_ROWS.max(REPLACED_ROWS_PER_ROW * import.rows.len() as u64),
                 false => MAX_REPLACED_ROWS,
@@ -106,7 +127,7 @@ impl Game {
             store: &mut self.store,
             id,
             table,
-            revision,
+            most_replaced,
             replaced_bytes: 0,
             counts,
         };
@@ -122,7 +143,7 @@ struct Writer<'a> {
     store: &'a mut Store,
     id: TableId,
     table: &'a Table,
-    revision: Revision,
+    most_replaced: u64,
     /// Whether the table had no rows when the import began.
     was_empty: bool,
     replaced_bytes: u64,
@@ -217,7 +238,7 @@ impl Writer<'_> {
         let change = self.store.pending().get(earlier_changes);
         let replaced = change.and_then(|change| change.before.as_ref());
         self.replaced_bytes += replaced.map_or(0, |row| row.len() as u64);
-        check_replaced(self.replaced_bytes, self.revision)
+        check_replaced(self.replaced_bytes, self.most_replaced)
     }
 
     fn delete(&mut self, keys: &[Vec<u8>]) {
@@ -240,9 +261,9 @@ impl Writer<'_> {
 }
 
 /// A row that is replaced is kept until the transaction has been handed on, and then copied.
-fn check_replaced(bytes: u64, revision: Revision) -> Result<(), Error> {
-    let advice = || format!("an import may replace {MAX_REPLACED_BYTES} bytes of rows");
-    match bytes > MAX_REPLACED_BYTES && Features::at(revision).bounded_import_replacement {
+fn check_replaced(bytes: u64, most: u64) -> Result<(), Error> {
+    let advice = || format!("an import may replace {most} bytes of rows");
+    match bytes > most {
         true => Err(ErrorCode::TooLarge.because(advice())),
         false => Ok(()),
     }

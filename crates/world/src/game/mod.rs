@@ -72,6 +72,8 @@ pub(crate) struct Game {
     pub(crate) result_room: Option<usize>,
     /// The packed `Option<Account>` that the present input has brought.
     pub(crate) account: Option<Bytes>,
+    /// Whether a signed-in player whose account is not in the log has a blank one. Only a replay with another module sets it.
+    pub(crate) assumes_accounts: bool,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) relapses: Relapses,
@@ -153,6 +155,7 @@ impl Game {
             firing: None,
             result_room: None,
             account: None,
+            assumes_accounts: false,
             limits: Limits::default(),
             relapses: Relapses::default(),
             failed_timers: Arc::default(),
@@ -272,7 +275,14 @@ impl Game {
     ) -> Result<Answer, HostFault> {
         let reducer = match self.resolve(invocation, caller) {
             Ok(reducer) => reducer,
-            Err(error) => return Ok(never_runs(error)),
+            Err(error) => {
+                return self.translate_or_refuse(
+                    (invocation, error),
+                    (caller, session),
+                    clock,
+                    out,
+                );
+            }
         };
         let Finished { result, .. } = self.run(
             reducer,
@@ -351,6 +361,9 @@ impl Game {
                     revision: clock.revision,
                 };
                 let can_send = live.show_outside(&self.outside);
+                if can_send {
+                    live.show_account(self.account.as_ref(), self.assumes_accounts, caller);
+                }
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
                 let finished = self.within_quota(reducer, finished, clock.revision);
                 if can_send {

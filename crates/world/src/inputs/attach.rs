@@ -4,14 +4,14 @@
 //! come and go and however often their inputs are repeated.
 
 use reprise_sandbox::{Ending, HostFault};
-use reprise_types::input::{Attach, Claim};
+use reprise_types::input::{Attach, Call, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{
-    BootId, Bytes, Error, ErrorCode, Features, Identity, NodeId, SessionId, Trigger, probe,
+    BootId, Bytes, Error, ErrorCode, Features, Identity, NodeId, SessionId, probe,
 };
 
 use crate::limits::MAX_SESSIONS;
-use crate::sessions::{Holdings, Presence, Receipts, Session};
+use crate::sessions::{Holdings, KeptAccount, Presence, Receipts, Session};
 use crate::{NoticeBody, Output, World};
 
 const CLOSED: &str = "the connection has closed";
@@ -74,6 +74,7 @@ impl World {
             attachment: attach.attachment,
             presence: Presence::Attached(attach.origin),
             receipts: Receipts::default(),
+            account: self.game.account.as_deref().map(KeptAccount::new),
         });
         Ok(Ok(id))
     }
@@ -123,6 +124,7 @@ impl World {
         session.attachment = attach.attachment;
         if admitted.is_ok() {
             session.presence = Presence::Attached(attach.origin);
+            session.account = self.game.account.as_deref().map(KeptAccount::new);
         }
         self.sessions.insert(session);
         Ok(admitted.map(|()| id))
@@ -143,6 +145,19 @@ impl World {
         let result = carry_out(self);
         self.game.account = None;
         result
+    }
+
+    /// Runs a call in a world where some session has an account.
+    #[inline(never)]
+    pub(super) fn settle_with_account(
+        &mut self,
+        call: &Call,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        self.game.account = self.sessions.get(call.session).and_then(Session::account);
+        let settled = self.settle(call, None, out);
+        self.game.account = None;
+        settled
     }
 
     /// Asks the game to let a player in.
@@ -171,8 +186,9 @@ impl World {
         if for_good {
             let session = self.sessions.take(id);
             if session.presence.is_present() {
-                let caller = (session.identity, Some(id));
-                (self.game).hook(Trigger::Disconnect, caller, &mut self.clock, out)?;
+                let caller = (session.identity, id);
+                self.game
+                    .disconnect(caller, session.account(), &mut self.clock, out)?;
             }
         }
         Ok(())

@@ -77,6 +77,9 @@ impl World {
     #[inline]
     fn carry_out(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         match *input {
+            Input::Call(ref call) if self.sessions.have_accounts() => {
+                self.settle_with_account(call, out)
+            }
             Input::Call(ref call) => self.settle(call, None, out),
             Input::Keyed(ref keyed) => self.keyed(keyed, None, out),
             Input::Dated(ref keyed, date) => self.keyed_with_date(keyed, date, out),

@@ -240,6 +240,7 @@ impl World {
                     at: self.clock.time,
                 },
                 receipts: Receipts::default(),
+                account: None,
             });
         }
     }

@@ -59,9 +59,13 @@ impl World {
     ) -> Answer {
         let staged = Staged(caller, id);
         let tally = staged.tally(&self.keys).unwrap_or_default();
+        let ceiling = match Features::at(self.revision()).imports_grow_with_memory {
+            true => u64::MAX,
+            false => MAX_STAGED_BYTES,
+        };
         let most_bytes = room_bytes.min(match caller {
-            Identity::OWNER => MAX_STAGED_BYTES,
-            _ => MAX_STAGED_BYTES.min(room(self.room().quota_bytes, self.revision()) / 2),
+            Identity::OWNER => ceiling,
+            _ => ceiling.min(room(self.room().quota_bytes, self.revision()) / 2),
         });
         let ran = Answer::Ran(Outcome {
             position: self.clock.position,
@@ -81,7 +85,9 @@ impl World {
                     Ok(tables) if tables.iter().any(|it| self.would_empty_unasked(parts, it)) => {
                         Answer::NeverRuns(empty_replacement())
                     }
-                    Ok(tables) => self.game.import(&tables, &self.clock, out),
+                    Ok(tables) => self
+                        .game
+                        .import_within(&tables, most_bytes, &self.clock, out),
                     Err(error) => Answer::NeverRuns(error),
                 }
             }
@@ -113,7 +119,11 @@ impl World {
         }
 
         let (expires, keys) = (self.clock.receipt_expiry(), &mut self.keys);
-        let waiting = staged.take_place(tally.weight, most_bytes * FULL_STAGED_IMPORTS, keys)?;
+        let waiting = staged.take_place(
+            tally.weight,
+            most_bytes.saturating_mul(FULL_STAGED_IMPORTS),
+            keys,
+        )?;
         // An import that goes on is kept, however slowly it goes.
         if tally.expires + RECEIPT_LIFETIME / 4 <= expires {
             tally.expires = expires;

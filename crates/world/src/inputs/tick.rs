@@ -134,12 +134,15 @@ impl World {
             return Ok(0);
         }
 
-        let (caller, until) = ((session.identity, Some(id)), self.clock.receipt_expiry());
+        let (caller, until) = ((session.identity, id), self.clock.receipt_expiry());
+        let account = session.account();
         if !session.presence.has_ended() {
             session.presence = Presence::Absent { until };
             self.sessions.insert(session);
         }
-        let ran = (self.game).hook(Trigger::Disconnect, caller, &mut self.clock, out)?;
+        let ran = self
+            .game
+            .disconnect(caller, account, &mut self.clock, out)?;
         Ok(ran.work_us)
     }
 }

@@ -102,7 +102,8 @@ impl Holdings {
 }
 
 fn weight(session: &Session) -> u64 {
-    SESSION_BYTES + session.receipts.weight()
+    let account = session.account.as_ref().map_or(0, |it| it.packed.len());
+    SESSION_BYTES + session.receipts.weight() + account as u64
 }
 
 #[inline]

@@ -19,7 +19,7 @@ use triomphe::Arc;
 
 pub(crate) use holdings::Holdings;
 pub(crate) use receipts::{Receipts, Turn};
-pub(crate) use session::{Presence, Session};
+pub(crate) use session::{KeptAccount, Presence, Session};
 pub(crate) use trails::Trails;
 
 /// The most calls that can be expected at once.
@@ -33,6 +33,8 @@ pub(crate) struct Sessions {
     by_departure: BTreeSet<(Timestamp, SessionId)>,
     by_expiry: BTreeSet<(Timestamp, SessionId)>,
     holdings: Holdings,
+    /// How many of the sessions have an account.
+    accounts: usize,
     /// The sum of the sessions' hashes.
     hash: u128,
 }
@@ -61,6 +63,10 @@ impl Sessions {
 
     pub(crate) fn take_changed_guests(&mut self) -> std::collections::BTreeSet<Identity> {
         std::mem::take(&mut self.holdings.changed_guests)
+    }
+
+    pub(crate) fn have_accounts(&self) -> bool {
+        self.accounts > 0
     }
 
     pub(crate) fn holdings(&self) -> &Holdings {
@@ -123,6 +129,7 @@ impl Sessions {
     pub(crate) fn insert(&mut self, mut session: Session) {
         session.receipts.trim();
         self.holdings.add(&session);
+        self.accounts += usize::from(session.account.is_some());
         let id = session.id;
         self.by_opening
             .insert((session.identity, session.nonce), id);
@@ -156,6 +163,7 @@ impl Sessions {
         let Slot { session, hash, .. } = self.by_id.remove(&id).expect("the session was looked up");
         self.hash = self.hash.wrapping_sub(hash);
         self.holdings.remove(&session);
+        self.accounts -= usize::from(session.account.is_some());
 
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
@@ -233,6 +241,7 @@ impl Sessions {
     pub(crate) fn hash_of(frozen: Vec<Arc<Session>>) -> u128 {
         let hashes = frozen.into_iter().map(Arc::unwrap_or_clone).map(|mut it| {
             it.receipts.recount();
+            it.account = it.account().as_deref().map(KeptAccount::new);
             it.hash()
         });
         hashes.fold(0, u128::wrapping_add)

@@ -1,8 +1,10 @@
 //! One client's session: whose it is, where it is, and what it has been answered.
 
 use reprise_types::input::Origin;
-use reprise_types::{Identity, SessionId, Timestamp};
+use reprise_types::{Bytes, Identity, SessionId, Timestamp};
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Receipts;
 use crate::fingerprint::Fingerprint;
@@ -17,6 +19,26 @@ pub(crate) struct Session {
     pub(crate) attachment: u64,
     pub(crate) presence: Presence,
     pub(crate) receipts: Receipts,
+    /// What its latest connection signed in with, if the game takes accounts. A snapshot has these in a section.
+    #[serde(skip)]
+    pub(crate) account: Option<Arc<KeptAccount>>,
+}
+
+/// A packed `Option<Account>`, with its hash, which every call would otherwise work out again.
+#[derive(Debug)]
+pub(crate) struct KeptAccount {
+    pub(super) packed: Bytes,
+    hash: u64,
+}
+
+impl KeptAccount {
+    /// It copies the bytes, which may be a small part of a large entry.
+    pub(crate) fn new(packed: &[u8]) -> Arc<Self> {
+        Arc::new(Self {
+            packed: Bytes::copy_from_slice(packed),
+            hash: xxh3_64(packed),
+        })
+    }
 }
 
 /// The stages of a session. An `Attach` leads from any but the last to the first, and time leads on
@@ -57,6 +79,10 @@ impl Presence {
 }
 
 impl Session {
+    pub(crate) fn account(&self) -> Option<Bytes> {
+        self.account.as_ref().map(|it| it.packed.clone())
+    }
+
     pub(super) fn hash(&self) -> u128 {
         let (stage, words) = match self.presence {
             Presence::Attached(origin) => (0, [origin.node.0, origin.boot.0, origin.ticket]),
@@ -65,7 +91,7 @@ impl Session {
             Presence::Ended { at } => (3, [at.0 as u64, 0, 0]),
         };
         let print = (Fingerprint::new().word(self.id.0).wide(self.identity.0))
-            .word(self.nonce)
+            .word(self.nonce ^ self.account.as_ref().map_or(0, |it| it.hash))
             .word(self.attachment.rotate_left(8) ^ stage);
         let print = words.into_iter().fold(print, Fingerprint::word);
         self.receipts.describe(print).finish()

@@ -59,7 +59,7 @@ fn staged(id: u128, step: Staging, import: Import) -> Action {
         Packing::Staged {
             id,
             step,
-            room_bytes: u64::MAX,
+            room_bytes: MAX_STAGED_BYTES + (32 << 20),
             import,
         },
     );
@@ -161,10 +161,10 @@ fn a_slow_import_is_kept_and_an_abandoned_one_expires() {
 }
 
 #[test]
-fn parts_are_bounded_by_a_transaction_and_by_the_room_of_their_token() {
+fn parts_are_bounded_by_the_nodes_memory_and_by_the_room_of_their_token() {
     let parts = (MAX_STAGED_BYTES >> 24) as u32;
     for (caller, allowed) in [
-        (Identity::OWNER, parts - 1),
+        (Identity::OWNER, parts + 1),
         (Identity::administrator(1), 3),
     ] {
         let mut stage = Stage::over(Stage::new().world.at_newest_revision());

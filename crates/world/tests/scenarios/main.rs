@@ -1,11 +1,13 @@
 //! Stories about one world, told through its inputs.
 
+mod accounts;
 mod beginnings;
 mod bulk;
 mod calls;
 mod directory;
 mod editing;
 mod failed_timers;
+mod growth;
 mod history;
 mod hoarding;
 mod importing;

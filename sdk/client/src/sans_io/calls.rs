@@ -11,7 +11,7 @@ use reprise_types::input::Invocation;
 use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_NAME_BYTES, MAX_UNSETTLED_CALLS};
 use reprise_types::protocol::ClientMessage;
 use reprise_types::{
-    Answer, Error, ErrorCode, Moment, Outcome, Schema, Sequence, Signature, probe,
+    Answer, Bytes, Error, ErrorCode, Moment, Outcome, Schema, Sequence, Signature, probe,
 };
 
 use super::verdicts::{Held, Verdicts};
@@ -42,10 +42,33 @@ struct Call {
     invocation: Invocation,
     /// What it was packed for. `None` until the client has been told of its reducer.
     signature: Option<Signature>,
-    /// What translated its arguments, and so must translate its result.
-    adapter: Option<Arc<Adapter>>,
+    /// What translated its arguments, and so must translate its result, with the arguments as the game gave them.
+    adapter: Option<(Arc<Adapter>, Bytes)>,
     deadline: Option<Moment>,
     stage: Stage,
+}
+
+impl Call {
+    fn adapt(&mut self, adapter: &Arc<Adapter>) -> Result<(), Error> {
+        let given = self
+            .adapter
+            .as_ref()
+            .map_or(&self.invocation.arguments, |it| &it.1)
+            .clone();
+        self.invocation.arguments = adapter.arguments(&given)?;
+        self.adapter = Some((adapter.clone(), given));
+        Ok(())
+    }
+
+    /// The world translates an attempt that is on its way. One in doubt may have run under either form,
+    /// so its result must be the same under both.
+    fn may_adapt_again(&self, adapter: &Adapter) -> bool {
+        match self.stage {
+            Stage::Unsent => true,
+            Stage::InDoubt => adapter.has_same_result(self.adapter.as_ref().map(|it| &*it.0)),
+            Stage::Sent | Stage::Withdrawing(_) => false,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -72,20 +95,16 @@ impl Calls {
         let (name, signature) = invocation.target();
         let signature = signature.or_else(|| self.signatures.as_ref()?.get(name).copied());
         invocation.reducer.truncate(name.len());
-        let adapter = self
-            .changed
-            .get(&*invocation.reducer)
-            .and_then(|it| it.clone().ok());
-        let adapted = adapter.iter().try_for_each(|it| {
-            it.arguments(&invocation.arguments)
-                .map(|packed| invocation.arguments = packed)
-        });
-        let unsent = Call {
+        let mut unsent = Call {
             invocation,
             signature,
-            adapter,
+            adapter: None,
             deadline,
             stage: Stage::Unsent,
+        };
+        let adapted = match self.changed.get(&*unsent.invocation.reducer) {
+            Some(Ok(adapter)) => unsent.adapt(adapter),
+            _ => Ok(()),
         };
         if let Err(error) = adapted.and_then(|()| self.admit(&unsent)) {
             let verdict = Verdict::Refused(error);
@@ -131,7 +150,15 @@ impl Calls {
         let names = schema.reducers.iter().map(|it| it.name.clone());
         let signatures = BTreeMap::from_iter(names.zip(schema.signatures()));
         for call in self.unsettled.values_mut() {
-            call.signature = (call.signature).or(signatures.get(&call.invocation.reducer).copied());
+            let live = signatures.get(&call.invocation.reducer).copied();
+            if let Some(Ok(adapter)) = changed.get(&*call.invocation.reducer)
+                && call.signature != live
+                && call.may_adapt_again(adapter)
+                && call.adapt(adapter).is_ok()
+            {
+                call.signature = live;
+            }
+            call.signature = call.signature.or(live);
         }
         (self.changed, self.signatures) = (changed, Some(signatures));
 
@@ -236,7 +263,7 @@ impl Calls {
         let call = self.unsettled.get_mut(&sequence)?;
         let verdict = match (answer, &call.stage) {
             (Answer::Ran(Outcome { position, result }), _) => match result {
-                Ok(value) => match call.adapter.as_ref().map(|it| it.result(&value)) {
+                Ok(value) => match call.adapter.as_ref().map(|it| it.0.result(&value)) {
                     None => Verdict::Committed { position, value },
                     Some(Some(value)) => Verdict::Committed { position, value },
                     Some(None) => Verdict::Unknown(Signature::misfit(&call.invocation.reducer)),

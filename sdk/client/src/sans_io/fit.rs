@@ -1,9 +1,11 @@
 //! Holding each schema that a node sends against what the game's bindings expect of it.
 
+use reprise_types::evolution::{project, translate};
 use reprise_types::protocol::{ClientMessage, ServerMessage};
-use reprise_types::{Error, Table};
+use reprise_types::{Error, ErrorCode, Table, row};
 
 use super::{Core, Phase};
+use crate::RowChange;
 use crate::expected::places_of;
 
 impl Core {
@@ -33,8 +35,39 @@ impl Core {
             }
             _ => return Ok(()),
         }
+        self.widened = expected.widened_columns(&self.schema);
         let changed = expected.changed_reducers(&self.schema);
         self.calls.adopt(&self.schema, changed, &mut self.outbox);
+        Ok(())
+    }
+
+    /// Fails if the latest update has brought a number that the bindings cannot hold.
+    pub(super) fn check_numbers(&self) -> Result<(), Error> {
+        if self.widened.is_empty() || self.cache().schema() != &self.schema {
+            return Ok(());
+        }
+        for (id, change) in self.cache().changes() {
+            let (RowChange::Insert(row)
+            | RowChange::Update { after: row, .. }
+            | RowChange::Event(row)) = change
+            else {
+                continue;
+            };
+            let Table { name, columns, .. } = self.schema.table(id);
+            for it in self.widened.iter().filter(|it| it.table == id) {
+                let column = &columns[usize::from(it.place)];
+                translate(
+                    project,
+                    &it.known,
+                    &column.ty,
+                    row::column(columns, row, it.place),
+                )
+                .map_err(|problem| {
+                    ErrorCode::OutdatedClient
+                        .because(format!("in `{name}.{}`, {}", column.name, problem.0))
+                })?;
+            }
+        }
         Ok(())
     }
 

@@ -153,6 +153,8 @@ impl Core {
         if let Err(problem) = message.and_then(|message| self.handle_message(message, now)) {
             let message = format!("the node broke the protocol: {problem}");
             self.end(Some(ErrorCode::Malformed.because(message)));
+        } else if let Err(overflow) = self.check_numbers() {
+            self.end(Some(overflow));
         }
         self.calls.release(&mut self.view, &mut self.outbox);
         true

@@ -65,6 +65,7 @@ pub struct Core {
     schema: Arc<Schema>,
     /// Tables that the game reads without bindings, as they were when it began to.
     relied_on: Vec<Table>,
+    widened: Vec<crate::expected::Widened>,
     /// Why the client has stopped for good, if it has.
     ended: Option<Error>,
 
@@ -91,6 +92,7 @@ impl Core {
             last_round_began: None,
             schema: Arc::default(),
             relied_on: Vec::new(),
+            widened: Vec::new(),
             ended: None,
             calls: Calls::default(),
             view: View::new(seed),

@@ -7,7 +7,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use reprise_types::input::Invocation;
-use reprise_types::{Data, Error, ErrorCode, Failure};
+use reprise_types::type_names::read_refusal;
+use reprise_types::{Data, Error, ErrorCode, Failure, FailureKind};
 
 use crate::{Client, Verdict};
 
@@ -82,6 +83,19 @@ pub enum CallError {
     Refused(Error),
     /// It ran once or not at all.
     Unknown(Error),
+}
+
+impl CallError {
+    /// For bindings: the value that the reducer failed with, if it failed with this variant of a `Refusal`.
+    pub fn refusal<T: Data>(&self, variant: &str) -> Option<T> {
+        match self {
+            Self::Failed(Failure {
+                kind: FailureKind::Error,
+                message,
+            }) => T::from_packed(&read_refusal(message, variant)?).ok(),
+            _ => None,
+        }
+    }
 }
 
 impl fmt::Display for CallError {

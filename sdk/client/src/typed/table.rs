@@ -4,7 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use reprise_types::evolution::project;
+use reprise_types::evolution::{OVERFLOW, project};
 use reprise_types::{Data, Error, ErrorCode, Field, KeyPart, Reader, Schema, TableId, Type, row};
 
 use crate::expected::growable;
@@ -122,7 +122,10 @@ impl Layout {
             }
             R::from_packed(&known)
         });
-        unpacked.map_err(|problem| ErrorCode::Malformed.because(problem.to_string()))
+        unpacked.map_err(|problem| match problem {
+            OVERFLOW => ErrorCode::OutdatedClient.because(problem.0),
+            _ => ErrorCode::Malformed.because(problem.to_string()),
+        })
     }
 }
 

@@ -105,7 +105,7 @@ namespace Reprise
         private void Attempt(ISocket socket, Schema schema, Invocation call)
         {
             schema.Signatures.TryGetValue(call.Reducer, out var live);
-            if (call.Stage == Stage.Unsent && live != null && live != call.Signature) Adapter.Adapt(call, live);
+            if (call.Refusal == null && live != null && live != call.Signature) Adapter.Adapt(call, live);
             call.Refusal = call.Refusal ?? schema.Misfit(call.Reducer, call.Signature);
             if (call.Refusal == null)
             {

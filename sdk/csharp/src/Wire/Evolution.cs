@@ -42,7 +42,7 @@ namespace Reprise
         /// <summary>Whether the game can read values of the world's type, or else send its own as those.</summary>
         public bool Fits(DataType live, bool isSent)
         {
-            if (kind != live.kind) return isSent && IsNarrowerThan(live);
+            if (kind != live.kind) return IsNarrowerThan(live);
             if (inner != null) return inner.Fits(live.inner, isSent);
             if (fields == null) return true;
 
@@ -77,7 +77,7 @@ namespace Reprise
             }
             else if (kind == live.kind) writer.Raw(Take(value));
             else if (kind == Kind.F32) writer.F64(value.F32());
-            else WidenInteger(live, value, writer);
+            else live.WriteBits(unchecked(ReadBits(value) - Bias + live.Bias), writer);
         }
 
         /// <summary>Takes a value of the world's type, and writes what this one has of it.</summary>
@@ -96,7 +96,9 @@ namespace Reprise
                 var number = value.Variant(live.fields.Count);
                 ProjectPart(live.fields[number], value, writer.U8(number));
             }
-            else writer.Raw(Take(value));
+            else if (kind == live.kind) writer.Raw(Take(value));
+            else if (kind == Kind.F32) writer.F32((float)value.F64());
+            else NarrowInteger(live, value, writer);
         }
 
         public Slice Project(DataType live, Slice value)
@@ -119,12 +121,27 @@ namespace Reprise
             ? Size < live.Size && (live.IsSigned || !IsSigned)
             : kind == Kind.F32 && live.kind == Kind.F64;
 
-        private void WidenInteger(DataType live, Reader value, Writer writer)
+        private void NarrowInteger(DataType live, Reader value, Writer writer)
+        {
+            var bits = unchecked(live.ReadBits(value) - live.Bias + Bias);
+            if (bits >> (8 * Size) != 0)
+            {
+                var message = $"a number no longer fits the {this} that it was when this client was built";
+                throw new RepriseException(ErrorCode.OutdatedClient, $"{message}: run `reprise generate` again");
+            }
+            WriteBits(bits, writer);
+        }
+
+        private ulong ReadBits(Reader value)
         {
             ulong bits = 0;
             for (var place = 0; place < Size; place++) bits = bits << 8 | value.U8();
-            bits = unchecked(bits - Bias + live.Bias);
-            for (var place = live.Size - 1; place >= 0; place--) writer.U8((byte)(bits >> (8 * place) & 255));
+            return bits;
+        }
+
+        private void WriteBits(ulong bits, Writer writer)
+        {
+            for (var place = Size - 1; place >= 0; place--) writer.U8((byte)(bits >> (8 * place) & 255));
         }
 
         private int CopyCount(Reader value, Writer writer)
@@ -143,13 +160,16 @@ namespace Reprise
         {
             DataType[] known = Sides(call.Signature), live = Sides(signature);
             if (!known[0].Fits(live[0], isSent: true) || !known[1].Fits(live[1], isSent: false)) return;
+            // A call in doubt may have run under either signature, so its result must be the same under both.
+            if (call.Stage != Stage.Unsent && known[1].ToString() != live[1].ToString()) return;
             var arguments = new Writer();
             known[0].Widen(live[0], new Reader(call.Arguments), arguments);
             if (arguments.Problem != null) return;
 
             call.Signature = signature;
             call.Arguments = arguments.ToArray();
-            call.TranslateResult = packed => known[1].Project(live[1], new Slice(packed)).ToArray();
+            var earlier = call.TranslateResult;
+            call.TranslateResult = packed => earlier(known[1].Project(live[1], new Slice(packed)).ToArray());
         }
 
         private static DataType[] Sides(string signature) =>

@@ -36,7 +36,7 @@ extern "C" fn reprise_describe() {
     let (schema, types) = type_names::gather(|| registry().schema());
     let vocabulary = Vocabulary {
         types,
-        errors: Registry::errors(),
+        errors: type_names::labelled(Registry::errors),
     };
     let description = wire::encode(&(schema, &heritage, reads, vocabulary));
     finish(abi::FINISH_VALUE, &description);

@@ -45,13 +45,11 @@ impl Registry {
         }
     }
 
-    pub(super) fn errors() -> Vec<(String, Vec<String>)> {
+    pub(super) fn errors() -> Vec<(String, Vec<Field>)> {
         let declared = inventory::iter::<Declaration>
             .into_iter()
             .filter_map(|it| match *it {
-                Declaration::Errors(name, variants) => {
-                    Some((name.into(), variants.iter().map(|&it| it.into()).collect()))
-                }
+                Declaration::Errors(name, variants) => Some((name.into(), variants())),
                 _ => None,
             });
         declared.collect()

@@ -81,6 +81,13 @@ export const keystream = reducer({ returns: t.f64, run: () => unseeded });
 
 const Door = refusals("DoorError", "Locked");
 
+const Toll = refusals("TollError", {
+  Closed: t.unit,
+  Short: t.struct({ by: t.u64 }).named("Debt"),
+});
+
+export const toll = reducer({ run: () => ensure(false, Toll.Short({ by: 5n })) });
+
 export const knock = reducer({
   args: { plain: t.struct({ times: t.u8 }), manner: t.enum("soft", "loud").named("Manner") },
   returns: t.struct({ times: t.u8 }).named("Echo"),

@@ -14,8 +14,8 @@ export interface Invocation {
   packed: Uint8Array;
   /** When to stop trying. */
   deadline: number;
-  /** Why it must not be sent, if the reducer is no longer what it was packed for. */
-  misfit(): RepriseError | undefined;
+  /** Its arguments for the reducer as that is now, or why it must not be sent. */
+  repack(isInDoubt: boolean): Uint8Array | RepriseError;
   settle(verdict: Verdict<Uint8Array>): void;
 }
 
@@ -102,11 +102,12 @@ export class Calls {
     const call = this.#unsettled.get(sequence);
     if (!call) return undefined;
 
-    const refusal = call.refusal ?? call.misfit();
-    if (!refusal) {
+    const packed = call.refusal ?? call.repack(call.stage !== "unsent");
+    if (!(packed instanceof RepriseError)) {
       if (call.stage === "unsent") call.stage = "sent";
-      return encode.call(sequence, this.#acknowledged, call.reducer, call.packed);
+      return encode.call(sequence, this.#acknowledged, call.reducer, packed);
     }
+    const refusal = packed;
     if (call.stage === "unsent") {
       this.#giveUp(sequence, call, refusal);
       return undefined;

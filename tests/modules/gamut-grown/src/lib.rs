@@ -1,4 +1,4 @@
-//! `gamut` with types that have grown, and a `place` that takes a wider number and a new option.
+//! `gamut` with types that have grown, a wider `zone`, and a `place` that takes a wider number and a new option.
 
 #[path = "../../gamut/src/awkward.rs"]
 mod awkward;
@@ -15,14 +15,14 @@ struct Piece {
     #[key]
     slot: Option<i16>,
     tag: u32,
-    zone: u32,
+    zone: u64,
     worth: i64,
 }
 
 #[reducer]
 fn place(tx: &mut Tx, tag: u32, bonus: Option<i64>, zone: i64, worth: i64) -> Result {
     let (name, slot) = lasting::key_of(tag);
-    let (zone, worth) = (zone.clamp(0, 9) as u32, worth + bonus.unwrap_or(1000));
+    let (zone, worth) = (zone.clamp(0, 9) as u64, worth + bonus.unwrap_or(1000));
     Ok(tx.piece().upsert(&Piece {
         name,
         slot,

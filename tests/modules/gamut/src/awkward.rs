@@ -125,8 +125,20 @@ enum ShopError {
     TooPoor,
 }
 
+#[derive(reprise_module::Refusal)]
+enum BidError {
+    Closed,
+    Outbid { by: u64, rival: String },
+}
+
 #[reducer]
 fn haggle(_tx: &mut Tx, offer: u32) -> Result {
+    let (by, rival) = (u64::MAX, "Zoë) #00".to_owned());
+    match offer {
+        2 => return Err(BidError::Closed.into()),
+        3 => return Err(BidError::Outbid { by, rival }.into()),
+        _ => {}
+    }
     offer.checked_sub(1).ok_or(ShopError::TooPoor)?;
     Err(ShopError::SoldOut.into())
 }

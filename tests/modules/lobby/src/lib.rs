@@ -22,3 +22,20 @@ fn arrive(tx: &mut Tx, account: Option<Account>) -> Result {
 
 #[reducer]
 fn wave(_tx: &mut Tx) {}
+
+#[reducer]
+fn introduce(tx: &mut Tx) -> Result<Option<Account>> {
+    Ok(tx.caller_account())
+}
+
+/// A player leaves only with the account that they came with.
+#[reducer(disconnect)]
+fn leave(tx: &mut Tx) {
+    if tx
+        .member()
+        .get(tx.caller())
+        .is_some_and(|it| it.account == tx.caller_account())
+    {
+        tx.member().delete(tx.caller());
+    }
+}

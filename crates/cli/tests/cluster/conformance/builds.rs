@@ -122,4 +122,5 @@ fn a_typescript_module_names_its_types_and_refusals_too() {
         "plain: KnockPlain, manner: Manner) -> typed::Call<Echo>",
     );
     assert_says(&text, "impl DoorError");
+    assert_says(&text, "Short(Debt)");
 }

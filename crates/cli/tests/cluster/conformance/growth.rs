@@ -1,12 +1,16 @@
 //! Clients carry on when their world's enums gain variants, and its structs and reducers gain options.
 
 use reprise_builder::bundled_module;
+use reprise_types::input::Invocation;
+use reprise_types::protocol::ClientMessage;
+use reprise_types::{Answer, Data, Sequence, wire};
 use serde_json::json;
 
 use super::player::Player;
 use super::values::{invention, stored};
 use crate::commands::reprise;
-use crate::rig::{Stage, assert_says, output};
+use crate::rig::{Socket, Stage, assert_says, output};
+use crate::signatures::reply;
 
 fn grow(stage: &Stage) {
     let grown = bundled_module("gamut-grown").unwrap();
@@ -30,8 +34,6 @@ fn a_client_reads_and_calls_through_types_that_have_grown() {
     players.extend(Player::all_at(&stage, 1, "samples zone:1"));
 
     for (number, player) in (1..).zip(&mut players) {
-        // A query is answered only after the news of the upgrade, which a call must not overtake.
-        player.ask("count");
         player.ask(&format!("place 1 1 {number}"));
         player.comes_to_hold(&format!("1/1/{}", 1000 + number));
 
@@ -45,6 +47,79 @@ fn a_client_reads_and_calls_through_types_that_have_grown() {
         }
         assert_eq!(player.reported("closed"), [""; 0]);
     }
+}
+
+#[test]
+fn a_client_reads_a_widened_column_until_it_is_sent_a_number_that_it_cannot_hold() {
+    let stage = Stage::with("gamut");
+    stage.run("place", json!({"tag": 1, "zone": 1, "worth": 5}));
+    let mut players = Player::all_at(&stage, 0, "rich:0");
+    let move_to = |zone: u64| stage.rows(&format!("UPDATE piece SET zone = {zone}"));
+
+    output(reprise(&stage, &["publish"]).arg(crate::rig::repository("tests/modules/gamut-grown")))
+        .unwrap();
+    move_to(u32::MAX.into());
+    for player in &mut players {
+        player.comes_to_hold("1/4294967295/5");
+        player.expect("richest", "ok 1/4294967295/5");
+    }
+
+    move_to(1 << 32);
+    for player in &mut players {
+        assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
+        assert!(
+            !player
+                .reports
+                .iter()
+                .any(|it| it.contains("/0/") || it.contains("4294967296"))
+        );
+    }
+}
+
+#[test]
+fn a_call_that_left_before_the_news_of_growth_is_translated() {
+    let stage = Stage::with("gamut");
+    let mut socket = Socket::welcomed(&stage, 0);
+    grow(&stage);
+    stage.settle();
+
+    socket.send(wire::encode(&ClientMessage::Call {
+        sequence: Sequence(1),
+        acknowledged: Sequence(0),
+        invocation: Invocation {
+            reducer: "place".into(),
+            arguments: (1_u32, 2_u32, 3_i64).to_packed().into(),
+        },
+    }));
+
+    assert!(matches!(reply(&mut socket), Answer::Ran(_)));
+    assert_eq!(
+        stage.rows("SELECT zone, worth FROM piece"),
+        json!([{"zone": 2, "worth": 1003}])
+    );
+}
+
+#[test]
+fn a_call_that_waits_out_an_outage_is_packed_again_for_a_reducer_that_has_grown() {
+    let mut stage = Stage::with("gamut");
+    let mut players = Player::all();
+    for player in &mut players {
+        player.ask("confine");
+        player.join(&stage, &stage.urls[2], "zone:1");
+    }
+
+    stage.kill(2).unwrap();
+    for (tag, player) in players.iter_mut().enumerate() {
+        player.tell(&format!("place {tag} 1 7"));
+    }
+    grow(&stage);
+    stage.restart(2).unwrap();
+
+    for player in &mut players {
+        assert_eq!(player.answer(), "ok");
+    }
+    let placed = stage.rows("SELECT COUNT(*) AS n FROM piece WHERE worth = 1007");
+    assert_eq!(placed, json!([{"n": players.len()}]));
 }
 
 #[test]
@@ -67,6 +142,13 @@ fn a_publish_asks_first_only_if_it_may_close_clients() {
             .unwrap()
             .contains("rebuilding")
     );
+    let of_an_older_library = Socket::welcomed(&stage, 2);
+    assert_says(
+        publish("gamut-grown", &[]).unwrap_err(),
+        "may close 1 client ",
+    );
+    drop(of_an_older_library);
+    crate::rig::wait_until("it to leave", || stage.copy(0, "gamut")["clients"] == 3);
     assert_says(
         publish("gamut-narrower", &[]).unwrap_err(),
         "may close 3 clients",

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::sync::oneshot;
 
 use super::world::{
-    Figure, Label, Mood, Piece, Point, Sample, SamplePair, ShopError, Tally, Tick, World,
+    BidError, Figure, Label, Mood, Piece, Point, Sample, SamplePair, ShopError, Tally, Tick, World,
 };
 
 const TOTALS: &str = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
@@ -213,7 +213,11 @@ impl Player {
 
     async fn haggle(&self, offer: u32) -> Answer {
         let error = self.world.reducers.haggle(offer).await.unwrap_err();
-        Ok(vec![format!("{:?}", ShopError::of(&error).unwrap())])
+        Ok(match BidError::of(&error) {
+            Some(BidError::Outbid(bid)) => vec![bid.by.to_string(), bid.rival],
+            Some(other) => vec![format!("{other:?}")],
+            None => vec![format!("{:?}", ShopError::of(&error).unwrap())],
+        })
     }
 
     fn sample(&self, id: u32) -> Sample {

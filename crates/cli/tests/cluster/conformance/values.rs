@@ -193,5 +193,7 @@ fn a_declared_refusal_reaches_each_client_as_its_enum() {
     for mut player in Player::all_at(&stage, 0, "tally") {
         player.expect("haggle 0", "ok TooPoor");
         player.expect("haggle 1", "ok SoldOut");
+        player.expect("haggle 2", "ok Closed");
+        player.expect("haggle 3", &format!("ok {} Zoë) #00", u64::MAX));
     }
 }

@@ -802,6 +802,13 @@ pub struct FishResult {
     pub item_1: u8,
 }
 
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct BidErrorOutbid {
+    pub by: u64,
+    pub rival: String,
+}
+
 #[derive(Clone, Copy, Eq, Hash, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
 pub enum Mood {
@@ -886,6 +893,26 @@ impl typed::Literal for Choice {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum BidError {
+    Closed,
+    Outbid(BidErrorOutbid),
+    /// The number of a variant that the module has gained since this file was written.
+    #[data(other)]
+    Unrecognized(u8),
+}
+
+impl typed::Literal for BidError {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::Closed => "Closed",
+            Self::Outbid(_) => "Outbid",
+            Self::Unrecognized(_) => "an unrecognized variant",
+        })
+    }
+}
+
 #[derive(Clone, Copy, Eq, Hash, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
 pub enum ShopError {
@@ -906,14 +933,20 @@ impl typed::Literal for ShopError {
     }
 }
 
+impl BidError {
+    /// The variant with which a reducer failed, if it is one of these.
+    pub fn of(error: &typed::CallError) -> Option<Self> {
+        None
+            .or_else(|| error.refusal("Closed").map(|()| Self::Closed))
+            .or_else(|| error.refusal("Outbid").map(Self::Outbid))
+    }
+}
+
 impl ShopError {
     /// The variant with which a reducer failed, if it is one of these.
     pub fn of(error: &typed::CallError) -> Option<Self> {
-        let typed::CallError::Failed(types::Failure { kind: types::FailureKind::Error, message }) = error else { return None };
-        match message.as_str() {
-            "SoldOut" => Some(Self::SoldOut),
-            "TooPoor" => Some(Self::TooPoor),
-            _ => None,
-        }
+        None
+            .or_else(|| error.refusal("SoldOut").map(|()| Self::SoldOut))
+            .or_else(|| error.refusal("TooPoor").map(|()| Self::TooPoor))
     }
 }

@@ -363,6 +363,11 @@ fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was(
     );
     assert_eq!(account_of(&sign_in(&stage, 1, &ann.token)), expected);
 
+    assert_eq!(
+        stage.post(1, "call/introduce", &ann.token, b"").body["value"],
+        expected
+    );
+
     // Clients of earlier releases reject a schema in which `connect` has a parameter.
     let told = ann.client.read(|it| it.schema().connect_takes_account());
     assert!(!crate::rig::finish(told).unwrap());
