@@ -185,6 +185,7 @@ declare class Signal<Arguments extends unknown[]> {
 	/** What a callback throws is thrown again later, as from any event handler. */
 	emit(...values: Arguments): void;
 }
+type Narrower = (value: unknown) => unknown;
 /** A row, a struct, or a call's arguments. */
 export type Fields = Record<string, unknown>;
 declare class RowSet {
@@ -217,8 +218,8 @@ declare class RowSet {
 	/** What the rows follow, if the world has such a table or the view has such a query. */
 	get schema(): TableSchema | undefined;
 	set schema(schema: TableSchema | undefined);
-	/** Throws unless rows with these columns have all that the bindings promise. */
-	checkFit(columns: Field[]): void;
+	/** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
+	checkFit(columns: Field[]): Narrower | undefined;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
 	checkKey(key: Field[]): void;
 	/** The rows that have these values. */
@@ -436,5 +437,10 @@ export interface Match {
 }
 /** Makes the template's match with this key, unless there is one. It resolves once that can be entered. */
 export declare function createMatch(options: MatchOptions): Promise<Match>;
+/**
+ * For bindings: the variant with which a reducer failed, if it is one of the enum that is described.
+ * The message is the variant's name, or else as in `TooPoor(5) #00000005`, which ends in the packed value.
+ */
+export declare function readRefusal(error: unknown, description: string): unknown;
 
 export {};
