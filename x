@@ -130,6 +130,14 @@ prepare_s3() {
     [ -x "$target/s3/bin/flask" ] || prepare_python "$target/s3" 'moto[s3]>=5.1,<6' flask flask-cors
 }
 
+# SQLAlchemy, pandas and JDBC, which a world is read with.
+prepare_analysts() {
+    [ -x "$tools/analysts/bin/f2py" ] ||
+        prepare_python "$tools/analysts" 'sqlalchemy>=2,<3' pandas 'psycopg[binary]' psycopg2-binary pg8000
+    have javac || install_packages default-jdk-headless
+    [ -f /usr/share/java/postgresql.jar ] || install_packages libpostgresql-jdbc-java
+}
+
 prepare_script_lints() {
     have shellcheck || install_packages shellcheck
     [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
@@ -261,6 +269,7 @@ prepare_test_tools() {
     prepare_seaweedfs
     prepare_packaging
     prepare_known_bugs
+    prepare_analysts
     prepare_script_lints
 }
 

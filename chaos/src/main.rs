@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
-use clients::{Caravans, Load, Tools};
+use clients::{Caravans, Issuer, Load, Tools};
 use faults::{Keeper, Links, Nemesis, Network, Nodes, SABOTAGE};
 use http::Target;
 use record::{CARAVANS_FILE, FAULTS_FILE, Log, Recorder, now};
@@ -182,6 +182,10 @@ fn run(mut run: Run) -> Result<bool> {
     );
     // The shop must be on the nodes' network. Another binary may be of a release that has no outbox.
     let shop = Caravans::open_shop(is_own_binary && !run.lives, &mut run.node_arguments)?;
+    let issuer = shop
+        .as_ref()
+        .map(|_| Issuer::open(&folder, &mut run.node_arguments))
+        .transpose()?;
     let nodes = Nodes::start(
         &binary,
         run.node_arguments,
@@ -191,10 +195,13 @@ fn run(mut run: Run) -> Result<bool> {
         recorder,
         run.machines,
     )?;
-    let load = match &keeper {
+    let mut load = match &keeper {
         Some(keeper) => Load::start_ledger(&nodes.target, &module, keeper, &folder, work.seed)?,
         None => Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?,
     };
+    issuer
+        .iter()
+        .try_for_each(|it| load.open_club(&nodes.target, it, &folder, work.seed))?;
     let caravans = shop
         .map(|it| Caravans::start(&nodes.target, it))
         .transpose()?;

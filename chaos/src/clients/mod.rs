@@ -6,6 +6,7 @@
 
 mod caller;
 mod caravans;
+mod club;
 mod failed_timers;
 mod inspector;
 mod ledger;
@@ -36,6 +37,7 @@ use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
 pub(crate) use caravans::Caravans;
+pub(crate) use club::Issuer;
 pub(crate) use operator::Tools;
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.

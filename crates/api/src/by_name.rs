@@ -131,6 +131,10 @@ impl Api<'_> {
 impl PendingRequest {
     /// What a receipt knows it by, if its key is the caller's own.
     pub(crate) fn digest(&self) -> Option<u128> {
+        *self.digest.get_or_init(|| self.find_digest())
+    }
+
+    fn find_digest(&self) -> Option<u128> {
         match &self.kind {
             RequestKind::Call {
                 reducer,

@@ -32,6 +32,7 @@ mod tokens;
 mod writes;
 
 use std::cell::Cell;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -122,6 +123,8 @@ struct PendingRequest {
     has_kept_quota: bool,
     /// Whether its key has been found to have no receipt, if it is large enough to ask.
     has_inquired: bool,
+    /// What a receipt knows it by. Finding that takes longer than packing the request.
+    digest: OnceCell<Option<u128>>,
     /// The module that a job is to compile. If the request ends first, the job is left with nothing.
     offered: Option<Arc<Bytes>>,
     /// The key of an attempt that was packed for another module. The next has the same.
@@ -286,6 +289,7 @@ impl Api<'_> {
             compiled: None,
             has_kept_quota: false,
             has_inquired: false,
+            digest: OnceCell::new(),
             offered: None,
             earlier_key: None,
             awaited: Awaited::new(&self.process.unsent, principal),

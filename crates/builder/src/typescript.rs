@@ -31,7 +31,7 @@ macro_rules! sdk_files {
 /// The SDK that goes with the engine: each file's path, and its text.
 pub const SDK: &[(&str, &str)] = sdk_files!(
     "NOTICE" "src/engine.ts" "src/globals.ts" "src/index.ts" "src/jobs.ts" "src/json.ts"
-    "src/outside.ts"
+    "src/outside.ts" "src/accounts.ts"
     "src/messages.ts" "src/ranges.ts" "src/reducers.ts" "src/refusals.ts" "src/registry.ts"
     "src/schema.ts" "src/start.ts" "src/tables.ts" "src/testing.ts" "src/types.ts"
 );

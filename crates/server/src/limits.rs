@@ -157,6 +157,11 @@ pub(crate) const MAX_POSTGRES_PORTALS: usize = 4;
 /// The settings of one PostgreSQL connection, and the name and value of each.
 pub(crate) const MAX_POSTGRES_SETTINGS: usize = 64;
 pub(crate) const MAX_POSTGRES_SETTING_BYTES: usize = 1 << 10;
+pub(crate) const MAX_POSTGRES_SAVEPOINTS: usize = 16;
+/// A query of the catalog, without its commas. That bounds how deep its syntax is, and so the stack that it needs.
+pub(crate) const MAX_CATALOG_TOKENS: usize = 4096;
+pub(crate) const CATALOG_STACK_BYTES: usize = 64 << 20;
+pub(crate) const MAX_CATALOG_STEPS: usize = 8 << 20;
 pub(crate) const POSTGRES_IDLE_TIMEOUT: Duration = Duration::from_mins(30);
 pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 

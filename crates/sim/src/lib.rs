@@ -17,6 +17,7 @@
 //! | `scale` | One large fleet, measured |
 //! | `batch`, `command`, `trace` | Many seeds on many cores, and what is told of them |
 
+mod accounts;
 mod agenda;
 mod backups;
 mod batch;

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use reprise_auth::Authenticator;
 use reprise_node::{Config, Machine, Member, Tuning};
 use reprise_snapshot::SnapshotOptions;
 use reprise_types::{ClusterId, NodeId, Revision};
@@ -185,12 +184,7 @@ impl Settings {
                 memory_bytes: MEMORY_BYTES,
                 revision: Revision::NEWEST,
             },
-            auth: Authenticator {
-                secret: [7; 32],
-                also_accepted: None,
-                admin_token: ADMIN_TOKEN.into(),
-                sign_in: Default::default(),
-            },
+            auth: crate::accounts::authenticator(),
             contacts: Vec::new(),
             gateways: self.gateways,
             view_actors: self.view_actors.min(self.gateways),

@@ -208,6 +208,11 @@ impl Refusal {
         Self { message, ..self }
     }
 
+    pub(crate) fn reworded(self, reword: impl FnOnce(&str) -> String) -> Self {
+        let message = reword(&self.message);
+        Self { message, ..self }
+    }
+
     pub(crate) fn is_redirect(&self) -> bool {
         self.location.is_some()
     }

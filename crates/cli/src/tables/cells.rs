@@ -15,10 +15,24 @@ pub(super) enum Decimal {
     Comma,
 }
 
-#[derive(Clone, Copy)]
+/// What becomes of spaces around a text.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum Spaces {
+    Trim,
+    Keep,
+}
+
+/// Settles what a CSV file can leave in doubt.
+#[derive(Clone, Copy, Default, clap::Args)]
 pub(super) struct CellReader {
+    /// In CSV, what comes before a number's fraction. It is needed only for one such as 1,250
+    #[arg(long)]
     pub(super) decimal: Option<Decimal>,
+    /// In CSV, what to do with spaces around a text. It is needed only if a text has some
+    #[arg(long)]
+    pub(super) spaces: Option<Spaces>,
     /// Whether the file comes from where a point may mark thousands.
+    #[arg(skip)]
     pub(super) has_semicolons: bool,
 }
 
@@ -26,9 +40,17 @@ impl CellReader {
     /// The cell as JSON, if it is a value of this type.
     pub(super) fn read(self, cell: &str, ty: &Type) -> Result<Value, String> {
         let word = cell.trim();
+        let cell = if self.spaces == Some(Spaces::Trim) {
+            word
+        } else {
+            cell
+        };
         let value = match ty {
             Type::Option(inner) if cell.is_empty() || (word.is_empty() && **inner != Type::String) => return Ok(Value::Null),
             Type::Option(inner) => return self.read(cell, inner),
+            Type::String if cell != word && self.spaces.is_none() => {
+                return Err(format!("\"{cell:.40}\" has spaces around it; add `--spaces trim` or `--spaces keep`"));
+            }
             Type::String => return Ok(unescaped(cell).into()),
             Type::Bytes => unescaped(word).into(),
             Type::Bool => match &*word.to_lowercase() {
@@ -45,7 +67,10 @@ impl CellReader {
             Type::Timestamp => integer(word).or_else(|| time(word)).ok_or_else(|| {
                 format!("expected microseconds, or a time in UTC such as 2027-01-31T09:00:00Z, but found {word:.40}")
             })?,
-            _ => integer(word).ok_or_else(|| format!("expected {ty}, in plain digits, but found \"{word:.40}\""))?,
+            _ => integer(word).ok_or_else(|| match word.contains(['e', 'E']) && word.replace(',', ".").parse::<f64>().is_ok() {
+                true => format!("{word:.40} may have been rounded; format the column as a number with no exponent, and save it again"),
+                false => format!("expected {ty}, in plain digits, but found \"{word:.40}\""),
+            })?,
         };
         json::to_value(ty, &value).map(|_| value)
     }
@@ -75,11 +100,36 @@ impl CellReader {
 
 /// `5.0` is whole, as pandas writes it in a column with nulls. `5.000` may be five thousand.
 fn integer(word: &str) -> Option<Value> {
+    if let Some((significand, exponent)) = word.split_once(['e', 'E']) {
+        return serde_json::Number::from_i128(scientific(significand, exponent.parse().ok()?)?)
+            .map(Value::from);
+    }
     let digits = word
         .strip_suffix(".0")
         .or(word.strip_suffix(".00"))
         .unwrap_or(word);
     serde_json::Number::from_i128(digits.parse().ok()?).map(Value::from)
+}
+
+/// A number with an exponent is taken if it shows all its digits, as `1.25E+02` does, or is as round as `1e+05`.
+/// A spreadsheet writes any number of twelve digits so, having rounded it, and `7.65612E+16` is then someone else's id.
+fn scientific(significand: &str, exponent: u32) -> Option<i128> {
+    let (whole, fraction) = significand
+        .split_once(['.', ','])
+        .unwrap_or((significand, ""));
+    let (digits, places) = (
+        format!("{whole}{fraction}").parse::<i128>().ok()?,
+        fraction.len() as u32,
+    );
+    match places.checked_sub(exponent) {
+        Some(spare) => 10_i128
+            .checked_pow(spare)
+            .filter(|it| digits % it == 0)
+            .map(|it| digits / it)
+            .filter(|it| it.abs() < 1 << 53),
+        None if places == 0 && exponent < 11 => digits.checked_mul(10_i128.pow(exponent)),
+        None => None,
+    }
 }
 
 fn time(word: &str) -> Option<Value> {
@@ -122,8 +172,8 @@ mod tests {
     fn text_is_never_a_formula_and_comes_back_as_it_was() {
         let (reader, ty) = (
             CellReader {
-                decimal: None,
-                has_semicolons: false,
+                spaces: Some(Spaces::Keep),
+                ..CellReader::default()
             },
             Type::Option(Box::new(Type::String)),
         );

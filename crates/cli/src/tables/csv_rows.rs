@@ -8,7 +8,7 @@ use reprise_types::{Field, Type};
 use reprise_world::edit::STAMP_FIELD;
 use serde_json::{Map, Value};
 
-use super::cells::{CellReader, Decimal};
+use super::cells::{CellReader, Spaces};
 use super::reader::Rows;
 use super::totals::Totals;
 
@@ -21,7 +21,7 @@ const END: &[u8] = b"\n\xff\n";
 pub(super) fn csv_rows(
     mut text: impl BufRead + 'static,
     columns: &[Field],
-    decimal: Option<Decimal>,
+    reader: CellReader,
 ) -> Result<Rows> {
     let columns = [
         columns,
@@ -52,9 +52,12 @@ pub(super) fn csv_rows(
     };
     let header = read_header(&names, &columns)
         .with_context(|| format!("the header, on line {}", records.line))?;
+    // Spaces around all of a header's names show that the file was laid out with them.
+    let is_padded = names.len() > 1 && names[1..].iter().all(|it| it.trim() != it);
     let reader = CellReader {
-        decimal,
+        spaces: reader.spaces.or(is_padded.then_some(Spaces::Trim)),
         has_semicolons: separator == b';',
+        ..reader
     };
 
     let mut totals = Totals::default();
@@ -62,13 +65,19 @@ pub(super) fn csv_rows(
         let cells = records.next().transpose()?;
         Some(cells.and_then(|cells| {
             ensure!(cells != names, "line {} repeats the header", records.line);
+            // Otherwise a cell that should have had quotes could spill unnoticed into a column that is left out.
+            ensure!(
+                cells.len() <= names.len() || header.last().is_some_and(Option::is_some),
+                "line {} has more cells than the header; a cell that has the separator needs quotes",
+                records.line
+            );
             let row = read_row(&cells, &header, reader, records.line)?;
             ensure!(
                 !totals.are_in(&row, &header),
                 "line {} has the totals of the rows above it; remove it, or put it first if it is data",
                 records.line
             );
-            Ok(row)
+            Ok((records.line, row))
         }))
     })))
 }
@@ -90,13 +99,23 @@ fn find<'a>(columns: &'a [Field], name: &str) -> Option<&'a Field> {
         .or_else(|| alike.next().filter(|_| alike.next().is_none()))
 }
 
-/// A cell that is blank names no column.
+/// A cell that is blank names no column. Nor does an unknown name, unless it could be a missing column's, misspelt.
 fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>> {
-    let mut header = Vec::new();
+    let is_named = |column: &Field| {
+        column.name == STAMP_FIELD || names.iter().any(|it| find(columns, it) == Some(column))
+    };
+    let (is_complete, mut header) = (columns.iter().all(is_named), Vec::new());
     for name in names {
         let column = find(columns, name).cloned();
         match &column {
             Some(found) if header.contains(&column) => bail!("it names `{}` twice", found.name),
+            None if !name.trim().is_empty() && is_complete => {
+                eprintln!(
+                    "note: the table has no column {:.66}, so that is left out",
+                    format!("{name:?}")
+                );
+                header.push(None);
+            }
             None if !name.trim().is_empty() => {
                 let known = Vec::from_iter(
                     columns
@@ -112,14 +131,28 @@ fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>
             _ => header.push(column),
         }
     }
-    while header.pop_if(|it| it.is_none()).is_some() {}
+    header.truncate(
+        names
+            .iter()
+            .rposition(|it| !it.trim().is_empty())
+            .map_or(0, |it| it + 1),
+    );
+    let unnamed = header
+        .iter()
+        .position(Option::is_none)
+        .filter(|_| !is_complete);
+    ensure!(
+        unnamed.is_none(),
+        "column {} has no name",
+        unnamed.unwrap_or(0) + 1
+    );
     Ok(header)
 }
 
 fn read_row(
     cells: &[String],
     header: &[Option<Field>],
-    reader: CellReader,
+    mut reader: CellReader,
     line: u64,
 ) -> Result<Map<String, Value>> {
     ensure!(
@@ -128,11 +161,18 @@ fn read_row(
         cells.len(),
         header.len()
     );
-    let mut row = Map::new();
+    let is_stamp = |(column, cell): (&Option<Field>, &String)| {
+        column.iter().any(|it| it.name == STAMP_FIELD) && !cell.is_empty()
+    };
+    if header.iter().zip(cells).any(is_stamp) {
+        // An exported row's spaces are the world's own.
+        reader.spaces.get_or_insert(Spaces::Keep);
+    }
+    let mut row = Map::with_capacity(header.len());
     for (place, cell) in cells.iter().enumerate() {
         let Some(Some(Field { name, ty })) = header.get(place) else {
             ensure!(
-                cell.trim().is_empty(),
+                place < header.len() || cell.trim().is_empty(),
                 "line {line}: `{cell:.40}` is under no column; a cell that has the separator needs quotes"
             );
             continue;

@@ -1,15 +1,17 @@
 //! `reprise import`. A file that is too large for one request is sent in parts, which wait out of sight
 //! until all have come.
 
-use std::io;
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::{io, thread};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
-use super::cells::Decimal;
+use super::cells::CellReader;
+use super::lines::with_lines;
 use super::reader::{Part, Parts};
 use super::sources::Source;
 use crate::api::{Refusal, Request, Target, path_step};
@@ -18,6 +20,8 @@ use crate::past::show;
 use crate::worlds::Worlds;
 
 const NOTHING: &str = "nothing was imported";
+/// How many parts may be read before their turn to be sent.
+const PARTS_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -33,9 +37,8 @@ pub(crate) struct Import {
     /// Import every TABLE.csv, TABLE.json and TABLE.jsonl of this folder, as one transaction in each world
     #[arg(long, value_name = "DIR", conflicts_with_all = ["table", "columns", "piecemeal", "allow_empty"])]
     folder: Option<PathBuf>,
-    /// In CSV, what comes before a number's fraction. It is needed only for one such as 1,250
-    #[arg(long)]
-    decimal: Option<Decimal>,
+    #[command(flatten)]
+    cells: CellReader,
     /// Write only these columns, of rows that are there already. The file needs only these and the primary key
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = path_step)]
     #[arg(conflicts_with = "replace")]
@@ -143,8 +146,8 @@ impl Upload<'_> {
             let transaction =
                 match self.options.piecemeal || (sources.len() == 1 && !parts.has_more()) {
                     true => Transaction {
-                        rows: first.rows,
-                        answer: self.send(&sources[0], "?", first.text),
+                        rows: first.lines.len() as u64,
+                        answer: self.send_part(&sources[0], "?", first),
                     },
                     false => self.send_in_parts(sources, first, &mut parts)?,
                 };
@@ -152,7 +155,7 @@ impl Upload<'_> {
                 .answer
                 .map_err(|refusal| match refusal.is_in_doubt() {
                     true => refusal.after(&doubt(rows, transaction.rows)),
-                    false => refusal.after(&progress(rows)),
+                    false => refusal.after(&imported(rows)),
                 })?;
             position = answer["position"].take();
             counts = counts.and_then(|it| it.plus(&answer["counts"]));
@@ -183,7 +186,7 @@ impl Upload<'_> {
 
     fn open(&self, source: &Source) -> Result<Parts> {
         source
-            .open(&self.schema, self.options.decimal)
+            .open(&self.schema, self.options.cells)
             .map(Parts::new)
             .context(NOTHING)
     }
@@ -195,34 +198,21 @@ impl Upload<'_> {
         first: Part,
         parts: &mut Parts,
     ) -> Result<Transaction> {
-        let (id, mut sent) = (rand::random::<u128>(), 0);
-        let mut stage = |source: &Source, mut part: Part, parts: &mut Parts| {
-            let mut rows = 0;
-            loop {
-                let answer = self.send(source, &format!("/part?id={id}&after={sent}&"), part.text);
-                let place = match sources {
-                    [_] => String::new(),
-                    _ => format!(", in `{}`", source.table),
-                };
-                answer.map_err(|refusal| refusal.after(&(stopped_after(rows) + &place)))?;
-                (rows, sent) = (rows + part.rows, sent + 1);
-                self.bar
-                    .set_message(format!("importing {}: {rows} rows", source.table));
-                if !parts.has_more() {
-                    return anyhow::Ok(rows);
-                }
-                part = parts.next_part().context(NOTHING)?;
-            }
-        };
-        let staged = stage(&sources[0], first, parts).and_then(|rows| {
-            sources[1..].iter().try_fold(rows, |rows, source| {
-                self.bar.inc(1);
-                let mut parts = self.open(source)?;
-                Ok(rows + stage(source, parts.next_part().context(NOTHING)?, &mut parts)?)
-            })
+        let (id, (queue, queued)) = (rand::random::<u128>(), mpsc::sync_channel(PARTS_AHEAD));
+        let staged = thread::scope(|scope| {
+            let sender = scope.spawn(move || {
+                queued.into_iter().try_fold(0, |sent, (source, part)| {
+                    self.send_part(source, &format!("/part?id={id}&after={sent}&"), part)
+                        .map(|_| sent + 1)
+                        .map_err(|it| it.after(&format!("{NOTHING}: table `{}`", source.table)))
+                })
+            });
+            let lines = self.read_parts(sources, (first, parts), queue);
+            let sent = sender.join().expect("sending does not panic")?;
+            anyhow::Ok((sent, lines?))
         });
         // If this is lost too, the parts expire.
-        let rows = staged.inspect_err(|_| {
+        let (sent, lines) = staged.inspect_err(|_| {
             _ = self.send(&sources[0], &format!("/discard?id={id}&"), Vec::new())
         })?;
         let answer = self.send(
@@ -230,7 +220,51 @@ impl Upload<'_> {
             &format!("/apply?id={id}&after={sent}&"),
             Vec::new(),
         );
-        Ok(Transaction { rows, answer })
+        Ok(Transaction {
+            rows: lines.iter().map(|it| it.1.len() as u64).sum(),
+            answer: answer.map_err(|it| it.reworded(|message| with_lines(message, &lines))),
+        })
+    }
+
+    /// Queues every part of every source, and returns the lines of each table's rows.
+    fn read_parts<'s>(
+        &self,
+        sources: &'s [Source],
+        (first, parts): (Part, &mut Parts),
+        queue: mpsc::SyncSender<(&'s Source, Part)>,
+    ) -> Result<Vec<(&'s str, Vec<u64>)>> {
+        let (mut next, mut tables) = (Some(first), Vec::new());
+        for source in sources {
+            if next.is_none() {
+                self.bar.inc(1);
+                *parts = self.open(source)?;
+                next = Some(parts.next_part().context(NOTHING)?);
+            }
+            let mut lines = Vec::new();
+            while let Some(part) = next {
+                lines.extend(&part.lines);
+                queue.send((source, part)).ok().context(NOTHING)?;
+                self.bar
+                    .set_message(format!("importing {}: {} rows", source.table, lines.len()));
+                next = parts
+                    .has_more()
+                    .then(|| parts.next_part())
+                    .transpose()
+                    .context(NOTHING)?;
+            }
+            tables.push((source.table.as_str(), lines));
+        }
+        Ok(tables)
+    }
+
+    fn send_part(
+        &self,
+        source: &Source,
+        step: &str,
+        Part { text, lines }: Part,
+    ) -> Result<Json, Refusal> {
+        let answer = self.send(source, step, text);
+        answer.map_err(|it| it.reworded(|message| with_lines(message, &[(&source.table, lines)])))
     }
 
     /// `step` ends where a query parameter may follow.
@@ -270,26 +304,11 @@ impl Counts {
     }
 }
 
-fn stopped_after(rows: u64) -> String {
-    match rows {
-        0 => NOTHING.to_owned(),
-        _ => format!("{NOTHING}; counting from after row {rows}"),
-    }
-}
-
 /// What is known to have gone in before an error.
 fn imported(rows: u64) -> String {
     match rows {
         0 => NOTHING.to_owned(),
         _ => format!("the first {rows} rows were imported"),
-    }
-}
-
-/// The same, before a node's error, which numbers the rows of its own request.
-fn progress(rows: u64) -> String {
-    match rows {
-        0 => imported(rows),
-        _ => format!("{}; counting from the next", imported(rows)),
     }
 }
 

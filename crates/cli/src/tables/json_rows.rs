@@ -29,7 +29,7 @@ pub(super) fn json_rows(text: impl BufRead + 'static, columns: Vec<Field>) -> Ro
 }
 
 impl<R: BufRead> Objects<R> {
-    fn next_row(&mut self, columns: &[Field]) -> Result<Option<Map<String, Value>>> {
+    fn next_row(&mut self, columns: &[Field]) -> Result<Option<(u64, Map<String, Value>)>> {
         if !self.skip_to_row()? {
             return Ok(None);
         }
@@ -44,7 +44,7 @@ impl<R: BufRead> Objects<R> {
                 bail!("line {line}, row {number}: `{name}`: {problem}");
             }
         }
-        Ok(Some(row))
+        Ok(Some((line, row)))
     }
 
     /// Returns whether there is another.

@@ -5,6 +5,7 @@ mod csv_rows;
 mod export;
 mod import;
 mod json_rows;
+mod lines;
 mod reader;
 mod sources;
 mod totals;

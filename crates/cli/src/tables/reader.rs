@@ -9,21 +9,21 @@ use anyhow::Result;
 use reprise_types::Field;
 use serde_json::{Map, Value};
 
-use super::cells::Decimal;
+use super::cells::CellReader;
 use super::csv_rows::csv_rows;
 use super::json_rows::json_rows;
 
 /// The most that a part has, unless one row is larger. It is nginx's default limit on a body.
 const PART_BYTES: usize = 1 << 20;
 
-/// Each row's values, by the names of their columns.
-pub(super) type Rows = Box<dyn Iterator<Item = Result<Map<String, Value>>>>;
+/// The line on which each row begins, and its values by the names of their columns.
+pub(super) type Rows = Box<dyn Iterator<Item = Result<(u64, Map<String, Value>)>>>;
 
 /// A file is JSON if it begins as an object or an array does, and otherwise CSV.
 pub(super) fn read_rows(
     text: impl BufRead + 'static,
     columns: Vec<Field>,
-    decimal: Option<Decimal>,
+    cells: CellReader,
 ) -> Result<Rows> {
     let (mut text, mut start) = (text, Vec::new());
     while start.last().is_none_or(u8::is_ascii_whitespace)
@@ -34,7 +34,7 @@ pub(super) fn read_rows(
     if is_json {
         Ok(json_rows(text, columns))
     } else {
-        csv_rows(text, &columns, decimal)
+        csv_rows(text, &columns, cells)
     }
 }
 
@@ -43,21 +43,16 @@ pub(super) fn read_rows(
 pub(super) struct Part {
     /// JSON lines.
     pub(super) text: Vec<u8>,
-    pub(super) rows: u64,
+    /// Where each of its rows is in the file.
+    pub(super) lines: Vec<u64>,
 }
 
 pub(super) struct Parts {
-    /// Each row as a part of its own.
-    rows: Peekable<Box<dyn Iterator<Item = Result<Part>>>>,
+    rows: Peekable<Rows>,
 }
 
 impl Parts {
     pub(super) fn new(rows: Rows) -> Self {
-        let rows: Box<dyn Iterator<Item = _>> = Box::new(rows.map(|row| {
-            let mut text = serde_json::to_vec(&row?)?;
-            text.push(b'\n');
-            Ok(Part { text, rows: 1 })
-        }));
         let rows = rows.peekable();
         Self { rows }
     }
@@ -69,15 +64,18 @@ impl Parts {
     /// It is empty only if there are no more rows.
     pub(super) fn next_part(&mut self) -> Result<Part> {
         let mut part = Part::default();
-        while let Some(row) = self.rows.next_if(|row| {
-            part.rows == 0
-                || row.as_ref().map_or(0, |it| it.text.len()) + part.text.len() <= PART_BYTES
-        }) {
-            let row = row?;
-            part.text.extend(row.text);
-            part.rows += row.rows;
+        while let Some(Ok((line, row))) = self.rows.peek() {
+            let before = part.text.len();
+            serde_json::to_writer(&mut part.text, row)?;
+            part.text.push(b'\n');
+            if before > 0 && part.text.len() > PART_BYTES {
+                part.text.truncate(before);
+                return Ok(part);
+            }
+            part.lines.push(*line);
+            self.rows.next();
         }
-        Ok(part)
+        self.rows.next_if(Result::is_err).transpose().map(|_| part)
     }
 }
 
@@ -86,10 +84,18 @@ mod tests {
     use reprise_types::evolution::parse_type;
 
     use super::*;
+    use crate::tables::cells::Decimal;
     use crate::text::decoded;
 
     fn parts(file: Vec<u8>) -> Parts {
-        Parts::new(read_rows(decoded(Cursor::new(file)), Vec::new(), None).unwrap())
+        Parts::new(
+            read_rows(
+                decoded(Cursor::new(file)),
+                Vec::new(),
+                CellReader::default(),
+            )
+            .unwrap(),
+        )
     }
 
     fn read(file: &str, decimal: Option<Decimal>) -> Result<String> {
@@ -102,7 +108,10 @@ mod tests {
         let rows = read_rows(
             decoded(Cursor::new(file.to_owned())),
             columns.into(),
-            decimal,
+            CellReader {
+                decimal,
+                ..CellReader::default()
+            },
         )?;
         Ok(String::from_utf8(Parts::new(rows).next_part()?.text)?)
     }
@@ -118,6 +127,9 @@ mod tests {
             clean.replace(',', "\t").replace('\n', "\r"),
             clean.replace('\n', ",\r\n").replace("item_id", " Item ID"),
             clean.trim_end().replace("2,", "2.0,"),
+            clean.replace("2,", "2.00E+00,").replace("1,", "1e0,"),
+            clean.replace('"', "").replace(',', " , "),
+            clean.replace('\n', ",Notes\n"),
         ] {
             assert_eq!(read(&file, None).unwrap(), rows, "{file}");
         }
@@ -155,6 +167,9 @@ mod tests {
             ("item_id,name\r1,\"a\rb\"\rx,b", "line 4, column `item_id`"),
             ("item_id,name\n1.000,a", "line 2, column `item_id`"),
             ("item_id;weight\n1;1.250", "--decimal"),
+            ("item_id,name\n1.2E+02,a", "may have been rounded"),
+            ("item_id,name\n1,a ", "--spaces"),
+            ("item_id,weight,name,note\n1,2,a,b,", "needs quotes"),
             ("item_id,name\n1", "line 2 has 1 of the header's 2"),
             ("item_id,name\n1,a,b", "line 2: `b` is under no column"),
             (
@@ -187,7 +202,10 @@ mod tests {
             utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect(),
         ] {
             let part = parts(file).next_part().unwrap();
-            assert_eq!((str::from_utf8(&part.text), part.rows), (Ok(clean), 2));
+            assert_eq!(
+                (str::from_utf8(&part.text), part.lines.len()),
+                (Ok(clean), 2)
+            );
         }
     }
 
@@ -212,6 +230,9 @@ mod tests {
         let [first, second] = [(); 2].map(|()| parts.next_part().unwrap());
 
         assert!(first.text.len() <= PART_BYTES && first.text.ends_with(b"}\n"));
-        assert_eq!((first.rows + second.rows, parts.has_more()), (1500, false));
+        assert_eq!(
+            (first.lines.len() + second.lines.len(), parts.has_more()),
+            (1500, false)
+        );
     }
 }

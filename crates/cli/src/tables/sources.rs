@@ -9,7 +9,7 @@ use reprise_types::Field;
 use reprise_types::evolution::parse_type;
 use serde_json::Value;
 
-use super::cells::Decimal;
+use super::cells::CellReader;
 use super::reader::{Rows, read_rows};
 use crate::output::list;
 use crate::text::decoded;
@@ -54,14 +54,14 @@ impl Source {
         Ok(sources)
     }
 
-    pub(super) fn open(&self, schema: &Value, decimal: Option<Decimal>) -> Result<Rows> {
+    pub(super) fn open(&self, schema: &Value, cells: CellReader) -> Result<Rows> {
         let columns = columns_of(schema, &self.table)?;
         let Some(path) = &self.file else {
-            return read_rows(decoded(io::stdin().lock()), columns, decimal);
+            return read_rows(decoded(io::stdin().lock()), columns, cells);
         };
         let name = path.display().to_string();
         let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
-        let rows = read_rows(decoded(file), columns, decimal).context(name.clone())?;
+        let rows = read_rows(decoded(file), columns, cells).context(name.clone())?;
         Ok(Box::new(
             rows.map(move |row| row.with_context(|| name.clone())),
         ))

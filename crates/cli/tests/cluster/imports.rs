@@ -72,5 +72,5 @@ fn an_import_that_its_nodes_have_no_memory_for_is_refused_whole_and_can_go_in_pi
 
     writeln!(file, "{{\"id\": 1}}").unwrap();
     let refusal = operator.reads(&piecemeal).unwrap_err();
-    assert_says(refusal, "rows were imported; counting from the next");
+    assert_says(refusal, "rows were imported: line ");
 }

@@ -4,6 +4,7 @@
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
 mod accepted_losses;
+mod analysts;
 mod archive_loans;
 mod archive_losses;
 mod archiving;

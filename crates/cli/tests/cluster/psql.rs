@@ -368,7 +368,11 @@ fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
             "SELECT 1",
             "READ COMMITTED",
         ),
-        ("", r"\df", "SHOW TABLES"),
+        (
+            "",
+            "SELECT * FROM pg_catalog.pg_locks",
+            "no table `pg_locks`",
+        ),
     ] {
         assert_says(
             psql(&format!("{settings} {option}"), sql).unwrap_err(),
@@ -408,6 +412,10 @@ fn psql_lists_and_describes_tables() {
 
     assert_says(ask("select pg_catalog.version()").unwrap(), "PostgreSQL 15");
     assert_says(ask("\\dt").unwrap(), "public,account,table");
-    assert_says(ask("\\d account").unwrap(), "balance,i64,,not null");
+    assert_says(ask("\\d account").unwrap(), "balance,bigint,,not null");
+    assert_says(ask("\\d+ public.acc*").unwrap(), ",i64");
+    assert_says(ask("\\di").unwrap(), "account_pkey,index");
+    assert_says(ask("\\l").unwrap(), "bank,reprise,UTF8");
+    assert_eq!([ask("\\dv").unwrap(), ask("\\df").unwrap()], ["", ""]);
     assert_says(ask("\\d acount").unwrap_err(), "Did not find");
 }

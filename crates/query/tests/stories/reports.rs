@@ -107,7 +107,11 @@ fn conditions_compute_and_outer_joins_keep_rows_with_no_partner() {
         SELECT a.id, COUNT(b.id), COALESCE(SUM(b.price), 0) FROM sale a LEFT JOIN sale b ON b.price = a.price GROUP BY 1 => [[1, 2, 20], [2, 1, 15], [3, 2, 20], [4, 0, 0]]
         SELECT c.id FROM sale a LEFT JOIN sale b ON b.id = a.id AND b.id > 3 JOIN sale c ON c.item = b.item => [[3], [4]]"#;
     for (sql, rows) in cases.lines().filter_map(|it| it.split_once("=>")) {
-        assert_eq!(ask(sql, Identity::OWNER), Ok(rows.parse().unwrap()), "{sql}");
+        assert_eq!(
+            ask(sql, Identity::OWNER),
+            Ok(rows.parse().unwrap()),
+            "{sql}"
+        );
         assert!(ask(sql, ANN).is_err(), "{sql}");
     }
 }
@@ -118,7 +122,10 @@ fn a_report_that_makes_no_sense_is_refused() {
         ("SELECT id / (id - 2) FROM sale", "divides by zero"),
         ("SELECT AVG(price) FROM sale GROUP item", "expected BY"),
         ("SELECT id FROM sale WHERE SUM(id) > 1", "or in WHERE"),
-        ("SELECT a.id FROM sale a LEFT JOIN sale b ON b.id > a.id", "needs an equality"),
+        (
+            "SELECT a.id FROM sale a LEFT JOIN sale b ON b.id > a.id",
+            "needs an equality",
+        ),
         ("SELECT AVG(item) FROM sale", "needs a number"),
         ("SELECT item, AVG(price) FROM sale", "put it in GROUP BY"),
         ("SELECT AVG(SUM(price)) FROM sale", "inside another"),

@@ -468,12 +468,19 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
     (notice.to, told)
 }
 
-/// Whether an administrator's SQL has just written rows. One that matches none, or is refused or repeated, must
+/// Whether an administrator's SQL or import has just written rows. One that matches none, or is refused or repeated, must
 /// leave no trace.
 fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bool {
     let [(_, Told::Answered(Fate::Ran(at, Ok(counts))))] = told else {
         return false;
     };
+    if input.completes_import() {
+        let counts = reprise_types::Data::from_packed(counts);
+        return *at == position
+            && counts.is_ok_and(|(added, changed, _, deleted): (u64, u64, u64, u64)| {
+                added + changed + deleted > 0
+            });
+    }
     *at == position
         && input.keyed().is_some_and(|it| it.action.write().is_some())
         && reprise_types::Data::from_packed(counts)

@@ -176,6 +176,12 @@ impl Caller {
             Err(error) => return self.refused(task, &error, history),
         };
 
+        if let Goal::Import { parts, sent, .. } = &mut task.goal
+            && *sent < parts.len()
+        {
+            *sent += 1;
+            return Ok(false);
+        }
         match (&task.goal, &answer) {
             (
                 Goal::Call {
@@ -197,12 +203,17 @@ impl Caller {
             }
             (Goal::SignUp, Some(answer)) => {
                 let identity = answer["identity"].as_str().and_then(Identity::parse);
-                self.credentials = identity.zip(answer["token"].as_str().map(str::to_owned));
-                identity.inspect(|&it| history.admissions.follow(it));
+                let guest = identity.zip(answer["token"].as_str().map(str::to_owned));
+                let account = crate::accounts::credentials(2 * self.realm + 1);
+                let takes_accounts = history.model().game.takes_accounts();
+                self.credentials = account.filter(|_| takes_accounts).or(guest);
+                if let Some((identity, _)) = self.credentials {
+                    history.admissions.follow(identity);
+                }
             }
             (Goal::Publish(..), _) => self.has_published = true,
             // Whatever is read from now on must include it.
-            (Goal::Write(..), _) => {}
+            (Goal::Write(..) | Goal::Import { .. }, _) => {}
             (Goal::Query(asked), Some(answer)) => {
                 require!(
                     Promise::SerialOrder,
@@ -265,7 +276,7 @@ impl Caller {
                 self.has_got_through |= task.began_in_calm;
                 Ok(true)
             }
-            Goal::Write(_, Some(_)) => Ok(error.code != ErrorCode::Unknown),
+            Goal::Write(_, Some(_)) | Goal::Import { .. } => Ok(error.code != ErrorCode::Unknown),
             goal => Ok(!goal.must_settle()),
         }
     }

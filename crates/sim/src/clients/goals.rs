@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use reprise_node::{Publication, RequestKind, Until, date_of_key, dated_key};
+use reprise_node::{ImportOptions, Publication, RequestKind, Until, date_of_key, dated_key};
 use reprise_types::failed_timers::{Disposal, TimerOrder};
-use reprise_types::input::Invocation;
+use reprise_types::input::{Invocation, Staging};
 use reprise_types::{Bytes, Identity, Position, Type, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,6 +37,12 @@ pub(super) enum Goal {
     DisposeOfTimers(TimerOrder),
     /// SQL that changes rows, and perhaps its idempotency key.
     Write(String, Option<String>),
+    /// Replaces some tables together. Each is sent as a part, and then they are applied.
+    Import {
+        id: u64,
+        parts: Vec<(String, Bytes)>,
+        sent: usize,
+    },
 }
 
 impl Goal {
@@ -55,6 +61,13 @@ impl Goal {
             }
             16..20 if is_owner && let Some(sql) = history.model().game.choose_write(dice) => {
                 Self::Write(sql, dice.one_in(2).then(|| format!("{:x}", dice.number())))
+            }
+            20..28 if is_owner && let Some(parts) = history.model().game.choose_import(dice) => {
+                Self::Import {
+                    id: dice.number(),
+                    parts,
+                    sent: 0,
+                }
             }
             5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
             _ => Self::call(choose_call(caller, history, dice), history, dice),
@@ -155,6 +168,25 @@ impl Goal {
                 arguments: Vec::new(),
                 key,
             },
+            Self::Import { id, parts, sent } => {
+                let ((table, rows), step) = match parts.get(sent) {
+                    Some(part) => (part.clone(), Staging::Part(sent as u32)),
+                    None => (
+                        (parts[0].0.clone(), Bytes::new()),
+                        Staging::Apply(sent as u32),
+                    ),
+                };
+                RequestKind::Import {
+                    table,
+                    rows,
+                    options: ImportOptions {
+                        is_whole: true,
+                        ..ImportOptions::default()
+                    },
+                    staged: Some((id.into(), step)),
+                    key: Some(format!("{id:x} {sent}")),
+                }
+            }
             Self::Failover => RequestKind::Failover,
         }
     }

@@ -7,6 +7,7 @@ use reprise_types::{Bytes, Identity, Moment, NodeId, Position, SessionId, probe}
 
 use super::SocketEvent;
 use super::client::Client;
+use crate::accounts::credentials;
 use crate::checks::{Checked, History, Promise, Realm, SessionCalls, require};
 use crate::faults::Blow;
 use crate::settings::{ADMIN_TOKEN, node_at, url};
@@ -146,7 +147,9 @@ impl Simulation {
             None if player.is_banned => {}
             None if now >= player.away_until && history.model().is_published() => {
                 let mut config = Config::new(self.settings.node_ids().map(url));
-                config.token = player.token.clone();
+                let has_account = history.model().game.takes_accounts() && !id.is_multiple_of(3);
+                let account = || credentials(2 * id).filter(|_| has_account).map(|it| it.1);
+                config.token = player.token.clone().or_else(account);
                 player.client = Some(Client::new(
                     Core::new(config, dice.number(), now),
                     player.identity,

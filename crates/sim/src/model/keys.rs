@@ -78,6 +78,7 @@ impl Model {
     }
 
     pub(super) fn expire_receipts(&mut self, cutoff: Timestamp) {
+        self.imports.retain(|_, it| it.expires > cutoff);
         let retains = Features::at(self.revision).guards_late_retries;
         self.receipts.retain(|&(caller, _), receipt| {
             let is_gateways = matches!(receipt.action, Action::Sent { digest: None, .. });
@@ -144,6 +145,10 @@ impl Model {
                         packing: Packing::Write(write),
                         ..
                     } => self.write(&write.sql),
+                    Action::Sent {
+                        packing: staged @ Packing::Staged { .. },
+                        ..
+                    } => self.stage(staged),
                     Action::Restore(_) | Action::Import(_) | Action::Sent { .. } => {
                         unreachable!("no client asks for it")
                     }

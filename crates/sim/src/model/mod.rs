@@ -4,6 +4,7 @@
 //! lists of unpacked rows, a query is a closure, and a rollback is a copy thrown away.
 
 mod failed_timers;
+mod imports;
 mod keys;
 mod room;
 mod rows;

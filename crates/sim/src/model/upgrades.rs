@@ -80,6 +80,8 @@ impl Model {
                 .1,
         );
         self.upgrades += u32::from(schema != *self.state.schema());
+        self.former_reducers
+            .extend(self.state.schema().reducers.clone());
         let upgraded = self.game.upgrade(&self.state, schema);
         assert!(
             !self.has_no_room_for(self.used_bytes(&upgraded)),

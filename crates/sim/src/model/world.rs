@@ -49,6 +49,9 @@ pub(crate) struct Model {
     /// The calls without a key that have been settled from revision 5. The model never forgets one.
     pub(super) settled: BTreeSet<u128>,
     pub(crate) modules: Modules,
+    /// Those of every earlier module.
+    pub(super) former_reducers: Vec<Reducer>,
+    pub(super) imports: BTreeMap<u128, super::imports::Staged>,
     /// By the position at which each failed.
     pub(crate) failed_timers: BTreeMap<Position, FailedTimer>,
 }
@@ -144,6 +147,8 @@ impl Model {
             horizons: Horizons::default(),
             settled: BTreeSet::new(),
             modules: Modules::default(),
+            former_reducers: Vec::new(),
+            imports: BTreeMap::new(),
             failed_timers: BTreeMap::new(),
         }
     }
@@ -165,12 +170,14 @@ impl Model {
         self.coming_pauses = hints.pauses;
         match *input {
             Input::Call(ref call) => self.call(call, false),
-            Input::Keyed(ref keyed) => self.keyed(keyed, hints.schema),
-            Input::Dated(ref keyed, date) => self.dated(keyed, date, hints.schema),
-            Input::Attach(ref attach) => self.attach(attach),
-            Input::AttachAs(..) | Input::KeyedAs(..) => {
-                unreachable!("no modelled game takes accounts")
+            // A game's model knows each account from its identity, and takes no gateway's word for it.
+            Input::Keyed(ref keyed) | Input::KeyedAs(ref keyed, None, _) => {
+                self.keyed(keyed, hints.schema)
             }
+            Input::Dated(ref keyed, date) | Input::KeyedAs(ref keyed, Some(date), _) => {
+                self.dated(keyed, date, hints.schema)
+            }
+            Input::Attach(ref attach) | Input::AttachAs(ref attach, _) => self.attach(attach),
             Input::Detach {
                 session,
                 attachment,
@@ -239,9 +246,12 @@ impl Model {
             Trigger::Owner | Trigger::Invariant if caller.is_owner() => {}
             _ => return Fate::NotRun(ErrorCode::Forbidden),
         }
-        if (call.target().1).is_some_and(|it| it != Signature::of(reducer)) {
-            return Fate::NotRun(ErrorCode::OutdatedClient);
-        }
+        let former = match call.target().1.filter(|it| *it != Signature::of(reducer)) {
+            None => None,
+            Some(it) if let Some(form) = self.narrower_form(reducer, it, source) => Some(form),
+            Some(_) => return Fate::NotRun(ErrorCode::OutdatedClient),
+        };
+        let reducer = former.as_ref().unwrap_or(reducer);
 
         let parameters = Type::Struct(reducer.parameters.clone());
         let Ok(Value::Struct(arguments)) = Value::from_packed(&parameters, &call.arguments) else {
@@ -249,6 +259,26 @@ impl Model {
         };
         let result = self.run(reducer, &arguments, caller, source);
         Fate::Ran(self.position, result)
+    }
+
+    /// A session's call runs in the form that it was packed for, if that has only been widened since. No modelled
+    /// game changes a reducer in any other way without moving or renaming a parameter.
+    fn narrower_form(
+        &self,
+        live: &Reducer,
+        signature: Signature,
+        source: Source,
+    ) -> Option<Reducer> {
+        let names = |it: &Reducer| Vec::from_iter(it.parameters.iter().map(|it| it.name.clone()));
+        let is_translated =
+            matches!(source, Source::Call(..)) && Features::at(self.revision).translates_calls;
+        let mut forms = self
+            .former_reducers
+            .iter()
+            .filter(|it| is_translated && it.name == live.name);
+        forms
+            .find(|it| Signature::of(it) == signature && names(it) == names(live))
+            .cloned()
     }
 
     pub(super) fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {

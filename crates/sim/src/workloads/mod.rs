@@ -4,6 +4,7 @@
 //! rollback and positions are the same for every game, and belong to [`crate::model`].
 
 mod bank;
+mod club;
 mod lanternfall;
 pub mod modules;
 mod orchard;
@@ -25,13 +26,21 @@ pub use random::Random;
 pub use studio::Studio;
 
 /// The workloads that come with the simulator.
-pub const NAMES: [&str; 5] = ["bank", "lanternfall", "random", "orchard", "mischief"];
+pub const NAMES: [&str; 6] = [
+    "bank",
+    "lanternfall",
+    "random",
+    "orchard",
+    "mischief",
+    "club",
+];
 
 /// One of [`NAMES`].
 pub fn named(name: &str, runtime: &Runtime) -> anyhow::Result<Arc<dyn Workload>> {
     Ok(match name {
         "bank" => Arc::new(bank::Bank(modules::named(name))),
         "lanternfall" => Arc::new(lanternfall::Lanternfall(modules::named(name))),
+        "club" => Arc::new(club::Club),
         "random" => Arc::new(Random::default()),
         "orchard" => {
             let versions = (1..=4).map(|version| modules::named(&format!("{name}-{version}")));
@@ -120,6 +129,16 @@ pub trait Game {
     /// Chooses a one-off query that `viewer` is allowed, if the game has any.
     fn choose_question(&self, state: &State, viewer: Identity, dice: &mut Dice)
     -> Option<Question>;
+
+    /// Whether some of its players sign in with accounts.
+    fn takes_accounts(&self) -> bool {
+        false
+    }
+
+    /// Chooses tables for the owner to replace together, each with its rows as JSON.
+    fn choose_import(&self, _dice: &mut Dice) -> Option<Vec<(String, Bytes)>> {
+        None
+    }
 
     /// Chooses SQL by which the owner changes rows, if the game's rules can bear any.
     fn choose_write(&self, _dice: &mut Dice) -> Option<String> {

@@ -19,6 +19,8 @@ pub const ALL: &[(&str, &[u8])] = modules![
     "orchard-2",
     "orchard-3",
     "orchard-4",
+    "club-1",
+    "club-2",
     "mischief",
     "caravan"
 ];

@@ -156,7 +156,7 @@ impl Writer<'_> {
         if import.is_whole {
             let sound =
                 (import.rows.iter()).filter(|it| row::check(&self.table.columns, it).is_ok());
-            let others = self.keys_other_than(&sound.map(|it| self.key_of(it)).collect());
+            let others = self.keys_other_than(sound.map(|it| self.key_of(it)).collect());
             self.delete(&others);
         }
         for (number, row) in (1..).zip(&import.rows) {
@@ -217,13 +217,13 @@ impl Writer<'_> {
     }
 
     fn delete_unedited(&mut self, edits: &[Bytes]) -> Result<(), Error> {
-        let (mut kept, mut exported_tables) = (BTreeSet::new(), BTreeSet::new());
+        let (mut kept, mut exported_tables) = (Vec::with_capacity(edits.len()), BTreeSet::new());
         for (number, encoded) in (1..).zip(edits) {
             let edit = CheckedEdit::decode(self.table, encoded).map_err(in_row(number))?;
-            kept.insert(edit.key());
+            kept.push(edit.key());
             exported_tables.extend(edit.exported_table());
         }
-        let others = self.keys_other_than(&kept);
+        let others = self.keys_other_than(kept);
         if !others.is_empty() {
             check_deletions(self.store.tables(), self.id, &exported_tables)?;
         }
@@ -248,9 +248,19 @@ impl Writer<'_> {
         self.counts.deleted += keys.len() as u64;
     }
 
-    fn keys_other_than(&self, kept: &BTreeSet<Vec<u8>>) -> Vec<Vec<u8>> {
-        let keys = self.store.tables().rows(self.id).map(|it| self.key_of(it));
-        keys.filter(|key| !kept.contains(key)).collect()
+    /// One pass over both, since rows come in the order of their keys.
+    fn keys_other_than(&self, mut kept: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+        kept.sort_unstable();
+        let (mut kept, mut key, mut others) = (kept.iter().peekable(), Vec::new(), Vec::new());
+        for row in self.store.tables().rows(self.id) {
+            key.clear();
+            self.table.write_key(&mut key, IndexId::PRIMARY, row);
+            while kept.next_if(|it| **it < key).is_some() {}
+            if kept.peek() != Some(&&key) {
+                others.push(key.clone());
+            }
+        }
+        others
     }
 
     fn key_of(&self, row: &[u8]) -> Vec<u8> {

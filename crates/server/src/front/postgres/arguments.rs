@@ -52,9 +52,16 @@ fn read_binary(bytes: &[u8], pg_type: u32) -> Option<String> {
         INT8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         FLOAT4 => float(f32::from_be_bytes(bytes.try_into().ok()?)),
         FLOAT8 => float(f64::from_be_bytes(bytes.try_into().ok()?)),
+        DATE => time(i128::from(i32::from_be_bytes(bytes.try_into().ok()?)) * 86_400_000_000),
+        TIMESTAMP | TIMESTAMPTZ => time(i64::from_be_bytes(bytes.try_into().ok()?).into()),
         NUMERIC => decimal(&numeric::decode(bytes)?)?,
         _ => return None,
     })
+}
+
+/// PostgreSQL counts microseconds from the year 2000, and a world counts them from 1970.
+fn time(micros: i128) -> String {
+    (micros + 946_684_800_000_000).to_string()
 }
 
 /// A numeral that is too large for the type is refused, and does not become an infinity.

@@ -4,7 +4,7 @@
 //! HTTP does, token and all, so there are no rules of access here to get wrong.
 
 mod arguments;
-mod describing;
+mod catalog;
 mod numeric;
 mod parser;
 mod places;

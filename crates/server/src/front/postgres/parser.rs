@@ -6,7 +6,7 @@
 use reprise_query::{Lexeme, LexemeKind, is_write, lex};
 use reprise_types::{Error, ErrorCode};
 
-use super::describing::Question;
+use super::catalog;
 use super::settings::{ISOLATION, READ_ONLY, Setting};
 use super::statement::Statement;
 use super::writes::Writes;
@@ -25,13 +25,7 @@ pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, Error> {
 pub(super) fn asks_to_begin(sql: &str) -> bool {
     let (lexemes, _) = lex(sql);
     let mut verbs = lexemes.split(|it| it.is(";")).filter_map(<[_]>::first);
-    verbs.any(|it| it.is("BEGIN") || it.is("START"))
-}
-
-fn no_catalog() -> Error {
-    ErrorCode::BadQuery.because(
-        "there is no `pg_catalog` or `information_schema`; use SHOW TABLES to list the tables",
-    )
+    verbs.any(|it| it.is("BEGIN") || it.is("START") || it.is("SAVEPOINT"))
 }
 
 struct Parser<'a> {
@@ -50,7 +44,15 @@ impl Parser<'_> {
         } else if self.take("COMMIT") || self.take("END") {
             self.end(true)
         } else if self.take("ROLLBACK") || self.take("ABORT") {
-            self.end(false)
+            self.skip_noise();
+            match self.take("TO") {
+                true => Statement::RollBackTo(self.savepoint()?),
+                false => self.end(false),
+            }
+        } else if self.is_next("SAVEPOINT") {
+            Statement::Savepoint(self.savepoint()?)
+        } else if self.take("RELEASE") {
+            Statement::Release(self.savepoint()?)
         } else if self.take("SET") {
             self.set()?
         } else if self.take("RESET ALL") {
@@ -81,24 +83,30 @@ impl Parser<'_> {
     }
 
     fn query(&self, lexemes: &[Lexeme]) -> Result<Statement, Error> {
-        let names_catalog = |it: &[Lexeme]| {
-            (it[0].is("pg_catalog") || it[0].is("information_schema")) && it[1].is(".")
-        };
+        let sql = &self.sql[lexemes[0].span.start..lexemes[lexemes.len() - 1].span.end];
         match lexemes {
             [select, one] if select.is("SELECT") && &self.sql[one.span.clone()] == "1" => {
                 Ok(Statement::Ping)
             }
-            _ if let Some(question) = Question::of(lexemes) => Ok(Statement::Describe(question)),
-            _ if lexemes.windows(2).any(names_catalog) => Err(no_catalog()),
-            _ => {
-                let span = lexemes[0].span.start..lexemes[lexemes.len() - 1].span.end;
-                let sql = &self.sql[span];
-                Ok(match is_write(sql) {
-                    true => Statement::Write(Writes::one(&lexemes[0].value, sql)),
-                    false => Statement::Query(sql.to_owned()),
-                })
-            }
+            _ if is_write(sql) => Ok(Statement::Write(Writes::one(&lexemes[0].value, sql))),
+            _ if catalog::is_asked(lexemes) => Ok(Statement::Catalog(sql.to_owned())),
+            _ => Ok(Statement::Query(sql.to_owned())),
         }
+    }
+
+    fn savepoint(&mut self) -> Result<String, Error> {
+        self.take("SAVEPOINT");
+        let is_quoted = self
+            .rest
+            .first()
+            .is_some_and(|it| it.kind == LexemeKind::QuotedName);
+        self.name().map(|it| {
+            if is_quoted {
+                it
+            } else {
+                it.to_ascii_lowercase()
+            }
+        })
     }
 
     fn end(&mut self, commits: bool) -> Statement {
@@ -266,7 +274,6 @@ mod tests {
             "SET SESSION AUTHORIZATION player",
             "SET transform_null_equals = on",
             "SET something_new = 1",
-            "ROLLBACK TO SAVEPOINT a",
             "COMMIT PREPARED 'a'",
         ] {
             assert!(parse(sql).is_err(), "{sql}");
@@ -291,6 +298,7 @@ mod tests {
             "SET SESSION AUTHORIZATION DEFAULT",
             "SHOW TRANSACTION ISOLATION LEVEL",
             "COMMIT WORK AND NO CHAIN",
+            "ROLLBACK TO SAVEPOINT a",
             "DEALLOCATE PREPARE \"_pg3_0\"",
         ] {
             let parsed = parse(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));

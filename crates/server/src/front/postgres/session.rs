@@ -392,6 +392,15 @@ impl<'a> Session<'a> {
                 self.settings.set(setting, is_local)?;
                 "SET"
             }
+            Statement::Savepoint(_) if !self.is_in_transaction => {
+                self.has_refused_begin = true;
+                return Err(ErrorCode::BadQuery.because("a savepoint needs a transaction"));
+            }
+            Statement::Savepoint(ref name) => self.settings.save(name).map(|()| "SAVEPOINT")?,
+            Statement::Release(ref name) => self.settings.release(name).map(|_| "RELEASE")?,
+            Statement::RollBackTo(ref name) => {
+                self.settings.roll_back_to(name).map(|()| "ROLLBACK")?
+            }
             Statement::Reset(ref setting) => {
                 self.settings.set(setting, false)?;
                 "RESET"
@@ -414,7 +423,7 @@ impl<'a> Session<'a> {
             Statement::Empty
             | Statement::Ping
             | Statement::ShowTables
-            | Statement::Describe(_)
+            | Statement::Catalog(_)
             | Statement::Query(_)
             | Statement::Write(_) => {
                 return Ok(None);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use reprise_types::{Error, ErrorCode};
 
-use crate::limits::{MAX_POSTGRES_SETTING_BYTES, MAX_POSTGRES_SETTINGS};
+use crate::limits::{MAX_POSTGRES_SAVEPOINTS, MAX_POSTGRES_SETTING_BYTES, MAX_POSTGRES_SETTINGS};
 
 pub(super) const ISOLATION: &str = "transaction_isolation";
 pub(super) const READ_ONLY: &str = "default_transaction_read_only";
@@ -26,7 +26,10 @@ const REPORTED: [(&str, &str); 10] = [
     (READ_ONLY, "off"),
 ];
 /// The other defaults that `SHOW` knows.
-const DEFAULTS: [(&str, &str); 7] = [
+const DEFAULTS: [(&str, &str); 10] = [
+    ("default_table_access_method", "heap"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
     (ISOLATION, "read committed"),
     ("default_transaction_isolation", "read committed"),
     ("transaction_read_only", "off"),
@@ -81,6 +84,8 @@ pub(super) struct Settings {
     /// As they will be if the open transaction commits, and if it is rolled back.
     on_commit: Values,
     on_rollback: Values,
+    /// Each has its name, and `current` and `on_commit` as they were. A transaction has nothing else to roll back.
+    savepoints: Vec<(String, [Values; 2])>,
     /// What the client has been told.
     reported: BTreeMap<&'static str, String>,
 }
@@ -198,7 +203,46 @@ impl Settings {
         self.on_commit.clone_from(&self.initial);
     }
 
+    pub(super) fn save(&mut self, name: &str) -> Result<(), Error> {
+        if self.savepoints.len() == MAX_POSTGRES_SAVEPOINTS {
+            return Err(ErrorCode::TooLarge.because(format!(
+                "a transaction has at most {MAX_POSTGRES_SAVEPOINTS} savepoints"
+            )));
+        }
+        self.savepoints.push((
+            name.to_owned(),
+            [self.current.clone(), self.on_commit.clone()],
+        ));
+        Ok(())
+    }
+
+    /// Forgets a savepoint and all later ones, and returns what it had saved.
+    pub(super) fn release(&mut self, name: &str) -> Result<[Values; 2], Error> {
+        let place = self.savepoints.iter().rposition(|it| it.0 == name);
+        let saved = place.and_then(|it| self.savepoints.drain(it..).next());
+        saved.map(|it| it.1).ok_or_else(|| {
+            ErrorCode::BadQuery.because(format!("there is no savepoint `{name:.64}`"))
+        })
+    }
+
+    pub(super) fn roll_back_to(&mut self, name: &str) -> Result<(), Error> {
+        [self.current, self.on_commit] = self.release(name)?;
+        self.save(name)
+    }
+
+    /// Each one's name and value.
+    pub(super) fn all(&self) -> Vec<(String, String)> {
+        let defaults = REPORTED
+            .iter()
+            .chain(&DEFAULTS)
+            .map(|it| (it.0.to_ascii_lowercase(), it.1.to_owned()));
+        Values::from_iter(defaults.chain(self.current.clone()))
+            .into_iter()
+            .collect()
+    }
+
     pub(super) fn end_transaction(&mut self, commits: bool) {
+        self.savepoints.clear();
         match commits {
             true => self.on_rollback.clone_from(&self.on_commit),
             false => self.on_commit.clone_from(&self.on_rollback),
@@ -288,6 +332,22 @@ mod tests {
         let settings = start("options", r" -c application_name=my\ tool ").unwrap();
         assert_eq!(settings.show("application_name"), Ok("my tool"));
         assert!(start("client_encoding", "'utf-8'").is_ok());
+    }
+
+    #[test]
+    fn a_savepoint_takes_back_settings_until_it_is_released() {
+        let mut settings = start("TimeZone", "CET").unwrap();
+        settings.save("a").unwrap();
+        settings
+            .set(&Setting::new("timezone", "JST").unwrap(), false)
+            .unwrap();
+        settings.save("b").unwrap();
+
+        settings.roll_back_to("a").unwrap();
+
+        assert_eq!(settings.show("timezone"), Ok("CET"));
+        assert!(settings.release("b").is_err() && settings.release("a").is_ok());
+        assert!(settings.roll_back_to("a").is_err());
     }
 
     #[test]

@@ -5,11 +5,11 @@
 
 use reprise_auth::{Bearer, Need};
 use reprise_node::{Outline, Request, RequestKind};
-use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
+use reprise_types::protocol::{Freshness, Rows};
+use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Position, Type};
 use serde_json::Value as Json;
 
-use super::describing::Question;
+use super::catalog::Inquiry;
 use super::settings::{Setting, Settings};
 use super::writes::Writes;
 use crate::front::address_limiter::Visit;
@@ -25,6 +25,9 @@ pub(super) enum Statement {
         commits: bool,
         chains: bool,
     },
+    Savepoint(String),
+    Release(String),
+    RollBackTo(String),
     Set {
         setting: Setting,
         is_local: bool,
@@ -41,7 +44,7 @@ pub(super) enum Statement {
     /// `SELECT 1`, by which a pool tests a connection.
     Ping,
     ShowTables,
-    Describe(Question),
+    Catalog(String),
     Query(String),
     Write(Writes),
 }
@@ -77,7 +80,7 @@ impl Statement {
     pub(super) fn gives_rows(&self) -> bool {
         matches!(
             self,
-            Self::Show(_) | Self::Ping | Self::ShowTables | Self::Describe(_) | Self::Query(_)
+            Self::Show(_) | Self::Ping | Self::ShowTables | Self::Catalog(_) | Self::Query(_)
         )
     }
 }
@@ -97,6 +100,9 @@ impl Reader<'_> {
         statement: &Statement,
         settings: &Settings,
     ) -> Result<Outline, Error> {
+        if let Statement::Catalog(sql) = statement {
+            return self.read_catalog(sql, None, settings).await.map(|it| it.0);
+        }
         let (Statement::Query(sql) | Statement::Write(Writes { sql, .. })) = statement else {
             let columns = self.run(statement, Vec::new(), settings).await?.columns;
             let parameters = Vec::new();
@@ -123,7 +129,16 @@ impl Reader<'_> {
                 arguments,
                 freshness: Freshness::Latest,
             },
-            Statement::ShowTables | Statement::Describe(_) => RequestKind::Schema,
+            Statement::ShowTables => RequestKind::Schema,
+            Statement::Catalog(sql) => {
+                let (Outline { columns, .. }, rows) =
+                    self.read_catalog(sql, Some(arguments), settings).await?;
+                return self.hold(Rows {
+                    position: Position(0),
+                    columns,
+                    rows,
+                });
+            }
             Statement::Ping => {
                 self.check().await?;
                 return Ok(Found::single("?column?", &1_i32));
@@ -134,20 +149,45 @@ impl Reader<'_> {
             _ => return Ok(Found::default()),
         };
         Ok(match self.ask(kind).await? {
-            Answer::Rows(found) => Found {
-                charge: (self.front.answers)
-                    .hold_rows(Caller(self.bearer.identity, self.visit), &found)?,
-                columns: found.columns,
-                rows: found.rows,
-            },
-            Answer::Json(schema) => match statement {
-                Statement::Describe(question) => question.answer(&schema),
-                _ => list_columns(&schema),
-            },
+            Answer::Rows(found) => self.hold(found)?,
+            Answer::Json(schema) => list_columns(&schema),
             Answer::Elsewhere(_) | Answer::Value(..) => {
                 unreachable!("one is an error here, and no reducer is called")
             }
         })
+    }
+
+    fn hold(&self, found: Rows) -> Result<Found, Error> {
+        let charge = self
+            .front
+            .answers
+            .hold_rows(Caller(self.bearer.identity, self.visit), &found)?;
+        Ok(Found {
+            charge,
+            columns: found.columns,
+            rows: found.rows,
+        })
+    }
+
+    async fn read_catalog(
+        &self,
+        sql: &str,
+        arguments: Option<Vec<String>>,
+        settings: &Settings,
+    ) -> Result<(Outline, Vec<Bytes>), Error> {
+        let Answer::Json(schema) = self.ask(RequestKind::Schema).await? else {
+            unreachable!("a schema is JSON")
+        };
+        let (sql, world, settings) = (sql.to_owned(), self.world.clone(), settings.all());
+        Inquiry {
+            sql,
+            arguments,
+            world,
+            schema,
+            settings,
+        }
+        .answer(self.bearer.identity.is_owner())
+        .await
     }
 
     pub(super) async fn ask(&self, kind: RequestKind) -> Result<Answer, Error> {
