@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use reprise_auth::{Account, Authenticator, Issuer, SignIn};
 use reprise_types::{Error, ErrorCode, Identity, Timestamp};
@@ -10,6 +11,9 @@ use crate::settings::ADMIN_TOKEN;
 
 /// Any further players are guests.
 const ACCOUNTS: usize = 128;
+
+/// Longer than any leap of a calendar, since these players never ask for a fresh token.
+const PASS_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 
 struct Studio;
 
@@ -34,6 +38,7 @@ pub(crate) fn authenticator() -> Authenticator {
         admin_token: ADMIN_TOKEN.into(),
         sign_in: SignIn {
             issuer: Some(Arc::new(Studio)),
+            pass_lifetime: PASS_LIFETIME,
             ..SignIn::default()
         },
     }

@@ -71,7 +71,7 @@ fn an_import_empties_a_table_only_when_it_is_told_to_and_its_counts_are_true() {
     let twice = "{\"id\": 1, \"balance\": 1}\r{\"id\": 1, \"balance\": 2}\r";
     assert_says(
         pipe(&stage, "import account", twice).unwrap_err(),
-        "duplicate of row 1",
+        "duplicate of line 1, row 1",
     );
     assert_eq!(balances(&stage), [10, 10, 10]);
 
@@ -88,6 +88,23 @@ fn an_import_empties_a_table_only_when_it_is_told_to_and_its_counts_are_true() {
     );
     pipe(&stage, "import account --replace --allow-empty", "").unwrap();
     assert!(balances(&stage).is_empty());
+}
+
+#[test]
+fn a_row_that_only_the_world_can_refuse_is_named_by_its_line() {
+    let stage = bank();
+    let many =
+        String::from_iter((0..90_000).map(|id| format!("{{\"id\": {id},\n\"balance\": 7}}\n")));
+    let refusal =
+        |last: &str| pipe(&stage, "import account", format!("{many}\n{last}")).unwrap_err();
+
+    let twice = refusal(r#"{"id": 2, "balance": 1}"#);
+    assert_says(&twice, "line 180002");
+    assert_says(&twice, "line 5");
+    let lacking = refusal(r#"{"id": 90000}"#);
+    assert_says(&lacking, "line 180002");
+    assert_says(&lacking, "`balance`");
+    assert_eq!(balances(&stage), [10, 10, 10]);
 }
 
 #[test]

@@ -59,6 +59,33 @@ fn statements_are_one_transaction_and_the_history_has_their_text() {
 }
 
 #[test]
+fn a_write_finds_its_rows_by_pattern_by_arithmetic_and_by_subquery() {
+    let stage = Stage::with("mischief");
+    let write = |sql: &str| {
+        stage
+            .post(0, "sql", &stage.token, sql.as_bytes())
+            .success()
+            .unwrap()
+    };
+
+    write(
+        "INSERT INTO score (player, level, points, ticket) VALUES \
+         ('bot_1', 1, 5, 1), ('both', 2, 5, 2), ('ann', 1, 5, 3), ('bob', 3, 5, 4)",
+    );
+    write(
+        "UPDATE score SET points = 9 WHERE level IN (SELECT level FROM score WHERE player LIKE 'bot\\_%'); \
+         DELETE FROM score WHERE player LIKE 'bot\\_%'; \
+         DELETE FROM score WHERE points * ticket = 20",
+    );
+
+    assert_eq!(
+        stage.rows("SELECT player, points FROM score ORDER BY ticket"),
+        json!([{"player": "both", "points": 5}, {"player": "ann", "points": 9}])
+    );
+    stage.settle();
+}
+
+#[test]
 fn only_a_token_that_may_write_can() {
     let stage = bank();
     let issued = stage.http(

@@ -77,6 +77,8 @@ pub(crate) struct Step {
     pub(super) endings: Vec<(Identity, Option<SessionId>)>,
     /// The size of the row that the timer which is running has consumed.
     pub(super) freed_bytes: u64,
+    /// Whether a player's account was left out by a gateway that had yet to hear of the module.
+    lacks_account: bool,
 }
 
 /// One transaction.
@@ -177,7 +179,11 @@ impl Model {
             Input::Dated(ref keyed, date) | Input::KeyedAs(ref keyed, Some(date), _) => {
                 self.dated(keyed, date, hints.schema)
             }
-            Input::Attach(ref attach) | Input::AttachAs(ref attach, _) => self.attach(attach),
+            Input::Attach(ref attach) | Input::AttachAs(ref attach, _) => {
+                let has_account = !crate::accounts::subject_of(attach.identity).is_empty();
+                self.step.lacks_account = has_account && matches!(input, Input::Attach(_));
+                self.attach(attach)
+            }
             Input::Detach {
                 session,
                 attachment,
@@ -322,6 +328,9 @@ impl Model {
 
     /// Asks the game to let a player in.
     pub(super) fn connect(&mut self, caller: Identity, id: SessionId) -> Result<(), ErrorCode> {
+        if self.step.lacks_account && self.state.schema().connect_takes_account() {
+            return Err(ErrorCode::Unavailable);
+        }
         let may_retry = Features::at(self.revision).connects_to_a_full_world;
         match self.hook(Trigger::Connect, caller, Source::Hook(id)) {
             None => Ok(()),

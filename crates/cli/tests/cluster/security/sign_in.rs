@@ -390,3 +390,34 @@ fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was(
         );
     }
 }
+
+#[test]
+fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_accounts() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let stage = studio.stage(&["mischief"], &["--claims=roles"]);
+    let project = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::create_dir(project.path().join("src")).unwrap();
+    let publish = |options: &str| {
+        let rules = format!(
+            "import {{ callerAccount, onConnect, reducer, t }} from '@reprise/module';
+             export const arrive = onConnect(() => {{}}, {options});
+             export const role = reducer({{ returns: t.string, run: () => callerAccount().claims[0].value }});"
+        );
+        fs::write(project.path().join("src/index.ts"), rules).unwrap();
+        stage.order(&format!(
+            "publish {} --world club",
+            project.path().display()
+        ));
+    };
+    publish("");
+    let token = key.sign(&studio.url, json!({"roles": "moderator"}));
+    let ann = Player::connect(&stage.guest_at(1).token(&token), "club");
+
+    publish("{ account: true }");
+
+    wait_until("her account to be known", || {
+        ann.call("role", &()).value::<String>().is_some()
+    });
+    assert_eq!(ann.run::<String>("role", &()), "moderator");
+}

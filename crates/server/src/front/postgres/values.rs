@@ -15,6 +15,7 @@ pub(super) mod oid {
     pub(crate) const NAME: u32 = 19;
     pub(crate) const INT8: u32 = 20;
     pub(crate) const INT2: u32 = 21;
+    pub(crate) const INT2VECTOR: u32 = 22;
     pub(crate) const INT4: u32 = 23;
     pub(crate) const TEXT: u32 = 25;
     pub(crate) const JSON: u32 = 114;
@@ -55,6 +56,11 @@ pub(super) struct Layout {
     pub(super) formats: Formats,
 }
 
+/// The catalog's `int2vector`: its text, under a name that no field of a game can have.
+pub(super) fn vector() -> Type {
+    Type::Struct(vec![Field::new("@vector", Type::String)])
+}
+
 pub(super) fn type_of(ty: &Type) -> u32 {
     match ty {
         Type::Bool => BOOL,
@@ -67,6 +73,7 @@ pub(super) fn type_of(ty: &Type) -> u32 {
         Type::String | Type::Identity => TEXT,
         Type::Enum(variants) if variants.iter().all(|it| it.ty == Type::UNIT) => TEXT,
         Type::Option(inner) => type_of(inner),
+        Type::Struct(_) if *ty == vector() => INT2VECTOR,
         Type::List(_) | Type::Struct(_) | Type::Enum(_) => JSON,
     }
 }
@@ -163,6 +170,9 @@ fn write(
         (Value::Option(None), ..) => return Ok(None),
         (Value::Option(Some(value)), Type::Option(ty), _) => {
             return write(value, ty, pg_type, is_binary);
+        }
+        (Value::Struct(text), _, false) if pg_type == INT2VECTOR => {
+            return write(&text[0], &Type::String, TEXT, false);
         }
         (&Value::Bool(flag), _, true) => vec![flag.into()],
         (&Value::Bool(flag), _, false) => vec![if flag { b't' } else { b'f' }],

@@ -429,8 +429,10 @@ fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
             .plan(&purse(new))
             .steps(Revision::NEWEST)
             .remove(0);
-        (step.breaks_clients, step.breaks_players)
+        assert!(step.breaks_clients);
+        (step.breaks_players, step.grows_for_players)
     };
-    assert_eq!(breaks("id gold", "id gold:u64"), (true, true));
-    assert_eq!(breaks("id coin:A|B", "id coin:A|B|C"), (true, false));
+    assert_eq!(breaks("id gold", "id gold:u64"), (false, true));
+    assert_eq!(breaks("id coin:A|B", "id coin:A|B|C"), (false, true));
+    assert_eq!(breaks("id coin:A|B", "id coin:B|A"), (true, false));
 }

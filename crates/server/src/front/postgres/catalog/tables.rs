@@ -13,10 +13,11 @@ use super::super::values::{oid, type_of};
 use super::sources::Relation;
 use super::value::{Value, list_of};
 use super::{Result, refusal};
+use crate::front::postgres::values::vector;
 
 /// Each line has a table's name, and then its columns. A column is of text, unless its name is followed by `#` for
-/// a number, `?` for a boolean, `[` for an array of text or `{` for one of numbers. After that, or after `=`, comes
-/// the value that it has in the rows which give it none. Rows give the first columns, in order.
+/// a number, `?` for a boolean, `[` for an array of text, `{` for one of numbers or `<` for a vector. After that, or
+/// after `=`, comes the value that it has in the rows which give it none. Rows give the first columns, in order.
 const DEFINITIONS: &str = include_str!("tables.txt");
 
 /// The role that owns everything.
@@ -343,12 +344,16 @@ impl Table {
 
 /// A column of [`DEFINITIONS`], with its default.
 fn read_column(word: &str) -> (Field, Value) {
-    let (name, rest) = word.split_at(word.find(['#', '?', '[', '{', '=']).unwrap_or(word.len()));
+    let (name, rest) = word.split_at(
+        word.find(['#', '?', '[', '{', '<', '='])
+            .unwrap_or(word.len()),
+    );
     let (ty, default) = match rest.split_at_checked(1) {
         Some(("#", number)) => (Type::I64, number.parse().unwrap_or(0_i64).into()),
         Some(("?", flag)) => (Type::Bool, (flag == "t").into()),
         Some(("[", _)) => (list_of(Type::String), Value::Null),
         Some(("{", _)) => (list_of(Type::I64), Value::Null),
+        Some(("<", _)) => (vector(), Value::Null),
         text => (Type::String, text.map(|it| it.1.replace('_', " ")).into()),
     };
     (Field::new(name, ty), default)

@@ -174,7 +174,7 @@ pub(super) fn list_of(item: Type) -> Type {
     Type::List(Box::new(item))
 }
 
-/// A vector's own type is that of text, and its items are numbers.
+/// A vector's items are numbers.
 pub(super) fn item_of(array: &Type) -> Type {
     match array {
         Type::List(item) => Type::clone(item),
@@ -201,6 +201,7 @@ pub(super) fn shown_as(ty: &Type) -> Type {
     };
     match ty {
         Type::List(item) => list_of(Type::Option(Box::new(scalar(item)))),
+        Type::Struct(_) if *ty != UNKNOWN => ty.clone(),
         _ => scalar(ty),
     }
 }
