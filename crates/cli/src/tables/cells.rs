@@ -48,7 +48,7 @@ impl CellReader {
         let value = match ty {
             Type::Option(inner) if cell.is_empty() || (word.is_empty() && **inner != Type::String) => return Ok(Value::Null),
             Type::Option(inner) => return self.read(cell, inner),
-            Type::String if cell != word && self.spaces.is_none() => {
+            Type::String if cell != word && self.spaces.is_none() && unescaped(cell) == cell => {
                 return Err(format!("\"{cell:.40}\" has spaces around it; add `--spaces trim` or `--spaces keep`"));
             }
             Type::String => return Ok(unescaped(cell).into()),
@@ -160,8 +160,8 @@ fn unescaped(cell: &str) -> &str {
 }
 
 fn needs_apostrophe(text: &str) -> bool {
-    let first = text.trim_start_matches('\'').chars().next();
-    first.is_none_or(|it| "=+-@\t\r".contains(it))
+    let text = text.trim_start_matches('\'');
+    text.trim() != text || text.chars().next().is_none_or(|it| "=+-@".contains(it))
 }
 
 #[cfg(test)]
@@ -170,13 +170,7 @@ mod tests {
 
     #[test]
     fn text_is_never_a_formula_and_comes_back_as_it_was() {
-        let (reader, ty) = (
-            CellReader {
-                spaces: Some(Spaces::Keep),
-                ..CellReader::default()
-            },
-            Type::Option(Box::new(Type::String)),
-        );
+        let (reader, ty) = (CellReader::default(), Type::Option(Box::new(Type::String)));
         for text in [
             None,
             Some(""),

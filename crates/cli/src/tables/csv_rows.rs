@@ -152,7 +152,7 @@ fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>
 fn read_row(
     cells: &[String],
     header: &[Option<Field>],
-    mut reader: CellReader,
+    reader: CellReader,
     line: u64,
 ) -> Result<Map<String, Value>> {
     ensure!(
@@ -161,13 +161,6 @@ fn read_row(
         cells.len(),
         header.len()
     );
-    let is_stamp = |(column, cell): (&Option<Field>, &String)| {
-        column.iter().any(|it| it.name == STAMP_FIELD) && !cell.is_empty()
-    };
-    if header.iter().zip(cells).any(is_stamp) {
-        // An exported row's spaces are the world's own.
-        reader.spaces.get_or_insert(Spaces::Keep);
-    }
     let mut row = Map::with_capacity(header.len());
     for (place, cell) in cells.iter().enumerate() {
         let Some(Some(Field { name, ty })) = header.get(place) else {
