@@ -33,3 +33,11 @@ A client asks its game once between two welcomes. Asking at each refusal would l
 - The last release's Rust client closed with "the schema is not valid" in any world whose `connect` took an account. Clients are now sent the schema without that parameter.
 - By reading: the last release did not filter a JWT's worlds for the mark, and its passes outlive an upgrade by twelve hours. A player who could edit their claim of worlds could so have shown any account, with anyone as its guest.
   The mark now counts only after an expiry that begins with `0`, which that release never wrote.
+
+## Every reducer
+
+Copying claims into a table was the first thing that each game did, and the copy was wrong for a player with two tokens at once. So the second option was built too. A session keeps the account that its `connect` saw,
+and an HTTP call uses the one that was logged with it. A world in which no session has an account pays one branch for each call.
+
+A replay with another module gives a signed-in player whose account was never logged a blank one. A live world still answers `unavailable`. The simulator met that answer in its fiftieth seed with accounts,
+from a gateway that logged no account just after the first publish, and its model had to learn it.

@@ -41,3 +41,13 @@ A typed error travels as its variant's name in the failure's message. Old client
 
 Widening a public column from `u32` to `i64` was published without a question while a client watched it: that step set `breaks_clients`, and the question had moved to `breaks_players`.
 A new variant was also called harmless, though it closes the last release's clients, and scripts may gate on `breaks_clients`. That is true again, and the plan says which clients carry on.
+
+## Three choices reversed
+
+- **A widened number no longer closes clients.** A studio widens `gold` well before anyone has four billion, and cannot update every phone that day. So closing at the first value that does not fit closes few clients, or none, where closing at the switch closed all.
+  Clamping the value was the other option, and would have shown a player a wrong number in silence.
+- **The world translates a call that is on its way.** Having the client send it again would have let a later call of the same session overtake it. The gateway cannot do it alone, since the call may be in the log's queue behind the upgrade already.
+- **A typed error holds a value,** packed at the end of its message. Receipts and the protocol are unchanged.
+
+A node does know one thing about each client: the protocol's minor version, which says whether its library translates. A publish that only grows types now counts those that do not, and asks if there are any.
+On the way we found that the TypeScript client sent a queued call's old bytes to the grown reducer.

@@ -45,3 +45,8 @@ The same expressions gave administrators arithmetic, `AVG`, `DISTINCT` and `HAVI
 Two of the simulator's checks were changed after seeds had failed, and in both the check had been wrong. One held that the hash changes only if a reducer succeeds. It now exempts a write only if the model says that it has
 just written some rows, which are still compared with the model's. The other expected a repeated keyless write to be told `unknown`, and now demands its first outcome, which is more.
 To try them we broke the world in three ways, and each failed within 18 seeds of the bank: keeping half of a refused request, and keeping no receipt for a keyed write or for a keyless one.
+
+## Patterns and subqueries
+
+"Delete the items of every player named `bot%`" was the first request that the plan could not express. A plan now holds patterns, and subqueries of one table each, which the world runs inside the transaction.
+Running them on the gateway and logging their results would have been less code, but not serializable. Reports have since moved to [one grammar](analysts.md).

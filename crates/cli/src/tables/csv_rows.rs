@@ -71,13 +71,19 @@ pub(super) fn csv_rows(
                 "line {} has more cells than the header; a cell that has the separator needs quotes",
                 records.line
             );
-            let row = read_row(&cells, &header, reader, records.line)?;
+            let read = |spaces| read_row(&cells, &header, CellReader { spaces, ..reader }, records.line);
+            // That a row has totals matters more than the spaces around its label.
+            let (row, verdict) = match read(reader.spaces) {
+                Ok(row) => (row, Ok(())),
+                Err(error) if reader.spaces.is_none() => (read(Some(Spaces::Keep))?, Err(error)),
+                Err(error) => return Err(error),
+            };
             ensure!(
                 !totals.are_in(&row, &header),
                 "line {} has the totals of the rows above it; remove it, or put it first if it is data",
                 records.line
             );
-            Ok((records.line, row))
+            verdict.map(|()| (records.line, row))
         }))
     })))
 }

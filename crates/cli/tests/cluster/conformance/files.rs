@@ -36,7 +36,7 @@ fn a_folder_of_exports_goes_into_each_world_whole_or_not_at_all() {
     save("secret.csv", "id\n1\n1\n");
     assert_says(
         run("import --folder . --replace -w eu-*").unwrap_err(),
-        "table `secret`: row 2",
+        "table `secret`: line 3, row 2",
     );
     assert_says(export("label -w eu-1"), "first");
 }

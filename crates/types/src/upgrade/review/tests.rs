@@ -425,14 +425,12 @@ fn a_column_that_a_function_consumes_needs_no_consent_but_a_real_loss_does() {
 #[test]
 fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
     let breaks = |old, new| {
-        let step = purse(old)
-            .plan(&purse(new))
-            .steps(Revision::NEWEST)
-            .remove(0);
+        let step = purse(old).plan(&new).steps(Revision::NEWEST).remove(0);
         assert!(step.breaks_clients);
         (step.breaks_players, step.grows_for_players)
     };
-    assert_eq!(breaks("id gold", "id gold:u64"), (false, true));
-    assert_eq!(breaks("id coin:A|B", "id coin:A|B|C"), (false, true));
-    assert_eq!(breaks("id coin:A|B", "id coin:B|A"), (true, false));
+    assert_eq!(breaks("id gold", purse("id gold:u64")), (false, true));
+    assert_eq!(breaks("id coin:A|B", purse("id coin:A|B|C")), (false, true));
+    let narrowed = purse("id gold").function("narrow", "id gold:u64");
+    assert!(breaks("id gold:u64", narrowed).0);
 }

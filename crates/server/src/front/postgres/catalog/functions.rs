@@ -58,18 +58,7 @@ fn general(name: &str, ty: Type) -> Option<Function> {
                 .matches(it[0].text().as_bytes())
                 .into())
         }),
-        "like_escape" => (2, Type::String, |it, _| {
-            let pattern = it[0].text().replace('\\', "\\\\");
-            Ok(match &*it[1].text() {
-                "\\" => it[0].clone(),
-                "" => pattern.into(),
-                escape => (pattern.split(&escape.repeat(2)))
-                    .map(|piece| piece.replace(escape, "\\"))
-                    .collect::<Vec<_>>()
-                    .join(&format!("\\{escape}"))
-                    .into(),
-            })
-        }),
+        "like_escape" => (2, Type::String, like_escape),
         "[]" => (2, item_of(&ty), |it, _| {
             let place = it[1].integer()?.wrapping_sub(it[0].origin());
             Ok(it[0].items()?.get(place as usize).cloned().into())
@@ -114,6 +103,21 @@ fn general(name: &str, ty: Type) -> Option<Function> {
                 .into())
         }),
         _ => return None,
+    })
+}
+
+/// Rewrites a pattern that has an escape character of its own, so that it uses backslashes.
+fn like_escape(arguments: &[Value], context: &mut Context) -> Result<Value> {
+    context.spend(2 * arguments[0].weight())?;
+    let pattern = arguments[0].text().replace('\\', "\\\\");
+    Ok(match &*arguments[1].text() {
+        "\\" => arguments[0].clone(),
+        "" => pattern.into(),
+        escape => (pattern.split(&escape.repeat(2)))
+            .map(|piece| piece.replace(escape, "\\"))
+            .collect::<Vec<_>>()
+            .join(&format!("\\{escape}"))
+            .into(),
     })
 }
 

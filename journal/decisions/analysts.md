@@ -1,0 +1,30 @@
+# A catalog of real tables, and one grammar
+
+## The problem
+
+Two shortcuts had the same fault: each new case needed new code, and whatever had none failed misleadingly.
+
+- A report was parsed by a second grammar once the first had refused it. So a typing mistake in a report was often blamed on an earlier word that was fine.
+- `psql`'s questions about tables were known by their first words. Another version of `psql`, SQLAlchemy and JDBC each ask differently.
+
+## One grammar
+
+Every text is now parsed once. What the tree holds decides whether it is an ordinary query, which may be live, or a report. So an error of syntax points at its token, and a player who uses `AVG` is told that only an administrator may.
+Reports and writes bind their expressions with the same code.
+
+## The catalog
+
+| Option | Against it |
+|---|---|
+| More known queries | SQLAlchemy alone builds its queries from the server's version and the caller's arguments |
+| Our own engine, over catalog tables | Tools use correlated subqueries, arrays, unions and functions that return sets. Each would become something that we must bound for players' data too |
+| Embed SQLite or DataFusion | The first lacks PostgreSQL's arrays and casts, and the second is a very large dependency for a few hundred rows |
+| **A small interpreter over `sqlparser`'s whole tree** | A second evaluator, though it never sees a game's rows |
+
+Only the last was built. The tables are made from the schema for each query, and a table's definition is one line of text. Speed hardly matters here, so joins are loops under a budget of steps.
+[The deep trees](parsing-sql.md) that kept us from the whole grammar are bounded by a count of tokens.
+
+## Wrong guesses
+
+We expected that what satisfied SQLAlchemy with one driver would satisfy it with all. With `pg8000` it failed on indexes: that driver decodes an `int2vector` by its type's number, where the others take text.
+So the tests run three drivers, and JDBC.
