@@ -28,3 +28,14 @@ Only the last was built. The tables are made from the schema for each query, and
 
 We expected that what satisfied SQLAlchemy with one driver would satisfy it with all. With `pg8000` it failed on indexes: that driver decodes an `int2vector` by its type's number, where the others take text.
 So the tests run three drivers, and JDBC.
+
+## Figures
+
+Over HTTP, with a release build and one run each. Every query took 2 ms or less on 1,000 rows. The command adds about 7 ms, and starting `psql` 25 to 40.
+
+| On 500,000 rows | Time |
+|---|---|
+| `SUM`, which is an ordinary query and so the bound to aim for | 37 ms |
+| `AVG`, or arithmetic in `WHERE` | 157 ms |
+| `LEFT JOIN` by key | 307 ms |
+| The three greatest of a computed column | 373 ms. It was 860 when every row was kept and sorted |

@@ -425,8 +425,8 @@ fn a_column_that_a_function_consumes_needs_no_consent_but_a_real_loss_does() {
 #[test]
 fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
     let breaks = |old, new| {
-        let step = purse(old).plan(&new).steps(Revision::NEWEST).remove(0);
-        assert!(step.breaks_clients);
+        let steps = purse(old).plan(&new).steps(Revision::NEWEST);
+        let step = steps.iter().find(|it| it.breaks_clients).unwrap();
         (step.breaks_players, step.grows_for_players)
     };
     assert_eq!(breaks("id gold", purse("id gold:u64")), (false, true));
