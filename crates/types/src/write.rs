@@ -249,42 +249,60 @@ impl<'a> Expression<'a> {
 
     /// Its value for a checked row, as an [`operand`].
     pub fn evaluate(&self, row: &[u8]) -> Result<Cow<'_, Value>, Malformed> {
-        let mut stack: Vec<Cow<'_, Value>> = Vec::with_capacity(4);
+        let mut stack = Vec::with_capacity(4);
         for step in &self.steps {
-            let mut pop = || stack.pop().ok_or(UNSOUND);
-            let value = match step {
-                Step::Constant(constant) => {
-                    stack.push(Cow::Borrowed(constant));
-                    continue;
-                }
-                Step::Among(found) => found.contains(&*pop()?),
-                Step::Like(pattern) => match &*pop()? {
-                    Value::String(text) => Value::Bool(pattern.matches(text.as_bytes())),
-                    _ => NULL,
-                },
-                Step::Other(Operation::Column(place)) => operand(
-                    &self.columns[usize::from(*place)].ty,
-                    row::column(self.columns, row, *place),
-                )?,
-                Step::Other(Operation::Field(place)) => match pop()?.into_owned() {
-                    Value::Struct(fields) => {
-                        plain(fields.into_iter().nth((*place).into()).ok_or(UNSOUND)?)
-                    }
-                    _ => NULL,
-                },
-                Step::Other(Operation::IsNull) => Value::Bool(*pop()? == NULL),
-                Step::Other(Operation::Not) => match *pop()? {
-                    Value::Bool(flag) => Value::Bool(!flag),
-                    _ => NULL,
-                },
-                Step::Other(operation) => {
-                    let (right, left) = (pop()?, pop()?);
-                    combine(operation, &left, &right)?
-                }
-            };
-            stack.push(Cow::Owned(value));
+            let value = self.take_step(step, row, || stack.pop().unwrap_or(Err(UNSOUND)));
+            stack.push(value);
         }
-        stack.pop().ok_or(UNSOUND)
+        stack.pop().unwrap_or(Err(UNSOUND))
+    }
+
+    /// An operand's error counts only if its value is needed, so `n <> 0 AND 1 / n > 0` never fails.
+    #[inline]
+    fn take_step<'s>(
+        &self,
+        step: &'s Step<'_>,
+        row: &[u8],
+        mut pop: impl FnMut() -> Result<Cow<'s, Value>, Malformed>,
+    ) -> Result<Cow<'s, Value>, Malformed> {
+        Ok(Cow::Owned(match step {
+            Step::Constant(constant) => return Ok(Cow::Borrowed(constant)),
+            Step::Among(found) => found.contains(&*pop()?),
+            Step::Like(pattern) => match &*pop()? {
+                Value::String(text) => Value::Bool(pattern.matches(text.as_bytes())),
+                _ => NULL,
+            },
+            Step::Other(Operation::Column(place)) => operand(
+                &self.columns[usize::from(*place)].ty,
+                row::column(self.columns, row, *place),
+            )?,
+            Step::Other(Operation::Field(place)) => match pop()?.into_owned() {
+                Value::Struct(fields) => {
+                    plain(fields.into_iter().nth((*place).into()).ok_or(UNSOUND)?)
+                }
+                _ => NULL,
+            },
+            Step::Other(Operation::IsNull) => Value::Bool(*pop()? == NULL),
+            Step::Other(Operation::Not) => match *pop()? {
+                Value::Bool(flag) => Value::Bool(!flag),
+                _ => NULL,
+            },
+            Step::Other(operation) => {
+                let (right, left) = (pop(), pop());
+                let has = |flag| {
+                    [&left, &right]
+                        .iter()
+                        .any(|it| it.as_deref() == Ok(&Value::Bool(flag)))
+                };
+                match operation {
+                    Operation::And if has(false) => Value::Bool(false),
+                    Operation::Or if has(true) => Value::Bool(true),
+                    Operation::Coalesce if left.as_deref() == Ok(&NULL) => return right,
+                    Operation::Coalesce => return left,
+                    _ => combine(operation, &*left?, &*right?)?,
+                }
+            }
+        }))
     }
 }
 
@@ -305,7 +323,8 @@ fn plain(value: Value) -> Value {
     }
 }
 
-fn pack(value: &Value, ty: &Type, out: &mut Vec<u8>) -> Result<(), Malformed> {
+/// The reverse of [`operand`].
+pub fn pack(value: &Value, ty: &Type, out: &mut Vec<u8>) -> Result<(), Malformed> {
     match (value, ty) {
         (Value::Option(None), Type::Option(_)) => value.pack(ty, out),
         (Value::Option(None), _) => Err(Malformed("it cannot be null")),
@@ -338,12 +357,8 @@ fn pack(value: &Value, ty: &Type, out: &mut Vec<u8>) -> Result<(), Malformed> {
 }
 
 fn combine(operation: &Operation, left: &Value, right: &Value) -> Result<Value, Malformed> {
-    let has = |value: Value| *left == value || *right == value;
     Ok(match *operation {
-        Operation::And if has(Value::Bool(false)) => Value::Bool(false),
-        Operation::Or if has(Value::Bool(true)) => Value::Bool(true),
-        Operation::Coalesce => if *left == NULL { right } else { left }.clone(),
-        _ if has(NULL) => NULL,
+        _ if *left == NULL || *right == NULL => NULL,
         Operation::And => Value::Bool(true),
         Operation::Or => Value::Bool(false),
         Operation::Compare([less, equal, greater]) => {

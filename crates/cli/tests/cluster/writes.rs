@@ -75,7 +75,11 @@ fn a_write_finds_its_rows_by_pattern_by_arithmetic_and_by_subquery() {
     write(
         "UPDATE score SET points = 9 WHERE level IN (SELECT level FROM score WHERE player LIKE 'bot\\_%'); \
          DELETE FROM score WHERE player LIKE 'bot\\_%'; \
-         DELETE FROM score WHERE points * ticket = 20",
+         DELETE FROM score WHERE level <> 1 AND points * ticket / (level - 1) = 10 AND ticket > 2",
+    );
+    write(
+        "INSERT INTO score (player, level, points, ticket) VALUES ('bea', 1, 70, 5); \
+         DELETE FROM score WHERE points IN (SELECT points FROM score ORDER BY 1 DESC LIMIT 1)",
     );
 
     assert_eq!(

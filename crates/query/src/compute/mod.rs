@@ -172,6 +172,22 @@ impl<'a> Binder<'a> {
     }
 }
 
+/// The column of the result that a bare name or a number stands for.
+pub(crate) fn item_named(term: &sql::Term, items: &[Term]) -> Option<Term> {
+    match &term.formula()[..] {
+        [
+            Piece::Column(ColumnName {
+                table: None,
+                column,
+            }),
+        ] => items.iter().find(|it| it.field.name == *column).cloned(),
+        [Piece::Literal(Literal::Number(digits))] => items
+            .get(digits.parse::<usize>().ok()?.checked_sub(1)?)
+            .cloned(),
+        _ => None,
+    }
+}
+
 fn field_of(term: Term, name: &str) -> Result<Term, Error> {
     let Field { name: outer, ty } = &term.field;
     if let Type::Struct(fields) = without_option(ty)

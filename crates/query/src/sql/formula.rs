@@ -103,7 +103,12 @@ impl Term {
             Self::Min(name) => total(Piece::Column(name), Function::Min),
             Self::Max(name) => total(Piece::Column(name), Function::Max),
             Self::Shifted(name, amount) => {
-                vec![Piece::Column(name), number(amount), Piece::Operator(Add)]
+                let sign = if amount < 0 { Subtract } else { Add };
+                vec![
+                    Piece::Column(name),
+                    number(amount.abs()),
+                    Piece::Operator(sign),
+                ]
             }
             Self::Formula(formula) => formula,
         }

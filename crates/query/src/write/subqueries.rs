@@ -5,8 +5,8 @@ use reprise_types::{Error, Signature};
 
 use super::Binder;
 use crate::bad_query;
-use crate::compute::{Step, Term};
-use crate::sql::{self, Item, OrderBy, Select};
+use crate::compute::{Step, Term, item_named};
+use crate::sql::{Item, OrderBy, Select};
 
 impl Binder<'_> {
     /// The operations that work a term out from a row of the table.
@@ -55,19 +55,13 @@ impl Binder<'_> {
         ) else {
             return Err(too_elaborate());
         };
-        let mut compile = |term: &sql::Term| {
-            self.terms
-                .term(&term.formula())
-                .and_then(|it| self.compile(it))
-        };
-        let value = compile(term)?;
-        let key = |order: &OrderBy| match &order.term {
-            sql::Term::Column(name)
-                if name.table.is_none() && Some(&name.column) == alias.as_ref() =>
-            {
-                Ok((value.clone(), order.is_descending))
-            }
-            term => Ok((compile(term)?, order.is_descending)),
+        let mut item = self.terms.term(&term.formula())?;
+        item.field.name = alias.clone().unwrap_or(item.field.name);
+        let value = self.compile(item.clone())?;
+        let key = |order: &OrderBy| {
+            let term = item_named(&order.term, std::slice::from_ref(&item))
+                .map_or_else(|| self.terms.term(&order.term.formula()), Ok)?;
+            Ok((self.compile(term)?, order.is_descending))
         };
         Ok(Subquery {
             order: select.order.iter().map(key).collect::<Result<_, Error>>()?,

@@ -77,6 +77,19 @@ fn an_administrator_can_compute_and_a_player_cannot() {
             json!([["ore", 12.5]]),
         ),
         (
+            "SELECT COUNT(DISTINCT (id - 2) * 0.0) FROM sale",
+            json!([[1]]),
+        ),
+        ("SELECT DISTINCT (id - 2) * 0.0 FROM sale", json!([[0.0]])),
+        (
+            "SELECT (price - 1) * 2 FROM sale WHERE price = 10 GROUP BY price - 1",
+            json!([[18]]),
+        ),
+        (
+            "SELECT id FROM sale WHERE id = 1 OR 6 / (id - 1) = 3",
+            json!([[1], [3]]),
+        ),
+        (
             "SELECT s.lot.at.x * id AS x FROM sale s ORDER BY x DESC LIMIT 1",
             json!([[2.0]]),
         ),

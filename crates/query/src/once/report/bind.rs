@@ -7,10 +7,10 @@ use reprise_types::{Error, Field, IndexId};
 use super::matches::{Inputs, Join, Test};
 use super::{Computed, Report};
 use crate::bad_query;
-use crate::compute::{self, Step, Term, optional};
+use crate::compute::{self, Step, Term, item_named, optional};
 use crate::limits::MAX_REPORT_TERMS;
 use crate::plan::{Column, Scope, SortKey, is_comparable, without_option};
-use crate::sql::{self, ColumnName, Comparison, Condition, Item, Literal, Operand, Piece, Select};
+use crate::sql::{self, ColumnName, Comparison, Condition, Item, Operand, Piece, Select};
 
 struct Binder<'a> {
     terms: compute::Binder<'a>,
@@ -312,21 +312,5 @@ impl Computed {
     fn push(&mut self, field: Field, formula: Vec<Operation>) {
         self.fields.push(field);
         self.formulas.push(formula);
-    }
-}
-
-/// The column of the result that a bare name or a number stands for.
-fn item_named(term: &sql::Term, items: &[Term]) -> Option<Term> {
-    match &term.formula()[..] {
-        [
-            Piece::Column(ColumnName {
-                table: None,
-                column,
-            }),
-        ] => items.iter().find(|it| it.field.name == *column).cloned(),
-        [Piece::Literal(Literal::Number(digits))] => items
-            .get(digits.parse::<usize>().ok()?.checked_sub(1)?)
-            .cloned(),
-        _ => None,
     }
 }

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
-use reprise_types::write::{Expression, Found, Operation, operand};
+use reprise_types::write::{Expression, Found, Operation, operand, pack};
 use reprise_types::{Bytes, Error, Field, Malformed, Schema, TableId, Type, Value, row};
 
 use self::matches::{Inputs, Join, Matcher, Test};
@@ -53,6 +53,8 @@ struct Computed {
 
 impl Computed {
     /// Gives the function from a row with `columns` to the packed values.
+    ///
+    /// Groups and `DISTINCT` tell values apart by their bytes, so a negative zero is given as zero.
     fn over<'a>(
         &'a self,
         columns: &'a [Field],
@@ -70,7 +72,11 @@ impl Computed {
             budget.spend_rows(cost)?;
             let mut out = Vec::with_capacity(32);
             for (expression, field) in expressions.iter().zip(&self.fields) {
-                expression.pack(row, &field.ty, &mut out).map_err(failure)?;
+                match &*expression.evaluate(row).map_err(failure)? {
+                    Value::Float(float) => pack(&Value::Float(float + 0.0), &field.ty, &mut out),
+                    value => pack(value, &field.ty, &mut out),
+                }
+                .map_err(failure)?;
             }
             Ok(out)
         })
