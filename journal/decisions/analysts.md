@@ -29,6 +29,10 @@ Only the last was built. The tables are made from the schema for each query, and
 We expected that what satisfied SQLAlchemy with one driver would satisfy it with all. With `pg8000` it failed on indexes: that driver decodes an `int2vector` by its type's number, where the others take text.
 So the tests run three drivers, and JDBC.
 
+Written examples missed three mistakes, which 4,500 random queries and writes showed when SQLite ran them too. They had nulls, outer joins, groups and subqueries, and 14 differed.
+A write's subquery took `ORDER BY 1` for a constant, and so **changed the wrong rows**. It now finds its keys as a report does. `DISTINCT` and `GROUP BY` compared bytes, and so told `0.0` from `-0.0`.
+And `GROUP BY a - 1` was not recognised inside a longer formula, which refused the query. By hand we also found that `n <> 0 AND 1 / n > 0` failed in a write. An operand's error now counts only if its value is needed.
+
 ## Figures
 
 Over HTTP, with a release build and one run each. Every query took 2 ms or less on 1,000 rows. The command adds about 7 ms, and starting `psql` 25 to 40.
