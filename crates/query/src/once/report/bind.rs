@@ -30,6 +30,8 @@ impl Report {
             },
             grouped: Vec::new(),
         };
+        binder.report.measures.merges_zeros = true;
+        binder.report.outputs.merges_zeros = select.is_distinct;
         let source = binder.source(select)?;
         let items = binder.items(select)?;
         if select.is_grouped() {

@@ -49,12 +49,12 @@ type Visit<'v> = dyn FnMut(&[u8], &mut Budget) -> Result<(), Halt> + 'v;
 struct Computed {
     fields: Vec<Field>,
     formulas: Vec<Vec<Operation>>,
+    /// Whether a negative zero becomes zero. Groups and `DISTINCT` need that, since they tell values apart by their bytes.
+    merges_zeros: bool,
 }
 
 impl Computed {
     /// Gives the function from a row with `columns` to the packed values.
-    ///
-    /// Groups and `DISTINCT` tell values apart by their bytes, so a negative zero is given as zero.
     fn over<'a>(
         &'a self,
         columns: &'a [Field],
@@ -73,7 +73,9 @@ impl Computed {
             let mut out = Vec::with_capacity(32);
             for (expression, field) in expressions.iter().zip(&self.fields) {
                 match &*expression.evaluate(row).map_err(failure)? {
-                    Value::Float(float) => pack(&Value::Float(float + 0.0), &field.ty, &mut out),
+                    Value::Float(float) if self.merges_zeros => {
+                        pack(&Value::Float(float + 0.0), &field.ty, &mut out)
+                    }
                     value => pack(value, &field.ty, &mut out),
                 }
                 .map_err(failure)?;
