@@ -138,6 +138,11 @@ prepare_analysts() {
     [ -f /usr/share/java/postgresql.jar ] || install_packages libpostgresql-jdbc-java
 }
 
+# What the change feed is tested against.
+prepare_duckdb() {
+    "$tools/duckdb/bin/python" -c 'import duckdb' 2>/dev/null || prepare_python "$tools/duckdb" 'duckdb>=1.1,<2'
+}
+
 prepare_script_lints() {
     have shellcheck || install_packages shellcheck
     [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
@@ -267,6 +272,7 @@ prepare_test_tools() {
     prepare_clients
     prepare_s3
     prepare_seaweedfs
+    prepare_duckdb
     prepare_packaging
     prepare_known_bugs
     prepare_analysts

@@ -6,31 +6,34 @@
 mod calls;
 mod channel;
 mod shares;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use reprise_actor::{Effect, Mail, Progress, ReplicatorEvent, ToReplicator};
+use reprise_actor::{Effect, Mail, Progress, Proposal, ReplicatorEvent, ToReplicator};
 use reprise_auth::Seal;
 use reprise_limits::Retry;
 use reprise_replication::Group;
-use reprise_types::input::Input;
-use reprise_types::outside::{OutsideInput, Parcel, StreamId};
+use reprise_types::input::{Check, Input};
+use reprise_types::outside::{Address, OutsideInput, Parcel, StreamId};
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, Features, Moment, NodeId, Position, WorldId};
-use reprise_world::outside::Outside;
+use reprise_types::{Epoch, Features, Moment, NodeId, Position, Schema, WorldId, wire};
+use reprise_world::outside::{Outgoing, Outside};
 
 use self::calls::Calls;
 use self::channel::Channel;
+use self::witnesses::Witnesses;
 use crate::commit::beginning::identification;
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
 use crate::host::context::Context;
 use crate::limits::{
     CROWDED_PASS_GAP, MAX_OWED_RECEIPTS, MAX_PASS_DESTINATIONS, STRANGER_INTERVAL,
+    UNSCHEDULED_OUTCOME_INTERVAL,
 };
-use crate::peers::message::Message;
+use crate::peers::message::{Body, Envelope, Message};
 
 /// A world that has nothing to do with the outside keeps this empty.
 #[derive(Default)]
@@ -49,10 +52,13 @@ struct Traffic {
     channels: BTreeMap<String, Channel>,
     calls: Calls,
     owed: BTreeMap<StreamId, OwedReceipt>,
+    witnesses: Witnesses,
+    /// When outcomes were last logged without waiting for a turn.
+    unscheduled: Retry,
     /// If the last pass left some destinations for the next: the last that it took, and when the next is due.
     unfinished: Option<(String, Moment)>,
-    /// The latest and the agreed state, as they were at the last pass. Mail clears it.
-    seen: Option<(Arc<Outside>, Option<Position>)>,
+    /// The latest state, the agreed one and the directory, as they were at the last pass. Mail clears it.
+    seen: Option<(Arc<Outside>, Option<Position>, Position)>,
     /// When the next pass is due, if nothing changes.
     alarm: Option<Moment>,
 }
@@ -70,13 +76,40 @@ struct OwedReceipt {
 struct Pass<'a, 'b> {
     latest: &'a Outside,
     position: Position,
-    /// The requests up to this number are in a state that a majority has attested.
+    /// The requests up to this number are in a state that a majority has attested in the log.
     agreed_through: u64,
+    /// The same, with the attestations that have yet to be logged.
+    witnessed_through: u64,
+    schema: Option<&'a Schema>,
+    unscheduled: &'a mut Retry,
     intake: &'a mut Intake,
     context: &'a mut Context<'b>,
 }
 
 impl Pass<'_, '_> {
+    /// Logs an input that settles requests, from `first` on. It waits for its turn, but a few do not, or a world
+    /// whose players keep it busy would never hear of a payment.
+    fn settle(&mut self, mut proposal: Proposal, first: &Outgoing) {
+        let now = self.context.now();
+        if self.unscheduled.is_due(UNSCHEDULED_OUTCOME_INTERVAL, now) {
+            self.unscheduled.restart(now);
+        } else {
+            proposal.payer = self.schema.map(|it| shares::outcome_payer(first, it));
+        }
+        self.intake.add(vec![proposal], Vec::new());
+    }
+
+    /// Binds the unbound requests for one destination, of which this is the `first`. With `None`, they are refused.
+    fn bind(&mut self, first: &Outgoing, to: Option<Address>) {
+        let name = first.request.target.destination().to_owned();
+        let (through, is_refusal) = (self.latest.outbox.last_number(), to.is_none());
+        let input = OutsideInput::Bind { name, through, to };
+        match is_refusal {
+            true => self.settle(Input::from(input).into(), first),
+            false => self.log(input),
+        }
+    }
+
     fn log(&mut self, input: OutsideInput) {
         self.intake.add(vec![Input::from(input).into()], Vec::new());
     }
@@ -105,8 +138,31 @@ fn post((node, world): (NodeId, WorldId), mail: Mail, context: &mut Context<'_>)
         let event = ReplicatorEvent::Local(world, ToReplicator::Outside(mail));
         return context.effects.push(Effect::Replicator(event));
     }
-    let body = crate::peers::message::Body::World(world, Message::Outside(mail));
+    let body = Body::World(world, Message::Outside(mail));
     context.host.peers.send(node, body, context.effects);
+}
+
+/// The parcel that an effect carries whole, if any. The simulator uses this to check messages as they leave.
+pub fn parcel_posted(effect: &Effect) -> Option<Parcel> {
+    let parcel_in = |mail: &Mail| {
+        if let Mail::Input(proposal) = mail
+            && let Input::Outside(input) = proposal.decoded()?
+            && let OutsideInput::Parcel(parcel) = &**input
+        {
+            return Some(parcel.clone());
+        }
+        None
+    };
+    match effect {
+        Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Outside(mail))) => {
+            parcel_in(mail)
+        }
+        Effect::SendPeer(_, message) => match wire::decode::<Envelope>(message).ok()?.body {
+            Body::World(_, Message::Outside(mail)) => parcel_in(&mail),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 fn mail_of(input: OutsideInput) -> Mail {
@@ -174,6 +230,15 @@ impl Courier {
         }
     }
 
+    /// A replica has forwarded these for the log.
+    pub(crate) fn on_checks(&mut self, checks: &[Check]) {
+        for check in checks {
+            if let (Some(traffic), Check::Attest(attestation)) = (&mut self.traffic, check) {
+                traffic.witnesses.hear(attestation);
+            }
+        }
+    }
+
     /// An HTTP call may have been answered.
     pub(crate) fn on_wake(&mut self) {
         self.traffic.iter_mut().for_each(|it| it.seen = None);
@@ -213,6 +278,14 @@ impl Courier {
         }
         if self.traffic.is_some() || progress.has_outbox() {
             let traffic = self.traffic.get_or_insert_default();
+            traffic.witnesses.follow(progress.generation);
+            if traffic
+                .witnesses
+                .review(&progress.checks.urgent, &group.configuration().voters)
+            {
+                reached("node: messages may leave before their attestations are logged");
+                traffic.seen = None;
+            }
             traffic.advance(progress, is_behind, intake, context);
             self.traffic.take_if(|it| it.is_idle());
         }
@@ -304,17 +377,18 @@ impl Traffic {
             return;
         }
         let (latest, agreed) = (&progress.outside, progress.checks.agreed);
+        let directory = context.host.agreed_directory.position();
         let is_same = self
             .seen
             .as_ref()
-            .is_some_and(|it| Arc::ptr_eq(&it.0, latest) && it.1 == agreed);
+            .is_some_and(|it| Arc::ptr_eq(&it.0, latest) && (it.1, it.2) == (agreed, directory));
         if !is_same || self.unfinished.is_some() || self.alarm.is_some_and(|it| it <= context.now())
         {
             let others = context.alarm.take();
             self.answer_senders(progress, context);
             self.send(progress, is_behind, intake, context);
             self.alarm = std::mem::replace(&mut context.alarm, others);
-            self.seen = (!progress.is_paused).then(|| (latest.clone(), agreed));
+            self.seen = (!progress.is_paused).then(|| (latest.clone(), agreed, directory));
         }
         if self.alarm.is_some_and(|it| context.has_come(it)) {
             context.again();
@@ -356,6 +430,9 @@ impl Traffic {
             latest,
             position: progress.position,
             agreed_through: agreed.map_or(0, |it| it.outbox.last_number()),
+            witnessed_through: self.witnesses.agreed_through,
+            schema: progress.schema.as_deref(),
+            unscheduled: &mut self.unscheduled,
             intake,
             context,
         };

@@ -153,6 +153,7 @@ impl Game {
         time: Timestamp,
         clock: &Clock,
     ) -> Result<Finished, HostFault> {
+        self.show_outside(clock.revision);
         let Rules::Module(live) = &mut self.rules else {
             unreachable!("only a module is asked")
         };
@@ -168,9 +169,7 @@ impl Game {
             budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
             revision: clock.revision,
         };
-        if live.show_outside(&self.outside) {
-            live.show_account(Some(&Bytes::copy_from_slice(arguments)), false, caller);
-        }
+        live.show_account(Some(&Bytes::copy_from_slice(arguments)), false, caller);
         let finished = (live.instance).call(&mut self.store, context, &mut Emitted::default());
         self.collect_requests(false, clock);
         self.store.rollback();

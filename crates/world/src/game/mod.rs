@@ -342,6 +342,7 @@ impl Game {
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
+        let can_send = self.show_outside(clock.revision);
         let finished = match &mut self.rules {
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
@@ -360,7 +361,6 @@ impl Game {
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                     revision: clock.revision,
                 };
-                let can_send = live.show_outside(&self.outside);
                 if can_send {
                     live.show_account(self.account.as_ref(), self.assumes_accounts, caller);
                 }
