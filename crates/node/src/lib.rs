@@ -34,6 +34,7 @@ use reprise_sandbox::Runtime;
 use reprise_types::BootId;
 use reprise_wal::{Folder, Recovered};
 
+pub use outside::parcel_posted;
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,
@@ -85,6 +86,8 @@ impl Node {
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
             crowding: Default::default(),
+            rigid_clients: Default::default(),
+            translating_clients: Default::default(),
             pulse: reprise_actor::Pulse::default(),
             calendar: reprise_actor::AgreedCalendar::default(),
             changes: reprise_actor::Tally::default(),

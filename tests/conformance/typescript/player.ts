@@ -9,6 +9,7 @@ import {
   type Piece,
   RepriseError,
   type Sample,
+  BidError,
   ShopError,
   World,
 } from "bindings/world.js";
@@ -47,10 +48,12 @@ const WORTHS = "SELECT worth, slot, name FROM piece WHERE zone = 1";
 let world: World;
 let authority: Buffer | undefined;
 let discover = true;
+let sockets = 0;
 
 class TrustingSocket extends WebSocket {
   constructor(url: string) {
     super(url, { ca: authority });
+    sockets++;
   }
 }
 
@@ -69,6 +72,9 @@ async function connect(urls: string, name: string, token: string, patience: stri
     discover,
     refreshToken,
     WebSocket: TrustingSocket,
+  }).catch((error) => {
+    console.log(`unserved ${error.message}`);
+    throw error;
   });
   world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
   world.tables.piece.onUpdate((row, before) => console.log(`update ${show(before)} ${show(row)}`));
@@ -192,10 +198,25 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
   switch (command) {
     case "trust":
       return void (authority = readFileSync(words.join(" ")));
+    case "firefox": {
+      Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Firefox/140.0" } });
+      const realFetch = fetch;
+      globalThis.fetch = (...request) => {
+        console.log(`probed ${sockets}`);
+        return realFetch(...request);
+      };
+      return;
+    }
     case "spare":
       return void (refreshToken = async () => words[0] ?? "");
-    case "haggle":
-      return [String(await world.reducers.haggle({ offer: Number(words[0]) }).catch(ShopError.of))];
+    case "haggle": {
+      const error = await world.reducers
+        .haggle({ offer: Number(words[0]) })
+        .catch((it: unknown) => it);
+      const bid = BidError.of(error);
+      if (bid?.tag === "Outbid") return [String(bid.value.by), bid.value.rival];
+      return [String(bid?.tag ?? ShopError.of(error))];
+    }
     case "confine":
       return void (discover = false);
     case "connect":

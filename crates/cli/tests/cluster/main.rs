@@ -4,6 +4,7 @@
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
 mod accepted_losses;
+mod analysts;
 mod archive_loans;
 mod archive_losses;
 mod archiving;
@@ -46,6 +47,8 @@ mod namesakes;
 mod neighbours;
 mod old_releases;
 mod outside;
+mod outside_losses;
+mod outside_tools;
 mod packages;
 #[cfg(debug_assertions)]
 mod poison;

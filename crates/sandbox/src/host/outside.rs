@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_types::outside::{
     MAX_DESTINATION_BYTES, MAX_REQUEST_BYTES, Outcome, Request, Response, Target, operation,
 };
-use reprise_types::{Data, Failure, Schema, Trigger, abi, wire};
+use reprise_types::{Account, Bytes, Data, Failure, FailureKind, Schema, Trigger, abi, wire};
 use wasmtime::{Caller, Linker};
 
 use super::Host;
@@ -22,8 +22,14 @@ pub trait Surroundings: Send + Sync {
     fn setting(&self, name: &str) -> Option<&str>;
     /// Whether it has a secret of this name.
     fn has_secret(&self, name: &str) -> bool;
-    /// Fails unless the outbox has room for so many more requests and bytes for a destination.
-    fn check_room(&self, destination: &str, count: usize, bytes: usize) -> Result<(), String>;
+    /// Fails unless an outbox of this `capacity` has room for so many more requests and bytes for a destination.
+    fn check_room(
+        &self,
+        destination: &str,
+        count: usize,
+        bytes: usize,
+        capacity: u64,
+    ) -> Result<(), String>;
 }
 
 /// What one call is told of the outside, and what it asks for.
@@ -31,8 +37,12 @@ pub trait Surroundings: Send + Sync {
 pub struct OutsideCall {
     /// A migration function has none.
     pub surroundings: Option<Arc<dyn Surroundings>>,
+    /// What the outbox may weigh.
+    pub outbox_capacity: u64,
     /// The world whose message or outcome is being taken.
     pub sender: Option<String>,
+    /// The caller's packed `Option<Account>`, if the world knows it.
+    pub account: Option<Bytes>,
     /// What is to be sent if the call commits.
     pub requests: Vec<Request>,
     /// What those take, encoded.
@@ -62,10 +72,14 @@ impl Host {
         else {
             return Err(misuse("reached for the outside, which only a reducer may"));
         };
-        let refusal;
+        let (refusal, part);
         let answer = match operation {
             operation::WORLD_NAME => Some(surroundings.name()),
             operation::SENDER => call.sender.as_deref(),
+            operation::ACCOUNT => {
+                part = call.account_part(guest, argument, self.store.tables().schema())?;
+                part.as_deref()
+            }
             operation::SETTING => {
                 surroundings.setting(&String::from_utf8_lossy(guest.read(argument)?))
             }
@@ -101,6 +115,28 @@ impl Host {
 }
 
 impl OutsideCall {
+    /// A player who has signed in is never passed off as a guest, so this fails if their account is unknown.
+    fn account_part(
+        &self,
+        guest: &mut Guest<'_>,
+        argument: Span,
+        schema: &Schema,
+    ) -> Result<Option<String>, Failure> {
+        if !schema.connect_takes_account() {
+            return Err(misuse(
+                "read an account, but accounts are kept only if `connect` takes one",
+            ));
+        }
+        let packed = self.account.as_ref().ok_or_else(|| Failure {
+            kind: FailureKind::Error,
+            message: "an upgrade has just begun to take accounts; try again".to_owned(),
+        })?;
+        guest.pay(packed.len() as i64 * price::REQUEST_BYTE)?;
+        let number = u16::from_packed(guest.read(argument)?).map_err(misuse)?;
+        let account = Option::<Account>::from_packed(packed).map_err(misuse)?;
+        Ok(account.and_then(|it| it.part(number)))
+    }
+
     /// These refusals can come of a player's text or of bad luck, so the module may handle them.
     fn add(
         &mut self,
@@ -136,7 +172,12 @@ impl OutsideCall {
                 "one transaction may send at most {MAX_REQUESTS} messages and calls"
             ));
         }
-        world.check_room(destination, self.requests.len() + 1, self.bytes + bytes)?;
+        world.check_room(
+            destination,
+            self.requests.len() + 1,
+            self.bytes + bytes,
+            self.outbox_capacity,
+        )?;
         self.bytes += bytes;
         self.requests.push(request);
         Ok(())

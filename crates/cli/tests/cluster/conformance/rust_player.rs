@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::sync::oneshot;
 
 use super::world::{
-    Figure, Label, Mood, Piece, Point, Sample, SamplePair, ShopError, Tally, Tick, World,
+    BidError, Figure, Label, Mood, Piece, Point, Sample, SamplePair, ShopError, Tally, Tick, World,
 };
 
 const TOTALS: &str = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
@@ -105,7 +105,8 @@ struct Player {
 
 impl Player {
     async fn connect(config: Config, name: &str, say: Sender<String>) -> Result<Self, Error> {
-        let world = World::connect(config, name).await?;
+        let world = World::connect(config, name).await;
+        let world = world.inspect_err(|it| _ = say.send(format!("unserved {}", it.message)))?;
         let [pieces, ticks, events] = [say.clone(), say.clone(), say.clone()];
         world.on::<Piece>(move |change, _| {
             _ = pieces.send(match change {
@@ -213,7 +214,11 @@ impl Player {
 
     async fn haggle(&self, offer: u32) -> Answer {
         let error = self.world.reducers.haggle(offer).await.unwrap_err();
-        Ok(vec![format!("{:?}", ShopError::of(&error).unwrap())])
+        Ok(match BidError::of(&error) {
+            Some(BidError::Outbid(bid)) => vec![bid.by.to_string(), bid.rival],
+            Some(other) => vec![format!("{other:?}")],
+            None => vec![format!("{:?}", ShopError::of(&error).unwrap())],
+        })
     }
 
     fn sample(&self, id: u32) -> Sample {
