@@ -16,6 +16,7 @@ mod notes;
 mod outage;
 mod player;
 mod shape;
+mod stages;
 mod stalls;
 mod town;
 mod watchers;
@@ -41,6 +42,7 @@ use model::Model;
 use notes::Notes;
 pub(crate) use outage::Outage;
 pub(crate) use shape::Shape;
+pub(crate) use stages::{Comeback, Stages};
 
 const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 const SLEEPERS_PER_CALL: u64 = 200;

@@ -45,6 +45,7 @@ pub(crate) struct Notes {
     pub(super) sightings: Vec<Sighting>,
     pub(super) samples: Vec<Sample>,
     pub(super) disconnections: Vec<Disconnection>,
+    pub(super) welcomes: Vec<Welcome>,
     pub(super) restorations: Vec<Restoration>,
     /// Changes to rows, and events, that players have put in their caches.
     pub(crate) rows_seen: u64,
@@ -99,9 +100,18 @@ impl Node {
 /// A player has lost their node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Disconnection {
+    pub(super) visit: Visit,
     #[serde(with = "SentMoment")]
     pub(super) at: Moment,
     pub(super) reason: Error,
+}
+
+/// A node has welcomed a player.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Welcome {
+    pub(super) visit: Visit,
+    #[serde(with = "SentMoment")]
+    pub(super) at: Moment,
 }
 
 /// A player has turned to watch the surroundings of another chunk, or has left.
@@ -208,6 +218,7 @@ impl Notes {
             all.sightings.extend(part.sightings);
             all.samples.extend(part.samples);
             all.disconnections.extend(part.disconnections);
+            all.welcomes.extend(part.welcomes);
             all.restorations.extend(part.restorations);
             all.rows_seen += part.rows_seen;
             all.faults.extend(part.faults);

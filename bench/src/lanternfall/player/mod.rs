@@ -21,7 +21,7 @@ use super::action::Action;
 use super::generator::Commons;
 use super::map::{Chunk, Tile};
 use super::notes::{
-    Deed, Disconnection, Node, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit,
+    Deed, Disconnection, Node, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit, Welcome,
 };
 use super::shape::{OWN_TABLES, Shape, Sight, enlistment, view_around};
 use crate::swarm::Bot;
@@ -355,6 +355,8 @@ impl Bot for Player {
         match event {
             Event::Connected { url, .. } => {
                 self.guest.node = Node::at(&url);
+                let visit = self.guest.visit;
+                notes.welcomes.push(Welcome { visit, at: now });
                 // A guest who has not entered has no view, and so stands where the welcome said.
                 let lapse = self.guest.presence.connected(now, core.position());
                 self.guest.note_lapse(lapse, notes, now);
@@ -396,7 +398,11 @@ impl Bot for Player {
                 self.guest.was_invited =
                     !self.guest.is_adrift && reason.message.starts_with("moving to");
                 self.guest.is_adrift = self.guest.centre.is_some();
-                notes.disconnections.push(Disconnection { at: now, reason });
+                notes.disconnections.push(Disconnection {
+                    visit: self.guest.visit,
+                    at: now,
+                    reason,
+                });
             }
             Event::Closed(error) => self.closed(error, core, notes, now),
             Event::Rows { .. } => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::faults::Fault;
 use super::{Target, Trial};
 use crate::clock::Window;
-use crate::lanternfall::{History, Outage};
+use crate::lanternfall::{History, Outage, Stages};
 use crate::latency::Latencies;
 use crate::report::Report;
 
@@ -18,6 +18,7 @@ pub(super) fn report(
     title: String,
     history: &History,
     healthy: &Window,
+    elections: Option<u64>,
     trials: &[Trial],
 ) -> Report {
     let judged: Vec<Judged> = trials
@@ -42,10 +43,12 @@ pub(super) fn report(
     );
     let reloaded: usize = all.iter().map(|it| it.reloaded).sum();
     report.add("views_reloaded", reloaded, "");
+    report.add("needless_elections", elections, "before any fault");
 
     report_planned(&judged, &mut report);
     report_life_without_a_replica(history, healthy, trials, &mut report);
     report_each(&judged, &mut report);
+    report_stages(history, trials, &mut report);
     history.report_troubles(&mut report);
     report
 }
@@ -86,7 +89,6 @@ fn report_life_without_a_replica(
 }
 
 fn report_each(judged: &[Judged], report: &mut Report) {
-    let kind = |trial: &Trial| format!("{}_{}", trial.target.name(), trial.fault.name());
     let kinds = judged.chunk_by(|(left, _), (right, _)| kind(left) == kind(right));
     let kinds: Vec<(String, Vec<&Outage>)> = kinds
         .map(|same| (kind(same[0].0), same.iter().map(|(_, it)| it).collect()))
@@ -105,6 +107,25 @@ fn report_each(judged: &[Judged], report: &mut Report) {
     for (kind, outages) in &kinds {
         report.add(format!("{kind}_views_ms"), views_p99_ms(outages), "");
     }
+}
+
+fn report_stages(history: &History, trials: &[Trial], report: &mut Report) {
+    report.heading("The longest wait in ms, by fault: leaving + connecting + resuming + answering");
+    for same in trials.chunk_by(|left, right| kind(left) == kind(right)) {
+        let waits = same
+            .iter()
+            .filter_map(|it| history.longest_wait(&it.window));
+        if let Some(it) = waits.max_by_key(Stages::wait) {
+            let parts = [it.leaving, it.connecting, it.resuming, it.answering];
+            let parts = parts.map(|part| part.as_millis().to_string()).join(" + ");
+            let text = format!("{parts}, from {} after it", it.due.as_millis());
+            report.add(format!("{}_stages", kind(&same[0])), text, "");
+        }
+    }
+}
+
+fn kind(trial: &Trial) -> String {
+    format!("{}_{}", trial.target.name(), trial.fault.name())
 }
 
 fn worst_gap_ms(outages: &[&Outage]) -> f64 {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod figures;
+mod restart;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -34,6 +35,9 @@ pub(crate) struct Plan {
     /// Which faults, separated by commas [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Kills all the nodes together and starts them again, in place of those faults
+    #[arg(long, conflicts_with_all = ["faults", "repeats"])]
+    restart_all: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +70,12 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let game = Game::start(&venue, busy_world::size(options), seed)?;
     game.warm_up();
     let length = Duration::from_secs(options.seconds.unwrap_or(HEALTHY_SECONDS));
+    let epoch = venue.cluster.epoch(&venue.world);
     let healthy = game.play(&venue, length)?.window;
+    let elections = (venue.cluster.epoch(&venue.world).zip(epoch)).map(|(now, then)| now - then);
+    if plan.restart_all {
+        return restart::run(venue, game);
+    }
 
     let mut saboteur = Saboteur {
         victims: (0..venue.cluster.urls.len()).collect(),
@@ -84,7 +93,9 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         false => "no nftables, so a pause stands for a cut, and partial cuts are left out",
     };
     let title = format!("failover: {}; {cuts}", venue.describe());
-    Ok(figures::report(title, &history, &healthy, &trials))
+    Ok(figures::report(
+        title, &history, &healthy, elections, &trials,
+    ))
 }
 
 impl Plan {
