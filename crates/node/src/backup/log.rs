@@ -3,6 +3,7 @@
 //! A primary waits one interval, and need not look each time while all goes well. A replica waits several,
 //! and then asks only about the entries that it had when it began to wait. Those are normally there.
 //! Every few rounds each makes sure that the world could be restored, and sends again whatever has gone.
+//! That takes long listings, so a primary goes on sending meanwhile, and stops to look only if something is amiss.
 
 use reprise_archive::{Coverage, Stretch, Survey, Timeline};
 use reprise_types::membership::EntryId;
@@ -11,7 +12,7 @@ use reprise_types::{Epoch, LogIndex, Moment, Position};
 use reprise_wal::Archived;
 
 use super::look::{Answer, Finding, Question, has_overtaken};
-use super::task::ArchiveTask;
+use super::task::{ArchiveTask, Outcome};
 use super::{Brief, Holdings};
 use crate::host::context::Context;
 use crate::limits::{ARCHIVE_ROUNDS_PER_SURVEY, REPLICA_ARCHIVE_INTERVALS};
@@ -42,6 +43,8 @@ pub(super) struct LogSender {
     /// The next segment so far, and its bytes.
     gathered: Option<(Stretch, usize)>,
     task: ArchiveTask<Done>,
+    /// A thorough look that the sending does not wait for.
+    routine_survey: ArchiveTask<Answer>,
     standing: Standing,
     /// Why the archive was last found unable to restore what it has been sent.
     flaw: Option<String>,
@@ -192,6 +195,7 @@ impl LogSender {
         context: &mut Context<'_>,
     ) {
         self.collect(brief, known, context);
+        self.collect_routine_survey(brief.copy, known, context);
         if self.standing == Standing::Whole {
             known.reach = known.reach.max(self.settled);
         }
@@ -221,7 +225,7 @@ impl LogSender {
             };
             let is_urgent = is_urgent && !self.is_resting && self.task.problem.is_none();
             if is_urgent || context.has_come(since + brief.settings.interval * intervals) {
-                self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
+                self.count_round(brief, *known, context);
                 if !brief.copy.is_primary || self.must_survey() {
                     self.lacking = None;
                 }
@@ -232,6 +236,43 @@ impl LogSender {
             && !self.task.is_out()
         {
             self.pursue(goal, brief, *known, context);
+        }
+    }
+
+    fn count_round(&mut self, brief: &Brief<'_>, known: Archived, context: &mut Context<'_>) {
+        let is_routine = brief.copy.is_primary && self.standing == Standing::Whole;
+        if !is_routine || self.rounds_to_survey != 1 {
+            self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
+        } else if !self.routine_survey.is_out() {
+            let look = self.look(true, brief, known);
+            self.routine_survey
+                .send("survey the archive", context, look);
+        }
+    }
+
+    /// Its answer may be old by now, so bad news only has the next round look again before it sends.
+    fn collect_routine_survey(
+        &mut self,
+        copy: &Holdings<'_>,
+        known: &mut Archived,
+        context: &mut Context<'_>,
+    ) {
+        let Some(outcome) = self.routine_survey.take(context) else {
+            return;
+        };
+        let sound = match outcome {
+            Ok(Answer::Found(finding)) => finding.survey.filter(|_| finding.is_sound(copy)),
+            Ok(Answer::Moved(_)) | Err(_) => None,
+        };
+        match sound {
+            Some(survey) if self.rounds_to_survey == 1 && self.standing == Standing::Whole => {
+                reached("node: the archive is surveyed while the log is sent");
+                // It has not seen what was sent meanwhile, so a world that falls idle still looks once more.
+                (known.origin, self.rounds_to_survey) =
+                    (survey.origin, ARCHIVE_ROUNDS_PER_SURVEY - 1);
+            }
+            Some(_) => {}
+            None => self.want_survey(),
         }
     }
 
@@ -360,24 +401,34 @@ impl LogSender {
             }
             Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, context),
             _ => {
-                let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
-                let question = Question {
-                    floor: self.floor,
-                    settled: after,
-                    commit: brief.copy.commit,
-                    base: brief.copy.log.base(),
-                    elsewhere: self.elsewhere,
-                    is_thorough: self.must_survey(),
-                    earlier: Survey {
-                        origin: known.origin,
-                        reach: known.reach,
-                        end: known.reach,
-                    },
-                };
-                let look = move || question.ask(&archive, policy).map(Done::Looked);
-                self.task.send("look at the archive", context, look);
+                let look = self.look(self.must_survey(), brief, known);
+                self.task
+                    .send("look at the archive", context, || look().map(Done::Looked));
             }
         }
+    }
+
+    fn look(
+        &self,
+        is_thorough: bool,
+        brief: &Brief<'_>,
+        known: Archived,
+    ) -> impl FnOnce() -> Outcome<Answer> + use<> {
+        let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
+        let question = Question {
+            floor: self.floor,
+            settled: self.settled,
+            commit: brief.copy.commit,
+            base: brief.copy.log.base(),
+            elsewhere: self.elsewhere,
+            is_thorough,
+            earlier: Survey {
+                origin: known.origin,
+                reach: known.reach,
+                end: known.reach,
+            },
+        };
+        move || question.ask(&archive, policy)
     }
 
     /// Copies a few more entries, since all of an interval's would hold up the replicator, and sends

@@ -54,12 +54,13 @@ impl Question {
             if let Some(life) = sequels.rfind(|it| it.era == archive.life().era) {
                 return Ok(Answer::Moved(life));
             }
-            after = survey
-                .insert(archive.survey()?)
-                .reach
-                .clamp(self.floor, after);
-            has_lost =
-                self.earlier.reach > LogIndex(0) && archive.has_lost(self.earlier, policy)?;
+            let found = *survey.insert(archive.survey()?);
+            after = found.reach.clamp(self.floor, after);
+            // From the same snapshot the survey has shown that already, and its pieces need not be listed again.
+            let is_shown = found.origin == self.earlier.origin && found.reach >= self.earlier.reach;
+            has_lost = self.earlier.reach > LogIndex(0)
+                && !is_shown
+                && archive.has_lost(self.earlier, policy)?;
         }
         // No entry can then be compared. But an era comes again if every disk is put back to before it, and
         // a later image brings back a history that the world had branched from.
@@ -83,6 +84,13 @@ impl Question {
 }
 
 impl Finding {
+    /// Whether it shows that the archive has this copy's history, and could restore all that was settled.
+    pub(super) fn is_sound(&self, copy: &Holdings<'_>) -> bool {
+        let is_whole =
+            |it: Survey| it.reach >= it.end.max(self.question.settled) && it.end <= copy.commit;
+        self.survey.is_some_and(is_whole) && !self.has_lost && self.objection(copy).is_none()
+    }
+
     /// The last entry that [`objection`](Self::objection) compares, or else 0.
     pub(super) fn compared(&self, copy: &Holdings<'_>) -> LogIndex {
         let ends = self.tail.shared.iter().map(|it| it.last().min(copy.commit));
