@@ -24,7 +24,7 @@ pub(crate) type Stretches<'a> = Box<dyn Iterator<Item = Result<Stretch>> + 'a>;
 pub(crate) type Opened = Option<(Arc<dyn Folder>, Snapshot)>;
 
 /// One world's snapshots and committed log.
-pub trait Recording {
+pub trait Recording: Send + Sync {
     /// The oldest first.
     fn origins(&self) -> Result<Vec<Origin>>;
     /// An origin's snapshot, if it has one, and the folder to load it from.

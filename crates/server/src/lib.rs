@@ -34,8 +34,9 @@ pub use runtime::last_words::name_input_on_abort;
 pub use runtime::supervisor::{Exit, may_start_again};
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
-pub use storage::bucket::{open_bucket, open_bucket_patiently, open_bucket_with};
+pub use storage::bucket::{is_throttling, open_bucket, open_bucket_patiently, open_bucket_with};
 pub use storage::disk::{
-    FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path, reach_path,
+    FoundingNotes, RestoreSigns, create_durably, default_mark_folder, holder, mark_path, note_path,
+    reach_path,
 };
 pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};

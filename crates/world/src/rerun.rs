@@ -27,6 +27,13 @@ impl World {
         self.game.outside_mut().rebind(old_nonce, new);
     }
 
+    /// Changes a setting outside any log, in a state that is about to be restored.
+    pub fn set_setting(&mut self, name: &str, value: String) -> Result<(), String> {
+        let order = reprise_types::outside::Order::Setting(name.to_owned(), Some(value));
+        *self.game.outside_mut() = self.game.outside.configured(&order)?;
+        Ok(())
+    }
+
     /// Brings the world back into step with its log, after another module's timers have taken more
     /// positions than the recorded ones did, or fewer.
     pub fn realign(&mut self, position: Position) {

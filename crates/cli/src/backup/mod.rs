@@ -1,5 +1,6 @@
 //! The commands that list backups, and make new worlds from them.
 
+mod attempt;
 mod list;
 mod outbox;
 mod restore;

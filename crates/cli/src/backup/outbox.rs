@@ -1,45 +1,87 @@
 //! What a restore does about the messages between worlds.
 
 use anyhow::{Context, Result, ensure};
+use reprise_archive::Timeline;
 use reprise_past::{Past, Point, State, make_consistent};
-use reprise_types::WorldId;
 use reprise_types::outside::Address;
+use reprise_types::{WorldId, wire};
 use serde_json::{Value as Json, json};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::attempt::Attempt;
 use super::restore::{create, fill};
+use super::site::side_by_side;
 use crate::access::Access;
 use crate::api::{Request, Target};
 use crate::output::{Output, list, table};
 
+/// The world that is to take an old one's place.
+pub(super) struct Successor {
+    pub target: Target,
+    pub access: Access,
+    /// The old one's.
+    pub life: Timeline,
+    /// The run that has opened it already, if one has.
+    pub earlier: Option<Attempt>,
+}
+
 /// Restores worlds to states that agree on every message.
 pub(super) fn restore_together(
     mut worlds: Vec<(Past, State)>,
-    new: &[(Target, Access)],
+    new: &[Successor],
+    at: Point,
+    jobs: u8,
     output: Output,
 ) -> Result<Vec<Json>> {
     output.during("finding where they agree", || make_consistent(&mut worlds))?;
-    let created = worlds
-        .iter()
-        .zip(new)
-        .map(|((_, state), (it, access))| create(state, it, access));
-    let created = created.collect::<Result<Vec<_>>>()?;
-    rebind(
-        &mut Vec::from_iter(worlds.iter_mut().map(|it| &mut it.1)),
-        &created,
-    )?;
+    let mut states = Vec::from_iter(worlds.into_iter().map(|it| it.1));
+    let created = side_by_side(states.iter_mut().zip(new), jobs, |(state, new)| {
+        match new.earlier {
+            Some(_) => Ok(new.target.listed()?),
+            None => create(state, &new.target, &new.access),
+        }
+    })?;
 
-    let mut restored = Vec::new();
-    for ((_, state), new) in worlds.iter().zip(&created) {
-        let advice = "the worlds that are open already are bound to this attempt, so delete them all before the next";
-        restored.push(json!({
-            "world": new.world,
+    let made_of = |it: usize| {
+        (
+            new[it].life.to_string(),
+            states[it].world.position(),
+            created[it].nonce.map(|it| it.0),
+        )
+    };
+    let digest = xxh3_64(&wire::encode(&Vec::from_iter((0..new.len()).map(made_of))));
+    let is_other = |it: &&Successor| it.earlier.is_some_and(|it| it.digest != digest);
+    let others = Vec::from_iter(new.iter().filter(is_other).map(|it| &*it.target.world));
+    ensure!(
+        others.is_empty() || others.len() == new.len(),
+        "an earlier restore of other worlds or states has opened {}; repeat that one, or delete them first",
+        others.join(", ")
+    );
+    rebind(&mut Vec::from_iter(&mut states), &created)?;
+    let at = match at {
+        Point::Time(time) => Some(time),
+        Point::Position(_) | Point::End => None,
+    };
+    for (state, &Successor { life, .. }) in states.iter_mut().zip(new) {
+        Attempt { life, at, digest }.mark(state);
+    }
+
+    let bar = output.bar("restoring worlds together", new.len() as u64);
+    let restored = side_by_side(states.into_iter().enumerate(), jobs, |(it, state)| {
+        let is_open = new[it].earlier.is_some();
+        let opened_at = (!is_open).then(|| fill(&state, &created[it], Output { json: true }));
+        bar.inc(1);
+        Ok(json!({
+            "world": created[it].world,
             "position": state.world.position(),
             "time": state.world.time(),
             "hash": state.world.hashes().state.to_string(),
             "waiting": state.world.outside().outbox.waiting(),
-            "opened_at": fill(state, new, output).context(advice)?,
-        }));
-    }
+            "opened_at": opened_at.transpose().context("run this again to go on")?,
+        }))
+    })?;
+    side_by_side(&created, jobs, Attempt::finish)?;
+    bar.finish_and_clear();
     Ok(restored)
 }
 

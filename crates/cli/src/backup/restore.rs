@@ -12,8 +12,9 @@ use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
-use super::outbox;
-use super::site::{Outcome, restore_each};
+use super::attempt::Attempt;
+use super::outbox::{self, Successor};
+use super::site::{Outcome, restore_each, side_by_side};
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, plain};
@@ -109,31 +110,52 @@ impl Restore {
             !matches!(self.at, Point::Position(_)),
             "a position is one world's; give --at a time"
         );
-        let (mut worlds, mut new) = (Vec::new(), Vec::new());
-        for &name in names {
-            let target = vacant(name.to_owned(), self.target.cluster.clone())?;
-            let past = self.source.open(name, Namesakes::TakeLatest)?;
+        let target = |name: &str| Target::named(name.to_owned(), self.target.cluster.clone());
+        let marks = side_by_side(names, self.jobs, |name| match Attempt::of(&target(name))? {
+            None => vacant((*name).to_owned(), self.target.cluster.clone()).map(|_| None),
+            mark => Ok(mark),
+        })?;
+        // An age such as `15m ago` would mean another time by now.
+        let at = marks
+            .iter()
+            .flatten()
+            .next()
+            .map_or(self.at, Attempt::point);
+
+        let marked = Vec::from_iter(names.iter().zip(marks));
+        let replayed = side_by_side(&marked, self.jobs, |(name, earlier)| {
+            let (target, bucket) = (target(name), self.source.bucket()?);
+            // The world that has opened may be in the same archive by now, as the latest of its name.
+            let life = match earlier {
+                Some(earlier) => Archive::new(bucket, name, earlier.life),
+                None => lives::choose(&bucket, name, Namesakes::TakeLatest)?,
+            };
+            let past = self.source.open_life(life.clone())?;
             // A world may have been idle since before that time. If not, the others go back to meet it.
-            let state = output.during("replaying", || match state_at(&past, self.at, &target) {
+            let state = match guarded("--at", || past.state_at(at)) {
                 Err(it) if matches!(it.downcast_ref(), Some(Unrecorded::LaterTime(_))) => {
                     past.state_at(Point::End)
                 }
                 state => state,
-            });
-            new.push((target.clone(), self.access(name, &target, &past)?));
-            worlds.push((
-                past,
-                state.with_context(|| format!("cannot replay `{name}`"))?,
-            ));
-        }
-        outbox::restore_together(worlds, &new, output)
+            };
+            let state = state.with_context(|| format!("cannot replay `{name}`"))?;
+            let successor = Successor {
+                access: self.access(name, &target, &past)?,
+                target,
+                life: life.life(),
+                earlier: *earlier,
+            };
+            Ok(((past, state), successor))
+        })?;
+        let (worlds, new): (_, Vec<_>) = replayed.into_iter().unzip();
+        outbox::restore_together(worlds, &new, at, self.jobs, output)
     }
 
     /// A world opens only with its last step, so one that is live needs nothing more, and any other starts again.
     fn restore_one_of_all(&self, world: &str) -> Result<Outcome> {
         let new = Target::named(world.to_owned(), self.target.cluster.clone());
         if !self.dry_run && is_live(&new)? {
-            return Ok(Outcome::Live);
+            return Ok(Attempt::of(&new)?.map_or(Outcome::Live, |_| Outcome::RestoredTogether));
         }
         let life = lives::choose(&self.source.bucket()?, world, Namesakes::TakeLatest)?;
         if life.is_deleted()? {
@@ -143,7 +165,7 @@ impl Restore {
             return Ok(Outcome::Unopened);
         }
 
-        let past = self.source.open(world, Namesakes::TakeLatest)?;
+        let past = self.source.open_life(life)?;
         let state = guarded("--at", || past.state_at(self.at))?;
         if self.dry_run {
             return Ok(Outcome::Checked);
@@ -301,7 +323,7 @@ fn vacant(world: String, cluster: Cluster) -> Result<Target> {
     Ok(target)
 }
 
-fn is_live(world: &Target) -> Result<bool, Refusal> {
+pub(super) fn is_live(world: &Target) -> Result<bool, Refusal> {
     match world.send(Request::get("schema")) {
         Err(refusal) if refusal.is_not_found() => Ok(false),
         answer => answer.map(|_| true),

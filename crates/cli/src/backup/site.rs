@@ -1,8 +1,7 @@
 //! `reprise restore --all`: many worlds side by side. One that fails holds up only those that exchange messages.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::thread;
 
 use anyhow::{Result, ensure};
@@ -32,6 +31,28 @@ pub(super) enum Outcome {
     Unopened,
 }
 
+/// Works on so many items at a time, and returns the results in order, or the first failure.
+pub(super) fn side_by_side<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    jobs: u8,
+    work: impl Fn(T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let (items, (sender, results)) = (Mutex::new(items.into_iter().enumerate()), mpsc::channel());
+    let next = || items.lock().ok()?.next();
+    let job = || {
+        while let Some((place, item)) = next() {
+            _ = sender.send((place, work(item)));
+        }
+    };
+    thread::scope(|scope| {
+        let builder = || thread::Builder::new().stack_size(reprise_server::STACK_BYTES);
+        (0..jobs).try_for_each(|_| builder().spawn_scoped(scope, job).map(drop))
+    })?;
+    BTreeMap::from_iter(results.try_iter())
+        .into_values()
+        .collect()
+}
+
 pub(super) fn restore_each(
     worlds: &[String],
     jobs: u8,
@@ -40,25 +61,16 @@ pub(super) fn restore_each(
     restore_together: impl FnOnce(&[&str]) -> Result<()>,
 ) -> Result<()> {
     ensure!(!worlds.is_empty(), "the archive has no worlds");
-    let (bar, next) = (
-        output.bar("restoring worlds", worlds.len() as u64),
-        AtomicUsize::new(0),
-    );
-    let (mut done, mut failed) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    let (sender, results) = mpsc::channel();
-    let work = || {
-        while let Some(world) = worlds.get(next.fetch_add(1, Ordering::Relaxed)) {
-            _ = sender.send((world, restore(world)));
-            bar.inc(1);
-        }
-    };
-    thread::scope(|scope| {
-        let builder = || thread::Builder::new().stack_size(reprise_server::STACK_BYTES);
-        (0..jobs).try_for_each(|_| builder().spawn_scoped(scope, work).map(drop))
+    let bar = output.bar("restoring worlds", worlds.len() as u64);
+    let results = side_by_side(worlds, jobs, |world| {
+        let result = restore(world);
+        bar.inc(1);
+        Ok(result)
     })?;
     bar.finish_and_clear();
 
-    for (world, result) in BTreeMap::from_iter(results.try_iter()) {
+    let (mut done, mut failed) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (world, result) in worlds.iter().zip(results) {
         match result {
             Ok(outcome) => done.entry(outcome).or_default().push(world.as_str()),
             Err(error) => _ = failed.insert(world.as_str(), format!("{error:#}")),

@@ -95,7 +95,7 @@ impl Passage {
 }
 
 impl Source {
-    /// A store that has answered once is waited for if it throttles. A wrong address or key fails at once.
+    /// A store that throttles is waited for. A wrong address or key fails at once.
     pub(crate) fn bucket(&self) -> Result<std::sync::Arc<dyn reprise_archive::Bucket>> {
         if let Some(bucket) = self.bucket.get() {
             return Ok(bucket.clone());
@@ -103,7 +103,10 @@ impl Source {
         let Some(place) = &self.archive else {
             bail!("say where the archive is, with --archive");
         };
-        Archive::lives(&reprise_server::open_bucket(place)?, "probe")?;
+        match Archive::lives(&reprise_server::open_bucket(place)?, "probe") {
+            Err(error) if !reprise_server::is_throttling(&error) => return Err(error.into()),
+            _ => {}
+        }
         let bucket = reprise_server::open_bucket_patiently(place)?;
         Ok(self.bucket.get_or_init(|| bucket).clone())
     }
@@ -122,6 +125,14 @@ impl Source {
             }
             (None, None) => bail!("say where the past is, with --archive or --data"),
         };
+        self.open_recording(recording)
+    }
+
+    pub(crate) fn open_life(&self, life: Archive) -> Result<Past> {
+        self.open_recording(Box::new(life))
+    }
+
+    fn open_recording(&self, recording: Box<dyn Recording>) -> Result<Past> {
         Ok(Past {
             may_run_on: !self.unchecked,
             ..past_of(recording)?
@@ -130,10 +141,10 @@ impl Source {
 
     /// The histories of this name that the archive has.
     fn lives(&self, world: &str) -> Result<Vec<Timeline>> {
-        let Some(place) = &self.archive else {
+        if self.archive.is_none() {
             return Ok(Vec::new());
-        };
-        let lives = Archive::lives(&reprise_server::open_bucket(place)?, world)?;
+        }
+        let lives = Archive::lives(&self.bucket()?, world)?;
         Ok(lives.iter().map(Archive::life).collect())
     }
 

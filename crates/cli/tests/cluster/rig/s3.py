@@ -1,10 +1,14 @@
-"""Serves S3 until the standard input ends. Each line takes it off its port, or puts it back.
+"""Serves S3 until the standard input ends. An empty line takes it off its port, or puts it back.
+
+The line `throttle` has it refuse requests in bursts, and `hold` has it answer no listing of pieces.
 
 The arguments are the port, and how many seconds it takes to store a piece of a snapshot.
 """
 
+import itertools
 import logging
 import sys
+import threading
 import time
 from urllib.parse import parse_qs
 
@@ -24,6 +28,11 @@ def put_slowly(self, bucket, key, *rest, **options):
 S3Backend.put_object = put_slowly
 
 
+modes = set()
+requests = itertools.count()
+has_held = threading.Event()
+
+
 def strictly(app):
     """Refuses a listing whose marker is outside its prefix, as MinIO did before 2024."""
 
@@ -33,6 +42,12 @@ def strictly(app):
         if marker is not None and not marker.startswith(query.get("prefix", "")):
             respond("501 Not Implemented", [("Content-Type", "application/xml")])
             return [b"<Error><Code>NotImplemented</Code></Error>"]
+        if "throttle" in modes and next(requests) % 20 < 5:
+            respond("503 Service Unavailable", [("Content-Type", "application/xml")])
+            return [b"<Error><Code>SlowDown</Code></Error>"]
+        if "hold" in modes and "/packs/" in query.get("prefix", ""):
+            has_held.set()
+            threading.Event().wait()
         return app(request, respond)
 
     return serve
@@ -43,7 +58,11 @@ while True:
     server.start()
     server._server.app = strictly(server._server.app)
     print("up", flush=True)
-    is_wanted = sys.stdin.readline()
+    while (is_wanted := sys.stdin.readline()).strip():
+        modes.add(is_wanted.strip())
+        if "hold" in modes:
+            has_held.wait()
+        print("done", flush=True)
     server.stop()
     server._server.server_close()
     print("down", flush=True)

@@ -64,6 +64,21 @@ impl S3 {
         self.toggle("up");
     }
 
+    /// From now on it tells five requests in a row of every twenty to slow down.
+    pub(crate) fn throttle(&mut self) {
+        self.enter("throttle");
+    }
+
+    /// From now on it answers no listing of pieces. Returns once one is waiting.
+    pub(crate) fn hold_listings(&mut self) {
+        self.enter("hold");
+    }
+
+    fn enter(&mut self, mode: &str) {
+        writeln!(self.process.stdin.as_ref().unwrap(), "{mode}").unwrap();
+        self.expect("done");
+    }
+
     fn toggle(&mut self, state: &str) {
         writeln!(self.process.stdin.as_ref().unwrap()).unwrap();
         self.expect(state);

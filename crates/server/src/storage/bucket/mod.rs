@@ -45,6 +45,12 @@ pub fn open_bucket_patiently(location: &str) -> Result<Arc<dyn Bucket>> {
     )
 }
 
+/// Whether a store has asked to be called less often. `object_store` gives its status only in words.
+pub fn is_throttling(error: &reprise_archive::ArchiveError) -> bool {
+    let words = error.to_string();
+    words.contains("503 Service Unavailable") || words.contains("429 Too Many Requests")
+}
+
 fn retries(max_retries: usize, retry_timeout: std::time::Duration) -> RetryConfig {
     RetryConfig {
         max_retries,

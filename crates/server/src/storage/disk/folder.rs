@@ -93,7 +93,8 @@ fn explain_lock(error: fs::TryLockError) -> io::Error {
     }
 }
 
-fn create_durably(path: &Path) -> io::Result<()> {
+/// Makes a folder that outlasts a power cut.
+pub fn create_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
         return Ok(());
     };
