@@ -99,8 +99,9 @@ impl WorldClock {
         }
         let mut time = self.slewed(calendars.median, now);
         // What a primary reads while it is cut off is logged if it still leads afterwards.
-        let may_step = calendars.is_majority || calendars.median.since(time) <= MAX_STEP;
-        if may_step && !calendars.is_too_soon_to_step(time) {
+        let is_vouched = calendars.is_majority && calendars.is_settled;
+        let may_step = is_vouched || calendars.median.since(time) <= MAX_STEP;
+        if may_step {
             time = time.max(calendars.earliest);
         }
 
@@ -229,6 +230,13 @@ mod tests {
         primary.is_settled = false;
         assert_eq!(primary.run(2, &[DAY, DAY, DAY]), 100);
         assert_eq!(primary.run(1, &[60, 60, 60]), 60_000);
+    }
+
+    #[test]
+    fn nor_do_they_step_it_further_by_staying_unsettled_as_under_repeated_restarts() {
+        let mut primary = Primary::new();
+        primary.is_settled = false;
+        assert_eq!(primary.run(100, &[DAY, DAY, DAY]), 5000);
     }
 
     #[test]
