@@ -102,6 +102,9 @@ pub(crate) const FORWARD_REVIEW: Duration = Duration::from_secs(1);
 pub(crate) const OTHER_VERSION_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a trusted proxy's. A load balancer gives stray errors unless it is the one that closes idle
+/// connections, and the most patient keep them for ten minutes.
+pub(crate) const PROXY_IDLE_TIMEOUT: Duration = Duration::from_mins(11);
 /// How far a request's body may fall behind the slowest pace, which is half of 500 kbit/s.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const SLOWEST_BODY_BYTES_PER_SECOND: u32 = 32_000;

@@ -196,6 +196,14 @@ impl Visit {
         }
     }
 
+    /// How long it may sit idle, or take over a request's headers.
+    pub(crate) fn header_timeout(&self) -> Duration {
+        match self.is_proxy {
+            true => limits::PROXY_IDLE_TIMEOUT,
+            false => limits::HEADER_TIMEOUT,
+        }
+    }
+
     /// Where it comes from, unless that address is trusted to speak for many.
     pub(crate) fn address(&self) -> Option<IpAddr> {
         self.source.as_ref().map(|it| it.address)

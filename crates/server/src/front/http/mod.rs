@@ -169,7 +169,7 @@ impl Front {
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());
-        builder.header_read_timeout(limits::HEADER_TIMEOUT);
+        builder.header_read_timeout(visit.header_timeout());
         builder.max_buf_size(limits::MAX_HEADER_BYTES);
         // The buffer may overshoot, and is measured only while the headers are incomplete.
         builder.max_header_size(limits::MAX_HEADER_BYTES);
