@@ -44,6 +44,10 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Kubernetes copies this label from the machine from version 1.35 on. Without it the node has no zone.
+            - name: REPRISE_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
           ports:
             - { name: public, containerPort: 7001 }
             - { name: peer, containerPort: 7101 }
@@ -73,14 +77,27 @@ spec:
             - { name: temporary, mountPath: /tmp }
             - { name: config, mountPath: /etc/reprise/config }
             - { name: secrets, mountPath: /etc/reprise/secrets }
-            - { name: tls, mountPath: /etc/reprise/tls }
+            - { name: tls, subPathExpr: $(POD_NAME), mountPath: /etc/reprise/tls }
       volumes:
         # It outlives a restart of the container, and not the pod.
         - { name: marks, emptyDir: { medium: Memory } }
         - { name: temporary, emptyDir: {} }
         - { name: config, configMap: { name: reprise } }
         - { name: secrets, secret: { secretName: reprise-secrets } }
-        - { name: tls, secret: { secretName: reprise-tls } }
+        # Each container mounts only the folder with its own key.
+        - name: tls
+          secret:
+            secretName: reprise-tls
+            items:
+              - { key: authority.pem, path: reprise-0/authority.pem }
+              - { key: reprise-0.pem, path: reprise-0/reprise-0.pem }
+              - { key: reprise-0.key, path: reprise-0/reprise-0.key }
+              - { key: authority.pem, path: reprise-1/authority.pem }
+              - { key: reprise-1.pem, path: reprise-1/reprise-1.pem }
+              - { key: reprise-1.key, path: reprise-1/reprise-1.key }
+              - { key: authority.pem, path: reprise-2/authority.pem }
+              - { key: reprise-2.pem, path: reprise-2/reprise-2.pem }
+              - { key: reprise-2.key, path: reprise-2/reprise-2.key }
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -15,6 +15,7 @@ pub(super) struct Directory(Http);
 #[derive(Deserialize)]
 pub(super) struct Machine {
     name: String,
+    pub peer: String,
     pub up: bool,
     pub draining: bool,
     /// Whether it is one of the directory's own voters.

@@ -45,6 +45,7 @@ pub(super) const EPISODES: &[(&str, Episode)] = &[
     ("request failovers", request_failovers),
     ("publish again", publish_again),
     ("storm", storm),
+    ("fill one disk, and then all", fill_disks),
 ];
 
 pub(super) fn kill_one(it: &mut Nemesis<'_>) -> Result<()> {
@@ -110,7 +111,16 @@ fn pause_two(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-fn stutter(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn fill_disks(it: &mut Nemesis<'_>) -> Result<()> {
+    let node = it.primary();
+    it.nodes.fill_disk(node)?;
+    it.endure(node);
+    (0..it.nodes.count()).try_for_each(|node| it.nodes.fill_disk(node))?;
+    it.hold(1000..3000);
+    Ok(())
+}
+
+pub(super) fn stutter(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.primary();
     for _ in 0..60 {
         it.nodes.pause(node)?;

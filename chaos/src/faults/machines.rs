@@ -165,6 +165,53 @@ fn reboot_beside_absentee(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Any nodes that share no world could be a zone. They go together, and no operator helps.
+pub(super) fn lose_zone(it: &mut Nemesis<'_>) -> Result<()> {
+    let (first, directory) = (it.victim(), it.directory());
+    let machines = directory.read(Directory::machines)?;
+    let placements = directory.read(Directory::placements)?;
+    let mut groups = Vec::from_iter(placements.iter().map(|it| it.voters()));
+    groups.push(
+        machines
+            .iter()
+            .filter(|it| it.directory)
+            .map(|it| it.node())
+            .collect(),
+    );
+    let is_moving = placements.iter().any(|it| !it.joining.is_empty());
+    let is_apart = |node: &usize| {
+        *node != first
+            && !is_moving
+            && !groups
+                .iter()
+                .any(|it| it.contains(node) && it.contains(&first))
+    };
+    let zone = Vec::from_iter(
+        (0..it.nodes.count())
+            .find(is_apart)
+            .into_iter()
+            .chain([first]),
+    );
+
+    it.reboot(&zone)?;
+    let is_unseated = |_: &_| {
+        zone.iter()
+            .all(|&it| directory.has_unseated(it))
+            .then_some(())
+    };
+    if !it.await_each("seats to be given up in", RECOVERY, is_unseated) {
+        return Ok(());
+    }
+    for node in (0..it.nodes.count()).filter(|it| !zone.contains(it)) {
+        it.reboot(&[node])?;
+        it.nodes.revive(node)?;
+        if !(it.await_ready(node) && it.await_commits(first)) {
+            break;
+        }
+    }
+    Ok(())
+}
+
 /// The dead machine still has its seats, so only the note of the one that reboots lets the worlds go on.
 fn reboot_cleanly(it: &mut Nemesis<'_>) -> Result<()> {
     let dead = it.victim();

@@ -1,13 +1,15 @@
 //! The node processes, and what can be done to a process. Whenever one cannot start a flush, the
 //! record says so, which is what makes promise 1 visible from outside.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use reprise_harness::{STANDARD_FLUSH, SlowDisk, wait_for};
+use reprise_harness::{STANDARD_FLUSH, Servers, SlowDisk, wait_for};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::directory::Directory;
@@ -39,6 +41,8 @@ pub(crate) struct Nodes {
     nodes: Vec<Node>,
     /// Whose old machine the twin is.
     twin_of: Option<usize>,
+    /// The peer address of each node that has moved.
+    addresses: BTreeMap<usize, SocketAddr>,
 }
 
 #[derive(Default)]
@@ -46,6 +50,7 @@ struct Node {
     process: Option<Child>,
     is_paused: bool,
     is_stalled: bool,
+    is_full: bool,
     out_since: Option<Time>,
 }
 
@@ -83,6 +88,7 @@ impl Nodes {
             folder,
             nodes: (0..=count).map(|_| Node::default()).collect(),
             twin_of: None,
+            addresses: BTreeMap::new(),
         };
         (0..FOUNDERS).try_for_each(|node| nodes.revive(node))?;
         found_cluster(binary, &nodes.target)?;
@@ -167,6 +173,22 @@ impl Nodes {
             self.nodes[node].out_since.get_or_insert_with(now);
         }
         Ok(())
+    }
+
+    /// No file can grow. The log may still have room, so this is no outage.
+    pub(super) fn fill_disk(&mut self, node: usize) -> Result<()> {
+        if let Some(process) = &self.nodes[node].process {
+            fs::write(self.disk.full_file(process.id()), "")?;
+            self.nodes[node].is_full = true;
+        }
+        Ok(())
+    }
+
+    /// Gives a node's later runs another peer address, of which no other node is told.
+    pub(super) fn readdress(&mut self, node: usize) -> Result<String> {
+        let address = SocketAddr::from(([127, 0, 0, 1], Servers::free_ports(1)?[0]));
+        self.addresses.insert(node, address);
+        Ok(address.to_string())
     }
 
     /// Starts, resumes or unstalls a node: whichever it needs.
@@ -269,6 +291,9 @@ impl Nodes {
         if let (true, Some(process)) = (std::mem::take(&mut node.is_stalled), &node.process) {
             fs::remove_file(self.disk.stall_file(process.id()))?;
         }
+        if let (true, Some(process)) = (std::mem::take(&mut node.is_full), &node.process) {
+            fs::remove_file(self.disk.full_file(process.id()))?;
+        }
         Ok(())
     }
 
@@ -293,15 +318,16 @@ impl Nodes {
                 network.dialled(node, peer)
             )
         };
+        let moved = self.addresses.get(&node).map(|it| format!("--peer={it}"));
         match node < FOUNDERS {
-            true => (0..FOUNDERS).map(founder).collect(),
+            true => (0..FOUNDERS).map(founder).chain(moved).collect(),
             false => vec![
                 format!(
                     "--join={}",
                     urls[(0..FOUNDERS).find(|it| self.is_sound(*it)).unwrap_or(0)]
                 ),
                 format!("--url={}", urls[node]),
-                format!("--peer={}", network.dialled(node, node)),
+                moved.unwrap_or_else(|| format!("--peer={}", network.dialled(node, node))),
             ],
         }
     }
@@ -312,6 +338,7 @@ impl Nodes {
             Some(named) if node == self.twin() => (named, self.network.twin()),
             _ => (node, [CLIENTS, node].map(listening)),
         };
+        let peer = self.addresses.get(&node).copied().unwrap_or(peer);
         let mut command = Command::new(&self.binary);
         command.args(["node", "--insecure", "--name", NAMES[named]]);
         command.arg("--data").arg(self.data(node));

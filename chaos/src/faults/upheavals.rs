@@ -27,6 +27,13 @@ pub(super) const UPHEAVALS: &[(&str, Episode)] = &[
     ("replace a machine", replace_machine),
     ("end the directory", end_directory),
     ("pause two of a world's voters", pause_majority),
+    ("make a primary stutter", episodes::stutter),
+    ("fill one disk, and then all", episodes::fill_disks),
+    ("move one to another address", readdress),
+    (
+        "lose a zone, and reboot the others",
+        super::machines::lose_zone,
+    ),
 ];
 
 fn lose_machine(it: &mut Nemesis<'_>) -> Result<()> {
@@ -35,6 +42,26 @@ fn lose_machine(it: &mut Nemesis<'_>) -> Result<()> {
     it.await_move();
     it.harass(Some(node))?;
     it.await_emptied(node, "a repair");
+    Ok(())
+}
+
+fn readdress(it: &mut Nemesis<'_>) -> Result<()> {
+    let (node, directory) = (it.victim(), it.directory());
+    it.reboot(&[node])?;
+    let address = it.nodes.readdress(node)?;
+    it.endure(node);
+    it.nodes.revive(node)?;
+    it.await_each(
+        "an address to be listed in",
+        crate::limits::RECOVERY,
+        |_| {
+            directory
+                .machines()?
+                .iter()
+                .any(|it| it.peer == address)
+                .then_some(())
+        },
+    );
     Ok(())
 }
 

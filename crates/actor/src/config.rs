@@ -49,7 +49,7 @@ pub struct Config {
 }
 
 /// A node of the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// From 1.
     pub id: NodeId,

@@ -253,7 +253,7 @@ impl Api<'_> {
                 "id": row.id,
                 "name": row.name,
                 "url": member.url,
-                "peer": member.peer,
+                "peer": row.peer,
                 "duty": row.duty,
                 "zone": row.sighting.machine.zone,
                 "revision": row.sighting.machine.revision,

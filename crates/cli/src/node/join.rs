@@ -122,8 +122,8 @@ impl Joined {
         Ok(())
     }
 
-    /// A node that is no longer listed may know no one who is left, and no one may have its address. Then only
-    /// `--join` leads to the cluster. It is still the directory's log that tells the node to exit.
+    /// A node that has moved, or is no longer listed, may know no address that is still good, and no one may have
+    /// its own. Then only `--join` leads to the cluster. It is still the directory's log that tells a node to exit.
     fn seek_directory_voters(&mut self) -> Result<()> {
         let request = Request::get("nodes").within(CONFIRM_TIMEOUT);
         let mut answers = (self.cluster.urls.iter()).map(|url| self.cluster.send_to(url, &request));
@@ -132,12 +132,21 @@ impl Joined {
         let stewards = nodes.iter().filter(|it| it["directory"] == true).cloned();
         let stewards: Vec<Member> = serde_json::from_value(stewards.collect())?;
 
-        let is_listed = nodes.iter().any(|it| it["id"] == self.known.member.id.0);
-        let is_known = |it: &Member| self.known.stewards.iter().any(|known| known.id == it.id);
-        if is_listed || stewards.iter().all(is_known) {
+        let own = &self.known.member;
+        let row = nodes.iter().find(|it| it["id"] == own.id.0);
+        if row.is_some_and(|it| it["peer"] == own.peer) {
             return Ok(());
         }
-        tracing::warn!("this node is not listed; starting again to ask the directory's voters");
+        if stewards.iter().all(|it| self.known.stewards.contains(it)) {
+            ensure!(
+                row.is_none(),
+                "the voters' new addresses may have yet to be listed"
+            );
+            return Ok(());
+        }
+        tracing::warn!(
+            "this node is not listed at its address; starting again to ask the directory's voters"
+        );
         self.known.stewards = stewards;
         self.known.save(&self.data)?;
         start_again()
@@ -255,7 +264,7 @@ impl Known {
     /// The file is whole or absent. If it is absent, joining again gives the same answer.
     fn save(&self, data: &Path) -> Result<()> {
         let write = || {
-            fs::create_dir_all(data)?;
+            reprise_server::create_durably(&std::path::absolute(data)?)?;
             let draft = data.join(format!("{FILE}.new"));
             let mut file = File::create(&draft)?;
             writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;

@@ -14,7 +14,7 @@ const USUAL_MEMORY_BYTES: u64 = 16 << 30;
 pub(super) struct MachineFlags {
     /// A name that this node shares with those that can fail with it, such as a rack's. A world's
     /// voters are put in different zones
-    #[arg(long, env = "REPRISE_ZONE", value_parser = crate::api::path_step)]
+    #[arg(long, env = "REPRISE_ZONE", value_parser = parse_zone)]
     zone: Option<String>,
     /// The memory that worlds may be placed and grow in [default: the machine's, or its container's]
     #[arg(long, value_name = "MB", env = "REPRISE_MEMORY_MB", value_parser = clap::value_parser!(u32).range(1..))]
@@ -39,6 +39,9 @@ pub(super) struct MachineFlags {
         default_value = "/dev/kmsg"
     )]
     kernel_log: PathBuf,
+    /// This machine is never restored with its memory, so raise no alarm if neither of those can be read
+    #[arg(long)]
+    never_restored: bool,
 }
 
 impl MachineFlags {
@@ -46,6 +49,7 @@ impl MachineFlags {
         RestoreSigns {
             vmclock: self.vmclock.clone(),
             kernel_log: self.kernel_log.clone(),
+            is_never_restored: self.never_restored,
         }
     }
 
@@ -62,6 +66,14 @@ impl MachineFlags {
             memory_bytes: given.or_else(found).unwrap_or(USUAL_MEMORY_BYTES),
             revision: Revision(self.max_revision.unwrap_or(u32::MAX)).min(Revision::NEWEST),
         }
+    }
+}
+
+/// A scheduler that knows of no zone sets the variable to nothing.
+fn parse_zone(name: &str) -> Result<String, &'static str> {
+    match name {
+        "" => Ok(String::new()),
+        name => crate::api::path_step(name),
     }
 }
 

@@ -1,5 +1,6 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
+mod address;
 mod archive;
 mod cgroups;
 mod file;
@@ -95,8 +96,8 @@ struct Node {
     /// With --join: the URL that clients are given for this node
     #[arg(long, requires = "join")]
     url: Option<String>,
-    /// With --join: where this node's peer port is
-    #[arg(long, value_name = "HOST:PORT", requires = "join")]
+    /// Where this node's peer port is. A founder needs it only if it has moved and its folder is empty
+    #[arg(long, value_name = "HOST:PORT")]
     peer: Option<String>,
     /// With --join: never vote, and hold only the read copies that `reprise copy add` gives
     #[arg(long, requires = "join")]
@@ -228,8 +229,13 @@ impl Node {
             return self.run_confined(&own, secrets);
         }
         let Some(url) = &self.join else {
-            let (own, founders) = self.as_founder()?;
-            let config = self.config(own.id, founders, secrets)?;
+            let (mut own, founders) = self.as_founder()?;
+            own.peer = self.peer.clone().unwrap_or(own.peer);
+            let has_moved = address::has_moved(&self.data, &own.peer) || self.peer.is_some();
+            let config = Config {
+                peer_address: has_moved.then(|| own.peer.clone()),
+                ..self.config(own.id, founders, secrets)?
+            };
             return serve(self.settings(&own, config)?).map(drop);
         };
 

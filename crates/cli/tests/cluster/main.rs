@@ -30,6 +30,7 @@ mod fleet;
 mod folders;
 mod forgetting;
 mod foundings;
+mod full_disks;
 mod histories;
 mod identities;
 mod imports;

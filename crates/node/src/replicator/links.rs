@@ -61,8 +61,10 @@ impl Replicator {
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
 
         // Founders always want each other, so it is enough that the later dials the earlier. That
-        // ends when the directory first moves, since a founder may then be retired unawares.
-        let has_moved = config.founders.iter().any(|it| !voters.names(it.id));
+        // ends when the directory first moves, since a founder may then be retired unawares. It also
+        // ends for a founder with a new address, which the others have not been given.
+        let has_moved =
+            config.peer_address.is_some() || config.founders.iter().any(|it| !voters.names(it.id));
         let is_left = |node| {
             !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
         };
@@ -89,7 +91,17 @@ impl Replicator {
             let folder = self.host.process.folder.clone();
             (self.address_file).save(others.filter_map(address).collect(), folder, effects);
         }
-        let addresses: Vec<_> = linked.filter_map(address).collect();
+        // Two nodes that have both moved cannot tell which of each other's addresses is the newest.
+        let alternatives = |node| {
+            let listed = directory::node(directory.tables(), node).map(|it| it.peer);
+            let contact = config.contacts.iter().rfind(|it| it.id == node);
+            let peers = listed.into_iter().chain(contact.map(|it| it.peer.clone()));
+            peers
+                .filter(|_| config.peer_address.is_some())
+                .map(move |it| (node, it))
+        };
+        let addresses = linked.flat_map(|it| address(it).into_iter().chain(alternatives(it)));
+        let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
             effects.push(Effect::Dial(addresses));
@@ -134,7 +146,7 @@ impl Replicator {
             }
         }
         let Host { peers, random, .. } = &mut self.host;
-        let links = peers.linked().len();
+        let (links, was_up) = (peers.linked().len(), peers.is_up(envelope.from));
         let arrival = peers.receive(envelope, random, now.steady);
         self.host.are_links_stale |= self.host.peers.linked().len() != links;
         let Some(arrival) = arrival else {
@@ -149,6 +161,9 @@ impl Replicator {
             }
         }
         if arrival.is_new_process {
+            if was_up {
+                self.report_link(from, false, effects);
+            }
             self.forget_peer(from);
         }
         if arrival.is_news {
@@ -234,12 +249,16 @@ impl Replicator {
         self.wake_all();
     }
 
+    fn report_link(&self, peer: NodeId, up: bool, effects: &mut Vec<Effect>) {
+        if up || self.host.peers.is_wanted(peer) {
+            let peer = self.host.directory.name(peer, &self.host.process.config);
+            effects.push(Effect::Report(Report::Link { peer, up }));
+        }
+    }
+
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
-            if up || self.host.peers.is_wanted(peer) {
-                let peer = self.host.directory.name(peer, &self.host.process.config);
-                effects.push(Effect::Report(Report::Link { peer, up }));
-            }
+            self.report_link(peer, up, effects);
             self.controller.on_link_changed(now.steady);
             self.wake_all();
         }

@@ -12,7 +12,7 @@ use crate::limits;
 pub(super) struct Contacts(BTreeMap<NodeId, Contact>);
 
 struct Contact {
-    host: String,
+    hosts: Vec<String>,
     addresses: Vec<SocketAddr>,
     /// Each dial goes to the next of them.
     dials: usize,
@@ -26,12 +26,16 @@ struct Contact {
 impl Contacts {
     pub(super) fn replace(&mut self, peers: Vec<(NodeId, String)>, now: Moment) {
         let mut old = std::mem::take(&mut self.0);
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
         for (node, host) in peers {
-            let known = old.remove(&node).filter(|contact| contact.host == host);
+            hosts.entry(node).or_default().push(host);
+        }
+        for (node, hosts) in hosts {
+            let known = old.remove(&node).filter(|contact| contact.hosts == hosts);
             let contact = known.unwrap_or_else(|| Contact {
-                addresses: Vec::from_iter(host.parse().ok()),
+                addresses: hosts.iter().filter_map(|it| it.parse().ok()).collect(),
                 dials: 0,
-                host,
+                hosts,
                 lookup: None,
                 look_up_at: now,
                 linked_at: now,
@@ -74,11 +78,19 @@ impl Contact {
             found.sort_unstable();
             self.addresses = found;
         }
-        let is_name = self.host.parse::<SocketAddr>().is_err();
+        let is_name = self
+            .hosts
+            .iter()
+            .any(|it| it.parse::<SocketAddr>().is_err());
         if is_name && self.lookup.is_none() && now >= self.look_up_at {
             self.look_up_at = now + limits::LOOKUP_INTERVAL;
-            let host = self.host.clone();
-            let look_up = move || host.to_socket_addrs().into_iter().flatten().collect();
+            let hosts = self.hosts.clone().into_iter();
+            let look_up = || {
+                hosts
+                    .flat_map(|it| it.to_socket_addrs())
+                    .flatten()
+                    .collect()
+            };
             self.lookup = thread::Builder::new().spawn(look_up).ok();
         }
         let place = self.dials.checked_rem(self.addresses.len())?;

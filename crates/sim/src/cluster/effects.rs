@@ -58,9 +58,7 @@ impl Simulation {
                     self.send_packet(node, peer, Some(message));
                 }
             }
-            Effect::Dial(peers) => {
-                self.process(node).dialled = peers.iter().map(|it| it.0).collect()
-            }
+            Effect::Dial(peers) => self.process(node).dialled = peers.into_iter().collect(),
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);
@@ -149,7 +147,8 @@ impl Simulation {
     fn are_connected(&self, one: NodeId, other: NodeId) -> bool {
         let dials = |from: NodeId, to| {
             let process = self.machines[from.0 as usize - 1].process.as_ref();
-            process.is_some_and(|it| it.dialled.contains(&to))
+            let mut dialled = process.into_iter().flat_map(|it| &it.dialled);
+            dialled.any(|(node, address)| *node == to && self.is_at(to, address))
         };
         self.settings.has_machine(other)
             && (self.route(one, other))
@@ -224,16 +223,6 @@ impl Simulation {
         let machine = self.machine(node);
         let since = (!is_up).then(|| machine.clock.steady(now));
         machine.link_down_since.insert(peer.into(), since);
-    }
-
-    /// A new process takes down the links to the last one, and its peers do not report that.
-    pub(super) fn break_links_to(&mut self, peer: NodeId) {
-        let now = self.now();
-        for machine in self.machines.iter_mut().filter(|it| it.process.is_some()) {
-            if let Some(since) = machine.link_down_since.get_mut(&peer.to_string()) {
-                since.get_or_insert(machine.clock.steady(now));
-            }
-        }
     }
 
     /// The nodes whose seats this one may give up. It goes by its steady clock, which starts with its process.

@@ -62,7 +62,7 @@ impl Simulation {
         let (mut config, seed) = (self.settings.config(name), self.dice.bytes());
         config.archiving = self.backups.as_ref().map(Backups::settings);
         let runtime = self.runtime.clone();
-        self.break_links_to(name);
+        self.tell_of_move(&mut config);
         let machine = self.machine(node);
         config.machine.revision = machine.binary.start();
         config.machine.memory_bytes = machine.memory_bytes;

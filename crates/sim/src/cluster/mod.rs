@@ -54,6 +54,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The names of the peers that its process last said are within reach.
     pub(crate) reaches: Vec<String>,
+    /// Where its peers must dial it, if it has moved.
+    pub(crate) address: Option<String>,
     /// Since when each peer that it has met has been out of reach, if it is.
     pub(crate) link_down_since: BTreeMap<String, Option<Moment>>,
     /// When a message of its last arrived anywhere, which can be long after it died.
@@ -109,6 +111,7 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             reaches: Vec::new(),
+            address: None,
             link_down_since: BTreeMap::new(),
             last_heard_at: Moment(0),
             backups: Vec::new(),

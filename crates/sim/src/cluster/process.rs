@@ -26,7 +26,7 @@ pub(crate) struct Process {
     channels: BTreeMap<(Address, Address), Fifo>,
     pub(super) writer: Writer,
     /// The peers that it keeps connections to.
-    pub(super) dialled: BTreeSet<NodeId>,
+    pub(super) dialled: BTreeSet<(NodeId, String)>,
     /// For all that waits to be sent to clients.
     pub(crate) unsent: MemoryPool,
     /// It says whether the node is batching.

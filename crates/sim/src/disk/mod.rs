@@ -36,6 +36,8 @@ struct Device {
     error_in: Option<u32>,
     has_erred: bool,
     is_full: bool,
+    /// What it says that it has left, if that is little.
+    free_bytes: Option<u64>,
     dice: Dice,
 }
 
@@ -52,6 +54,7 @@ impl Disk {
             error_in: None,
             has_erred: false,
             is_full: false,
+            free_bytes: None,
             dice,
         })))
     }
@@ -107,6 +110,10 @@ impl Disk {
 
     pub(crate) fn set_full(&self, is_full: bool) {
         self.device().is_full = is_full;
+    }
+
+    pub(crate) fn set_free_bytes(&self, bytes: Option<u64>) {
+        self.device().free_bytes = bytes;
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -200,6 +207,10 @@ fn count_down(count: &mut Option<u32>) -> bool {
 }
 
 impl Folder for Disk {
+    fn free_bytes(&self) -> Option<u64> {
+        self.device().free_bytes
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         let mut device = self.operate()?;
         if device.is_full && device.dice.one_in(2) {

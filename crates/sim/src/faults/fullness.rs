@@ -1,7 +1,8 @@
-//! Machines with too little memory for their worlds, which must stop growing until there is room again.
+//! Machines with too little memory or disk for their worlds, which must stop growing until there is room again.
 
 use reprise_types::NodeId;
 use reprise_types::probe::reached;
+use reprise_wal::Folder;
 
 use super::{Fault, FaultEvent};
 use crate::checks::{Checked, Promise, require};
@@ -9,6 +10,9 @@ use crate::clients::Caller;
 use crate::cluster::Ending;
 use crate::settings::MEMORY_BYTES;
 use crate::simulation::{Event, Simulation};
+
+/// About what a node keeps free for its log.
+const DISK_RESERVE_BYTES: u64 = 192 << 20;
 
 impl Simulation {
     /// Only a large game can be stopped by a cap. How much room its upgrades would need is not modelled.
@@ -31,11 +35,28 @@ impl Simulation {
     pub(super) fn resize_some_machine(&mut self) {
         self.plan_next_resize();
         let node = self.settings.any_node(&mut self.dice);
+        if self.dice.one_in(2) {
+            return self.crowd_disk(node);
+        }
         let bytes = match self.machine(node).memory_bytes {
             MEMORY_BYTES => self.dice.within(1..=2 << 20),
             _ => MEMORY_BYTES,
         };
         self.resize(node, bytes);
+    }
+
+    /// Leaves a running node about as much disk as it keeps in reserve, or plenty again.
+    fn crowd_disk(&mut self, node: NodeId) {
+        reached("sim: a disk is nearly full");
+        let bytes = self
+            .dice
+            .within(DISK_RESERVE_BYTES - (1 << 20)..=DISK_RESERVE_BYTES + (1 << 20));
+        let disk = &self.machine(node).disk;
+        let bytes = disk.free_bytes().is_none().then_some(bytes);
+        disk.set_free_bytes(bytes);
+        let text = format!("the disk of node {node} has {bytes:?} bytes free");
+        self.trace.note(self.agenda.now(), &[node], text);
+        self.storm.has_filled_a_voter |= self.settings.may_vote(node);
     }
 
     pub(super) fn resize(&mut self, node: NodeId, bytes: u64) {

@@ -16,6 +16,8 @@ pub(crate) enum Fault {
     HandOver,
     /// The same, after which the machine may well lose power.
     Shutdown,
+    /// The node comes back from a reboot at another address.
+    Readdress,
     Pause,
     /// Seconds of pauses, each too short for a time-out.
     Stutter,
@@ -132,6 +134,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::StrandedCalls, 2),
     (Fault::Shutdown, 5),
     (Fault::Stutter, 1),
+    (Fault::Readdress, 2),
 ];
 
 impl Fault {
@@ -155,6 +158,7 @@ impl Fault {
             }
             Self::TwoClocksJump | Self::ClockIsSet => ("process", "clock"),
             Self::LongOutage => ("process", "outage"),
+            Self::Readdress => ("process", "moves"),
             Self::DiskStall | Self::EveryDiskStalls | Self::Ambush => ("disk", "stall"),
             Self::DiskError => ("disk", "error"),
             Self::DiskFull => ("disk", "full"),

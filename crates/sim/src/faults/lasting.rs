@@ -63,6 +63,7 @@ impl Simulation {
             }
             self.finish_roll_out(node);
             self.resize(node, MEMORY_BYTES);
+            self.machine(node).disk.set_free_bytes(None);
         }
 
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));

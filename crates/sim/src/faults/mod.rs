@@ -4,6 +4,7 @@
 //! after a vote, an election or a commit, where they do the most harm. Each ends by the time the storm
 //! does, except for one that may last for ever.
 
+mod addresses;
 mod binaries;
 mod clocks;
 mod flips;
@@ -311,6 +312,7 @@ impl Simulation {
             Fault::Absence => self.take_down(node, Ending::Crash, until),
             Fault::Blackout => self.black_out(until),
             Fault::Stutter => self.stutter(node),
+            Fault::Readdress => self.readdress_alone(node, until),
             Fault::HandOver => self.hand_over(node, false, until),
             Fault::Shutdown => self.hand_over(node, true, until),
             Fault::Pause => self.pause(node, until),

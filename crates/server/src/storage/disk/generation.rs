@@ -28,6 +28,8 @@ pub struct RestoreSigns {
     pub vmclock: PathBuf,
     /// Usually `/dev/kmsg`.
     pub kernel_log: PathBuf,
+    /// The operator's word that no sign is needed. One that can be read is still heeded.
+    pub is_never_restored: bool,
 }
 
 pub(crate) struct Generation {
@@ -39,6 +41,7 @@ pub(crate) struct Generation {
 enum Source {
     Vmclock(File),
     KernelLog { file: File, buffer: Vec<u8> },
+    Needless,
     None,
 }
 
@@ -64,6 +67,9 @@ impl Generation {
             start(Source::KernelLog { file, buffer })
         };
         vmclock.or_else(kernel_log).unwrap_or_else(|error| {
+            if signs.is_never_restored {
+                return Self { source: Source::Needless, first: 0 };
+            }
             tracing::warn!(
                 event = "restore_signs",
                 "nothing would show if this machine were restored with its memory: it has no {} that \
@@ -78,7 +84,7 @@ impl Generation {
         })
     }
 
-    /// Whether the node can read either sign.
+    /// Whether the node can read either sign, or needs neither.
     pub(crate) fn can_see_restores(&self) -> bool {
         !matches!(self.source, Source::None)
     }
@@ -98,7 +104,7 @@ impl Source {
         match self {
             Self::Vmclock(file) => read_vmclock(file).map(Some),
             Self::KernelLog { file, buffer } => last_restore(file, buffer),
-            Self::None => Ok(None),
+            Self::Needless | Self::None => Ok(None),
         }
     }
 }
@@ -146,6 +152,7 @@ mod tests {
         let signs = RestoreSigns {
             vmclock: "/nonexistent".into(),
             kernel_log: "/dev/ptmx".into(),
+            is_never_restored: false,
         };
         assert!(matches!(Generation::watch(&signs).source, Source::None));
     }

@@ -255,7 +255,7 @@ impl Ledger {
     }
 
     /// Every seat of a forced configuration has voted for it. It has two only if a machine has been lost, or
-    /// the world had two already.
+    /// the world had just those two already.
     fn may_force(
         &self,
         node: NodeId,
@@ -271,11 +271,12 @@ impl Ledger {
             describe_seats(forced),
             describe(backers)
         );
+        let keeps_every_seat =
+            before.voters.len() == 2 && before.voters.nodes().all(|it| forced.names(it));
         require!(
             ThreeCopies,
             forced.voters.len() == 3
-                || forced.voters.len() == 2
-                    && (before.voters.len() == 2 || self.has_lost_a_voter(world)),
+                || forced.voters.len() == 2 && (keeps_every_seat || self.has_lost_a_voter(world)),
             "in world {world}, {} is forced",
             describe_seats(forced)
         );

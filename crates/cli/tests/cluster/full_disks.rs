@@ -1,0 +1,84 @@
+//! Equal disks that fill together with one world's data. They are real file systems, in a mount namespace.
+
+use std::process::Command;
+use std::{env, thread};
+
+use rand::distr::{Alphanumeric, SampleString};
+use reprise_harness::Response;
+use serde_json::json;
+
+use crate::rig::{Crowd, NODES, Stage, assert_says, find, output, run, wait_until};
+
+const IN_NAMESPACE: &str = "TEST_IS_IN_NAMESPACE";
+
+/// Runs this test again where it may mount, unless it is there already. Returns whether it has.
+fn has_run_in_namespace() -> bool {
+    if env::var_os(IN_NAMESPACE).is_some() {
+        return false;
+    }
+    let mut test = Command::new("unshare");
+    test.args(["--map-root-user", "--mount"])
+        .arg(env::current_exe().unwrap());
+    test.args(["--exact", "--nocapture", thread::current().name().unwrap()]);
+    let printed = output(test.env(IN_NAMESPACE, "")).unwrap_or_else(|it| panic!("{it}"));
+    assert_says(printed, "1 passed");
+    true
+}
+
+/// Adds about a megabyte of rows that hardly compress.
+fn grow(stage: &Stage, world: &str, step: u32) -> Response {
+    let row = |it: u32| {
+        let player = Alphanumeric.sample_string(&mut rand::rng(), 500);
+        json!({"player": player, "level": 0, "points": 0, "ticket": step * 2000 + it}).to_string()
+    };
+    let (path, rows) = (
+        format!("worlds/{world}/import/score"),
+        String::from_iter((0..2000).map(row)),
+    );
+    stage.insist(NODES, |node| {
+        stage.http(node, "POST", &path, &stage.token, rows.as_bytes())
+    })
+}
+
+#[test]
+fn growth_stops_before_the_disks_are_full_and_play_reads_and_deletes_go_on() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let mut stage = Stage::start("mischief", &["game", "junk"], &[]);
+    stage.kill_together(&NODES);
+    for node in NODES {
+        let files = stage.back_up(node).unwrap();
+        run(Command::new("mount")
+            .args(["-t", "tmpfs", "-o", "size=280m", "disk"])
+            .arg(stage.data(node)));
+        run(Command::new("cp")
+            .arg("-R")
+            .arg(files.path().join("."))
+            .arg(stage.data(node)));
+    }
+    stage.restart_all(&NODES);
+    let crowd = Crowd::gather_at(&stage, &["game"], &NODES);
+
+    let mut steps = 0..;
+    let refusal = find("a refusal", || {
+        Some(grow(&stage, "junk", steps.next()?)).filter(|it| it.status != 200)
+    });
+    assert_says(refusal.body, "nearly full");
+    assert!(steps.start > 2, "the disks were full from the start");
+
+    crowd.make_progress();
+    for node in NODES {
+        let rows = stage.rows_from([node], "junk", "SELECT COUNT(*) AS count FROM score");
+        assert_eq!(rows, json!([{"count": (steps.start - 1) * 2000}]));
+    }
+    stage.order("world delete junk --yes");
+    stage.worlds.pop();
+    wait_until("room again", || grow(&stage, "game", 0).status == 200);
+    crowd.disperse().assert_kept(&stage);
+
+    stage.kill_together(&NODES);
+    NODES
+        .iter()
+        .for_each(|&node| run(Command::new("umount").arg("--lazy").arg(stage.data(node))));
+}
