@@ -31,7 +31,8 @@ pub struct Catalog {
     seal: u64,
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
     /// ones, and when a node is lost its players all ask for their whole views at once.
-    shared: RwLock<BTreeMap<Box<str>, LiveQuery>>,
+    /// Their texts begin alike, so a hash is compared first.
+    shared: RwLock<BTreeMap<u64, (Box<str>, LiveQuery)>>,
 }
 
 /// The types of a query's arguments and of its results.
@@ -236,7 +237,8 @@ impl Catalog {
     /// Plans a query to be kept up to date, over the rows that `viewer` may see.
     pub fn live(&self, sql: &str, viewer: Identity) -> Result<LiveQuery, Error> {
         let shared = self.shared.read().unwrap_or_else(PoisonError::into_inner);
-        if let Some(query) = shared.get(sql) {
+        let hash = xxhash_rust::xxh3::xxh3_64(sql.as_bytes());
+        if let Some((_, query)) = shared.get(&hash).filter(|it| *it.0 == *sql) {
             return Ok(query.clone());
         }
         drop(shared);
@@ -249,7 +251,7 @@ impl Catalog {
             if shared.len() >= MAX_SHARED_PLANS {
                 shared.clear();
             }
-            shared.insert(sql.into(), query.clone());
+            shared.insert(hash, (sql.into(), query.clone()));
         }
         Ok(query)
     }

@@ -183,6 +183,8 @@ pub(crate) const SPARE_HISTORY_DIVISOR: usize = 5;
 pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
 /// A segment with this many ends early if a resume is reading it.
 pub(crate) const MIN_SEGMENT_CHANGES: usize = 256;
+/// Such segments are merged again, up to this many. Resumes wait while the result is indexed.
+pub(crate) const MAX_MERGED_SEGMENT_CHANGES: usize = 4 << 10;
 /// A segment holds about this fraction of a history's bytes at most.
 pub(crate) const SEGMENTS_PER_HISTORY: usize = 16;
 /// It goes by what the history holds now, but may always have this many.

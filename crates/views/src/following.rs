@@ -251,7 +251,8 @@ impl Following {
             }
             ToViews::NextLap => {
                 self.do_slice(now, effects);
-                let due = (self.laps).begin(self.waiting.is_empty(), self.watches.is_opening());
+                let due =
+                    (self.laps).begin(self.waiting.is_empty(), self.watches.is_opening(), now);
                 return (due.into_iter()).for_each(|watch| self.on_watch(watch, now, effects));
             }
             ToViews::Loaded {

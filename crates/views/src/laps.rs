@@ -9,8 +9,11 @@ use reprise_actor::Watch;
 use reprise_actor::limits::ROWS_PER_QUERY;
 use reprise_query::LiveQuery;
 use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
+use reprise_types::Moment;
 
-use crate::limits::{LAP_ROWS, LEAST_VIEW_ROWS, PLAN_BYTES_PER_ROW};
+use crate::limits::{
+    LAP_ROWS, LEAST_VIEW_ROWS, MAX_RESUMING_LAPS, PLAN_BYTES_PER_ROW, RESUMING_LAP_GAP,
+};
 
 #[derive(Default)]
 pub(super) struct Laps {
@@ -18,9 +21,13 @@ pub(super) struct Laps {
     waiting: BTreeMap<u64, Watch>,
     by_weight: BTreeSet<(usize, u64)>,
     arrivals: u64,
+    /// How many of those are to be resumed.
+    resumes: usize,
     /// Of those that have been let in since this lap began.
     weight: usize,
     is_next_called: bool,
+    /// When the last lap began, if it left some waiting.
+    crowded_at: Option<Moment>,
 }
 
 /// What a player is charged for opening a view's feeds, in rows.
@@ -55,6 +62,7 @@ impl Laps {
             return Some(watch);
         }
         self.arrivals += 1;
+        self.resumes += usize::from(watch.resume_from.is_some());
         self.by_weight.insert((weight(&watch), self.arrivals));
         self.waiting.insert(self.arrivals, watch);
         None
@@ -69,7 +77,12 @@ impl Laps {
     /// Those of the next lap: the lightest that fit in it, and whichever has waited longest. There are
     /// none until the last lap's have been served, which may take a table that is not yet there.
     /// While a large view is being opened, there are only the lightest.
-    pub(super) fn begin(&mut self, is_last_over: bool, is_opening: bool) -> Vec<Watch> {
+    pub(super) fn begin(
+        &mut self,
+        is_last_over: bool,
+        is_opening: bool,
+        now: Moment,
+    ) -> Vec<Watch> {
         let mut due = Vec::new();
         self.is_next_called = false;
         if !is_last_over {
@@ -83,12 +96,31 @@ impl Laps {
         }
         let oldest = self.waiting.keys().next().copied().filter(|_| !is_opening);
         due.extend(oldest.map(|arrival| self.take(arrival)));
+        if !is_opening {
+            self.add_resumes(&mut due, now);
+        }
+        self.crowded_at = (!self.waiting.is_empty()).then_some(now);
         due
+    }
+
+    /// Players who have lost their node get no answer until they have their view. When a busy world makes
+    /// laps rare, each takes more of those, or a crowd would wait for the load that it causes itself.
+    fn add_resumes(&mut self, due: &mut Vec<Watch>, now: Moment) {
+        let wait = self.crowded_at.map(|it| now.since(it)).unwrap_or_default();
+        let laps =
+            ((wait.as_micros() / RESUMING_LAP_GAP.as_micros()) as usize).min(MAX_RESUMING_LAPS);
+        while let Some((&arrival, watch)) = self.waiting.first_key_value()
+            && self.resumes > 0
+            && self.weight + weight(watch) <= LAP_ROWS * laps
+        {
+            due.push(self.take(arrival));
+        }
     }
 
     pub(super) fn clear(&mut self) {
         self.waiting.clear();
         self.by_weight.clear();
+        (self.resumes, self.crowded_at) = (0, None);
     }
 
     fn take(&mut self, arrival: u64) -> Watch {
@@ -96,6 +128,7 @@ impl Laps {
         let weight = weight(&watch);
         self.by_weight.remove(&(weight, arrival));
         self.weight += weight;
+        self.resumes -= usize::from(watch.resume_from.is_some());
         watch
     }
 }

@@ -24,6 +24,9 @@ pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
 pub(crate) const LAP_ROWS: usize = 8000;
 /// ...where none counts as less than this, since it has rows to read too.
 pub(crate) const LEAST_VIEW_ROWS: usize = 250;
+/// While views wait to be resumed, a lap makes up for one in each such time since the last, up to so many.
+pub(crate) const RESUMING_LAP_GAP: Duration = Duration::from_millis(1);
+pub(crate) const MAX_RESUMING_LAPS: usize = 16;
 /// This much of a query's plan counts as a row in that.
 pub(crate) const PLAN_BYTES_PER_ROW: usize = 256;
 /// The feeds of one view that are closed at once, by their memory. A thousand ordinary ones take less.

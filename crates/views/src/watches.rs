@@ -427,6 +427,10 @@ impl Watches {
         let Some(early) = self.slices.early.remove(&watch.ticket) else {
             return self.open_whole(watch);
         };
+        if early.is_whole(watch, &self.feeds) {
+            self.held[usize::from(watch.ticket.gateway().0)] += watch.queries.len();
+            return Ok(early.into_feeds());
+        }
         let opened = match early.first_of_many_lost(&self.feeds) {
             None => self.open_whole(watch),
             culprit => {

@@ -178,6 +178,9 @@ impl History {
             last.is_full(segment_bytes) || is_read && last.len() >= MIN_SEGMENT_CHANGES
         };
         if segments.back().is_none_or(is_closed) {
+            self.bytes = self
+                .bytes
+                .saturating_add_signed(merge_last(segments, segment_bytes));
             segments.push_back(Arc::default());
         }
         let segment = Arc::make_mut(segments.back_mut().expect("there is one with room"));
@@ -215,6 +218,21 @@ impl History {
     }
 }
 
+/// Each round of resumes ends a segment early, and each later resume searches them all. So the last are merged
+/// while they are of like size, which leaves only a few. Returns by how many bytes they have grown.
+fn merge_last(segments: &mut VecDeque<Arc<Segment>>, max_bytes: usize) -> isize {
+    let mut growth = 0;
+    while let [.., earlier, last] = segments.make_contiguous()
+        && earlier.may_take(last, max_bytes)
+    {
+        growth -= (earlier.size() + last.size()) as isize;
+        *earlier = Arc::new(earlier.followed_by(last));
+        growth += earlier.size() as isize;
+        segments.pop_back();
+    }
+    growth
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -248,6 +266,31 @@ mod tests {
         let history = history_of(History::with_spare_room(BYTES), &rows);
         let as_one_table = history_of(BYTES, &rows.map(|(_, length)| (0, length)));
         assert!(positions_kept(&history, 0) >= positions_kept(&as_one_table, 0));
+    }
+
+    #[test]
+    fn a_history_that_is_read_all_the_time_keeps_its_changes_in_few_segments() {
+        let (mut history, table) = (history_of(32 * BYTES, &[(1, 1000)]), TableId(0));
+        let mut past = None;
+        for from in 5000..15_000_u64 {
+            let row = from.to_le_bytes();
+            let step = Step {
+                table,
+                key: b"k",
+                before: None,
+                after: Some(&row),
+            };
+            history.record_steps(Position(from), Position(from + 1), [step].into_iter());
+            past = history.since(Position(5000));
+        }
+
+        let segments = &past.unwrap().tables[&table];
+        assert!(segments.len() <= 8, "{}", segments.len());
+        let steps = segments
+            .iter()
+            .flat_map(|it| (0..it.len() as u32).map(|place| it.step(table, place)));
+        let rows = steps.map(|it| u64::from_le_bytes(it.after.unwrap().try_into().unwrap()));
+        assert!(rows.eq(5000..15_000));
     }
 
     #[test]

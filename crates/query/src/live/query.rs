@@ -35,6 +35,9 @@ pub struct LiveQuery {
     schema: Arc<Schema>,
     definition: Arc<Definition>,
     footprint: usize,
+    /// These two are asked for many times as a view is opened, and would each take a walk of the plan.
+    intricacy: usize,
+    has_subqueries: bool,
     /// Of the definition.
     seal: u64,
 }
@@ -123,7 +126,12 @@ impl LiveQuery {
         if let Some((partner, link)) = &mut definition.join {
             *link = marked(schema, [&definition.output, partner], *link);
         }
+        let sides =
+            || std::iter::once(&definition.output).chain(definition.join.as_ref().map(|it| &it.0));
         Self {
+            intricacy: sides().map(|side| side.filter.intricacy()).sum(),
+            has_subqueries: sides()
+                .any(|side| side.filter.subqueries().into_iter().next().is_some()),
             schema: Arc::clone(schema),
             seal: seal_of(&definition),
             definition: Arc::new(definition),
@@ -160,7 +168,7 @@ impl LiveQuery {
 
     /// About the work of finding its indexes, in which each comparison may be set against each value.
     pub fn intricacy(&self) -> usize {
-        self.sides().map(|side| side.filter.intricacy()).sum()
+        self.intricacy
     }
 
     /// The table whose rows it gives, or makes its own from.
@@ -170,9 +178,14 @@ impl LiveQuery {
 
     /// Every table that is read to load it, follow it or resume it. One may come more than once.
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
-        let mut tables = Vec::new();
-        self.sides().for_each(|side| side.list_tables(&mut tables));
-        tables.into_iter()
+        let (mut sides, mut tables) = (self.sides(), Vec::new());
+        if self.has_subqueries {
+            sides
+                .by_ref()
+                .for_each(|side| side.list_tables(&mut tables));
+        }
+        let plain = [sides.next(), sides.next()].map(|side| Some(side?.table));
+        tables.into_iter().chain(plain.into_iter().flatten())
     }
 
     /// If it names columns or totals, a table that describes its rows: their columns, and their key.

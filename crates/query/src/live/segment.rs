@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::anchor::{Anchor, Mark, Shape};
 use super::step::Step;
 use crate::Budget;
-use crate::limits::{MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
+use crate::limits::{MAX_MERGED_SEGMENT_CHANGES, MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
 use crate::plan::{Filter, RowRef};
 
 #[derive(Clone, Default)]
@@ -128,6 +128,27 @@ impl Segment {
 
     pub(super) fn is_full(&self, max_bytes: usize) -> bool {
         self.is_closed || self.entries.len() >= MAX_SEGMENT_CHANGES || self.bytes.len() >= max_bytes
+    }
+
+    /// Whether it is worth merging with the next.
+    pub(super) fn may_take(&self, next: &Self, max_bytes: usize) -> bool {
+        !self.is_closed
+            && !next.is_closed
+            && self.len() < 2 * next.len()
+            && self.len() + next.len() <= MAX_MERGED_SEGMENT_CHANGES
+            && self.bytes.len() + next.bytes.len() <= max_bytes
+    }
+
+    pub(super) fn followed_by(&self, next: &Self) -> Self {
+        let moved = next.entries.iter().map(|entry| Entry {
+            bounds: entry.bounds.map(|it| it + self.bytes.len() as u32),
+            ..*entry
+        });
+        Self {
+            entries: self.entries.iter().cloned().chain(moved).collect(),
+            bytes: [&self.bytes[..], &next.bytes].concat(),
+            ..Self::default()
+        }
     }
 
     /// Makes it full, and gives back its spare room.

@@ -45,6 +45,12 @@ impl Early {
         (lost.map(|&(.., work)| work).sum::<usize>() > LAP_ROWS).then_some(place)
     }
 
+    /// Whether these holds are just what opening the view would give, so that they can be its own.
+    pub(super) fn is_whole(&self, watch: &Watch, feeds: &Feeds) -> bool {
+        let is_ordinary = |id| feeds.is_followed(id) && feeds.unindexed_comparisons(id) == 0;
+        self.holds.len() == watch.queries.len() && self.holds.iter().all(|it| is_ordinary(it.0))
+    }
+
     pub(super) fn into_feeds(self) -> Vec<FeedId> {
         self.holds.into_iter().map(|it| it.0).collect()
     }
