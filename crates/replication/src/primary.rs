@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use reprise_types::membership::VoterId;
-use reprise_types::probe::planted;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
 use crate::message::Body;
@@ -41,6 +41,8 @@ pub(crate) struct Leadership {
     is_quiet: bool,
     /// The last entry that every copy was seen to have while the primary was quiet.
     settled: u64,
+    /// Whether it has begun to send the log to a copy that has acknowledged nothing.
+    has_streamed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,7 @@ impl Group {
     pub(crate) fn lead(&mut self, host: &mut impl Host) {
         self.admit_learners();
         self.pace_learners();
+        self.stream_to_predecessor(host);
         self.count_held_acknowledgements();
         self.count_stand_in_acknowledgements(host);
         self.send_heartbeats(host);
@@ -102,8 +105,10 @@ impl Group {
 
     /// Lowers an acknowledgement to what the primary has flushed, and remembers the truth.
     pub(crate) fn hold_back(&mut self, ack: &mut eraftpb::Message) {
-        if ack.reject || !self.is_primary() || ack.term != self.epoch().0 {
+        if !self.is_primary() || ack.term != self.epoch().0 {
             return;
+        } else if ack.reject {
+            return self.stop_streaming(ack.from);
         }
         self.admit_learners();
         if let Some(follower) = self.leadership.followers.get_mut(&ack.from) {
@@ -116,8 +121,55 @@ impl Group {
 
     pub(crate) fn forget_acknowledgements(&mut self, life: VoterId) {
         self.leadership.followers.remove(&life.id());
+        self.probe_afresh(life.id());
+    }
+
+    /// Raft sends a copy no more than one message until it has an answer, which takes a flush. So a primary that
+    /// has handed over because its disk has stalled would hear of no commit, and its players would all have to
+    /// leave at once. Its hello says where its log ends, and it is sent the rest. That counts as no acknowledgement.
+    fn stream_to_predecessor(&mut self, host: &impl Host) {
+        if self.leadership.has_streamed {
+            return;
+        }
+        let found = self.configuration.lives().find_map(|life| {
+            self.raft
+                .raft
+                .prs()
+                .get(life.id())
+                .filter(|it| it.matched == 0)?;
+            let hello = self
+                .hello_from(life.node)
+                .filter(|it| it.epoch == self.epoch())?;
+            let is_ailing = host.is_up(life.node) && !host.is_willing_to_lead(life.node);
+            (is_ailing && self.life_of(life.node) == Some(life) && self.log().contains(hello.last))
+                .then_some((life.id(), hello.last.index))
+        });
+        let Some((id, last)) = found else { return };
+        reached("replication: the log is streamed to a copy that cannot answer");
+        self.leadership.has_streamed = true;
+        let progress = self
+            .raft
+            .raft
+            .mut_prs()
+            .get_mut(id)
+            .expect("it was just found");
+        progress.become_replicate();
+        progress.next_idx = last.0 + 1;
+        self.raft.raft.send_append(id);
+    }
+
+    /// Raft would go back to what the copy has acknowledged, which is nothing, and so to a snapshot.
+    fn stop_streaming(&mut self, id: u64) {
+        let is_unproven =
+            |it: &raft::Progress| it.matched == 0 && it.state == ProgressState::Replicate;
+        if self.raft.raft.prs().get(id).is_some_and(is_unproven) {
+            self.probe_afresh(id);
+        }
+    }
+
+    fn probe_afresh(&mut self, id: u64) {
         let fresh = raft::Progress::new(self.last_index().0 + 1, self.settings.messages_in_flight);
-        if let Some(progress) = self.raft.raft.mut_prs().get_mut(life.id()) {
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(id) {
             *progress = fresh;
         }
     }

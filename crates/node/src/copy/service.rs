@@ -38,6 +38,8 @@ const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 pub(crate) struct Service {
     status: Option<Status>,
     leaderless_since: Option<Moment>,
+    /// Since when it has had a stalled disk, and no commit from a present primary.
+    unfed_since: Option<Moment>,
     incomplete_since: Option<Moment>,
     disputed_since: Option<Moment>,
     /// Whether the dispute has lasted long enough to be reported.
@@ -129,14 +131,13 @@ impl Service {
             reads.doubt();
         }
 
+        let is_only_stalled = self.is_only_stalled(group, context);
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
         let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
         let (refusal, notice) = match trouble {
             // It still runs what the others commit, so its players need not all leave at once.
-            Some(_) if self.is_sound && is_only_stalled(group, context) => {
-                (trouble, LEAVING_NOTICE)
-            }
+            Some(_) if self.is_sound && is_only_stalled => (trouble, LEAVING_NOTICE),
             Some(_) => (trouble, Duration::ZERO),
             None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
             None if is_lagging && apply_lag.is_far_behind(delivery, context) => {
@@ -167,6 +168,20 @@ impl Service {
         };
         self.meter(context).on_headway(headway(delivery));
         self.announce(status, context);
+    }
+
+    /// Whether this node's disk has stalled, while the world goes on without it, or will once it has been handed over.
+    fn is_only_stalled(&mut self, group: &Group, context: &mut Context<'_>) -> bool {
+        let since = self.unfed_since.take().unwrap_or(context.now());
+        if !context.host.writes.is_stalled() {
+            return false;
+        }
+        let committed = group.log().at(group.commit()).map(|it| it.epoch);
+        let is_fed = group.primary().is_some() && committed == Some(group.epoch());
+        self.unfed_since = (!is_fed).then_some(since);
+        let is_willing = |&node: &_| context.host.peers.is_willing_to_lead(node);
+        context.other_voters().filter(is_willing).count() >= LEAST_SEATS
+            && (is_fed || !context.has_come(since + context.tuning().peer_retry * 2))
     }
 
     pub(super) fn meter(&mut self, context: &Context<'_>) -> &CopyMeter {
@@ -351,12 +366,4 @@ fn trouble(
             (role == Role::Recovering).then(|| "this copy is catching up with its peers".to_owned())
         }
     }
-}
-
-/// Whether this node's disk has stalled, while the world goes on without it.
-fn is_only_stalled(group: &Group, context: &Context<'_>) -> bool {
-    let is_willing = |&node: &_| context.host.peers.is_willing_to_lead(node);
-    context.host.writes.is_stalled()
-        && group.primary().is_some()
-        && context.other_voters().filter(is_willing).count() >= LEAST_SEATS
 }
