@@ -184,9 +184,12 @@ impl Source {
 }
 
 pub(crate) fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
+    /// Shared, so that a module is compiled once however many worlds run it.
+    static RUNTIME: std::sync::OnceLock<std::sync::Arc<Runtime>> = std::sync::OnceLock::new();
+    let fresh = Runtime::new(Compilation::Parallel)?;
     Ok(Past {
         recording,
-        runtime: Runtime::new(Compilation::Parallel)?,
+        runtime: RUNTIME.get_or_init(|| fresh).clone(),
         threads: thread::available_parallelism().map_or(1, usize::from),
         may_run_on: true,
     })
