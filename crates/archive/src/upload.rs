@@ -23,6 +23,8 @@ pub struct Upload {
     missing: Vec<u32>,
     /// Whether the archive is known to have had another snapshot.
     is_sequel: bool,
+    /// Whether the last one there was found broken.
+    is_mending: bool,
 }
 
 impl Upload {
@@ -43,7 +45,9 @@ impl Upload {
             period: policy.period_of(time),
         };
         let newest = archive.snapshots()?.pop();
-        if !is_needed(&archive, policy, newest, name)? {
+        let earlier = newest.filter(|it| it.index <= name.index);
+        let is_mending = earlier.map_or(Ok(false), |it| archive.is_broken(it))?;
+        if !is_mending && !is_needed(&archive, policy, newest, name)? {
             return Ok(None);
         }
 
@@ -59,6 +63,7 @@ impl Upload {
             name,
             missing,
             is_sequel: is_sequel || newest.is_some(),
+            is_mending,
         }))
     }
 
@@ -93,6 +98,8 @@ impl Upload {
             "pieces of a snapshot went while it was being sent"
         } else if self.is_sequel && self.archive.snapshots()? == [self.name] {
             "its earlier snapshots have gone"
+        } else if self.is_mending {
+            "its last snapshot had lost pieces or was damaged, and has been replaced"
         } else {
             return Ok(());
         };
@@ -112,7 +119,7 @@ impl Upload {
     }
 }
 
-/// A snapshot shortens replays. After a gap in the log, or a broken snapshot, it is also the only way past.
+/// A snapshot shortens replays. After a gap in the log, it is also the only way past.
 fn is_needed(
     archive: &Archive,
     policy: Policy,
@@ -122,9 +129,6 @@ fn is_needed(
     let Some(newest) = newest else {
         return Ok(true);
     };
-    if newest.index <= offered.index && archive.is_broken(newest)? {
-        return Ok(true);
-    }
     if newest.index >= offered.index {
         return Ok(false);
     }

@@ -15,7 +15,7 @@ use crate::rig::{NODES, Operator, Stage, others, wait_until};
 fn calm_cluster() -> (TempDir, Operator, Stage) {
     let folder = TempDir::new().unwrap();
     let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
-    let flags = ["--snapshot-log-bytes=1000000"];
+    let flags = ["--snapshot-log-bytes=1000000", "--snapshot-replay-ms=10000"];
     let (operator, stage) = Operator::with_cluster("mischief", &[place], &flags);
     stage.wait_for_archive();
     (folder, operator, stage)

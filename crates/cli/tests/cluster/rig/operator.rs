@@ -30,7 +30,11 @@ impl Operator {
             .map(|(name, value)| format!("--env={name}={value}"));
         let settings: Vec<_> = settings.collect();
         let mut arguments: Vec<_> = settings.iter().map(String::as_str).collect();
-        arguments.extend(["--"].iter().chain(&EAGER).chain(node_arguments));
+        let flag = |it: &str| it.split('=').next().map(str::to_owned);
+        let eager = EAGER
+            .iter()
+            .filter(|it| node_arguments.iter().all(|own| flag(own) != flag(it)));
+        arguments.extend(["--"].iter().chain(eager).chain(node_arguments));
         let stage = Stage::up(module, &[module], &arguments);
 
         let mut variables = variables.to_vec();
