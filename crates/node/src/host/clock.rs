@@ -33,6 +33,8 @@ pub(crate) struct Calendars {
     /// Whether any of them is settled, and is not left alone by new ones that are far ahead of it. Otherwise
     /// they may be wrong for only a moment.
     pub is_settled: bool,
+    /// Whether one is left alone in that way. It then only steers, since the others will soon have their say.
+    pub is_alone: bool,
     /// Whether they are those of a majority of the voters. A primary that is cut off reads only its own.
     pub is_majority: bool,
 }
@@ -59,10 +61,12 @@ impl Calendars {
         }
         // Calendars that have not settled cannot carry the median beyond all that have.
         let middle = ((readings.len() - 1) / 2).min(latest_settled.unwrap_or(usize::MAX));
+        let is_alone = readings.len() < within_reach.min(2);
         Self {
+            is_alone,
             earliest: readings[0].time,
             median: readings[middle].time,
-            is_settled: latest_settled.is_some() && readings.len() >= within_reach.min(2),
+            is_settled: latest_settled.is_some() && !is_alone,
             is_majority: true,
         }
     }
@@ -100,7 +104,8 @@ impl WorldClock {
         let mut time = self.slewed(calendars.median, now);
         // What a primary reads while it is cut off is logged if it still leads afterwards.
         let is_vouched = calendars.is_majority && calendars.is_settled;
-        let may_step = is_vouched || calendars.median.since(time) <= MAX_STEP;
+        let may_step =
+            is_vouched || !calendars.is_alone && calendars.median.since(time) <= MAX_STEP;
         if may_step {
             time = time.max(calendars.earliest);
         }
@@ -260,6 +265,16 @@ mod tests {
         assert_eq!(time(with([new, new])), START);
         assert_eq!(with([new, reading(0, true)]).median, START);
         assert_eq!(time(with([new, reading(1501, false)])), ahead.time);
+    }
+
+    #[test]
+    fn nor_one_that_is_wrong_by_under_a_minute() {
+        let reading = |seconds, is_settled| Reading {
+            time: START + SECOND * seconds,
+            is_settled,
+        };
+        let calendars = Calendars::of(reading(43, true), [reading(86_400, false)].into_iter());
+        assert_eq!(Primary::new().clock.read(calendars, Moment(0)), START);
     }
 
     #[test]
