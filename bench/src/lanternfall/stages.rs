@@ -5,8 +5,8 @@ use std::time::Duration;
 use reprise_types::Moment;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::History;
 use super::notes::Visit;
+use super::{History, Replies};
 use crate::clock::Window;
 
 /// After a restart, play is prompt again once no answer takes longer than this.
@@ -44,11 +44,19 @@ impl Stages {
 }
 
 impl History {
-    /// The longest wait for an action that was due in this stretch.
+    pub(crate) fn replies_settled(&self, window: &Window) -> Replies {
+        Replies::of(
+            self.notes
+                .deeds
+                .iter()
+                .filter(|it| window.contains(&it.settled)),
+        )
+    }
+
+    /// The longest wait for an action that was settled in this stretch.
     pub(crate) fn longest_wait(&self, window: &Window) -> Option<Stages> {
         let notes = &self.notes;
-        let waiting =
-            (notes.deeds.iter()).filter(|it| it.settled >= window.start && it.due < window.end);
+        let waiting = notes.deeds.iter().filter(|it| window.contains(&it.settled));
         let deed = waiting.max_by_key(|it| it.settled.since(it.due))?;
         let own = |(visit, at)| {
             (visit == deed.visit && deed.due <= at && at <= deed.settled).then_some(at)

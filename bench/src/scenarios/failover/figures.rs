@@ -21,10 +21,14 @@ pub(super) fn report(
     elections: Option<u64>,
     trials: &[Trial],
 ) -> Report {
-    let judged: Vec<Judged> = trials
+    let mut judged: Vec<Judged> = trials
         .iter()
         .map(|it| (it, history.outage(&it.window, it.struck_by)))
         .collect();
+    // An action that is still waiting when the next fault strikes counts against that one.
+    for (trial, outage) in judged.iter_mut().rev().skip(1) {
+        outage.replies = history.replies_settled(&trial.window);
+    }
     let all: Vec<_> = judged.iter().map(|(_, outage)| outage).collect();
 
     let mut report = history.blank_report(title, worst_gap_ms(&all));

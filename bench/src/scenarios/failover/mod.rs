@@ -87,6 +87,10 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         trials.extend(saboteur.try_out(target, fault)?);
     }
 
+    for next in 1..trials.len() {
+        trials[next - 1].window.end = trials[next].window.start;
+    }
+
     let history = game.finish(&venue)?;
     let cuts = match has_firewall {
         true => "cuts by nftables",
