@@ -26,6 +26,8 @@ pub enum Report {
     Doubt(String),
     /// A peer came within reach, or went out of it.
     Link { peer: String, up: bool },
+    /// A link that this node did not need has ended.
+    Unlinked { peer: String },
     /// A copy took a new role, or learned of a new primary.
     Role {
         world: WorldId,
@@ -289,6 +291,7 @@ impl fmt::Display for Report {
             Self::Doubt(reason) => write!(out, "{reason}; checking with the other nodes"),
             Self::Link { peer, up: true } => write!(out, "node {peer} is within reach"),
             Self::Link { peer, up: false } => write!(out, "node {peer} is out of reach"),
+            Self::Unlinked { peer } => write!(out, "the link to node {peer} is no longer needed"),
             Self::Role { role, epoch, .. } => write!(out, "{} in epoch {epoch}", role.name()),
             Self::Serving { refusal, .. } => match refusal {
                 Some(reason) => write!(out, "not serving: {reason}"),

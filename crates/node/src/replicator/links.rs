@@ -249,11 +249,13 @@ impl Replicator {
         self.wake_all();
     }
 
-    fn report_link(&self, peer: NodeId, up: bool, effects: &mut Vec<Effect>) {
-        if up || self.host.peers.is_wanted(peer) {
-            let peer = self.host.directory.name(peer, &self.host.process.config);
-            effects.push(Effect::Report(Report::Link { peer, up }));
-        }
+    pub(super) fn report_link(&self, peer: NodeId, up: bool, effects: &mut Vec<Effect>) {
+        let matters = up || self.host.peers.is_wanted(peer);
+        let peer = self.host.directory.name(peer, &self.host.process.config);
+        effects.push(Effect::Report(match matters {
+            true => Report::Link { peer, up },
+            false => Report::Unlinked { peer },
+        }));
     }
 
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {

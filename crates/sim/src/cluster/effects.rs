@@ -221,7 +221,8 @@ impl Simulation {
         }
         let now = self.now();
         let machine = self.machine(node);
-        let since = (!is_up).then(|| machine.clock.steady(now));
+        let earlier = machine.link_down_since.get(peer).copied().flatten();
+        let since = (!is_up).then(|| earlier.unwrap_or(machine.clock.steady(now)));
         machine.link_down_since.insert(peer.into(), since);
     }
 
@@ -303,6 +304,7 @@ impl Simulation {
                 world, position, ..
             } => _ = self.checker.history_mut(world)?.claimed.insert(position),
             Report::Link { ref peer, up } => self.hear_of_link(node, peer, up),
+            Report::Unlinked { ref peer } => self.hear_of_link(node, peer, false),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
                 self.cue(Cue::Ordered, node);
