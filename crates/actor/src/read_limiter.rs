@@ -210,7 +210,8 @@ impl Permit {
     }
 
     /// Whether the read may move to a job. No number of players can leave the owner without one.
-    pub(crate) fn check_room_for_job(&self) -> Result<(), Error> {
+    /// Fails if its reader may start no more jobs for now.
+    pub fn check_room_for_job(&self) -> Result<(), Error> {
         self.check_address()?;
         let (own, all) = (self.meter.others(), others(&self.jobs));
         if !self.is_owners && own >= MAX_READER_JOBS {

@@ -18,6 +18,7 @@
 //! | 5 | Never tick: campaign, step down and send heartbeats by what the node knows of its peers, and drop repeats of what a link still carries | An idle world must cost no messages, and a slow link must not fill with repeats | `election.rs`, `primary.rs` |
 //! | 6 | Tell a successor to stand once it really has the log | Under 1, a primary whose disk has stalled never seems to have a successor | `transfer.rs` |
 //! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
+//! | 8 | Stream the log to a copy that has acknowledged nothing | A primary that has handed over with a stalled disk still has players | `primary.rs` |
 
 mod block_queue;
 mod counts;

@@ -31,8 +31,9 @@ use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
     AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HOPELESS_TIMEOUTS,
-    IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
-    MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD, ROWS_PER_RESUME,
+    IDLE_WORK_WINDOW, INLINE_RELOADS_PER_TURN, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS,
+    MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, MAX_RELOAD_JOBS, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD,
+    ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -51,6 +52,8 @@ pub(super) struct Watches {
     /// How many feeds each gateway holds.
     held: Vec<usize>,
     unindexed: Unindexed,
+    /// How many views have been loaded in place of a resume in this turn.
+    reloads: usize,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
     slices: Slices,
@@ -71,6 +74,7 @@ impl Watches {
             forgive_at: Moment(0),
             held: vec![0; config.gateways.into()],
             unindexed: Unindexed::default(),
+            reloads: 0,
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
             slices: Slices::default(),
@@ -254,11 +258,13 @@ impl Watches {
     /// Begins a round of resumes, if one is due.
     pub(super) fn resume(&mut self, reader: &Reader<'_>, effects: &mut Vec<Effect>) {
         let (mut round, mut size) = (Vec::new(), 0);
+        self.reloads = 0;
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
             let Some(past) = self.history.since_for(from, &watch.queries) else {
-                size += RESUMES_PER_LOAD;
-                effects.push(self.load(watch, permit, reader));
+                let effect = self.load(watch, permit, reader);
+                size += RESUMES_PER_LOAD * usize::from(!matches!(effect, Effect::Run(_)));
+                effects.push(effect);
                 continue;
             };
             match self.open(&watch) {
@@ -309,6 +315,17 @@ impl Watches {
         }
     }
 
+    /// After a restart there may be no history, and every player's view must be loaded. This thread cannot do
+    /// that for thousands, so jobs do, as long as they leave room for large queries.
+    fn is_one_of_many_reloads(&mut self, watch: &Watch, permit: &Permit) -> bool {
+        self.reloads += usize::from(watch.resume_from.is_some());
+        watch.resume_from.is_some()
+            && self.lane == LaneId::PROMPT
+            && self.reloads > INLINE_RELOADS_PER_TURN
+            && self.loading.len() < MAX_RELOAD_JOBS
+            && permit.check_room_for_job().is_ok()
+    }
+
     /// Loads the rows of feeds that are open.
     fn fill(
         &mut self,
@@ -317,6 +334,8 @@ impl Watches {
         feeds: Vec<FeedId>,
         reader: &Reader<'_>,
     ) -> Effect {
+        let is_for_a_job =
+            self.is_one_of_many_reloads(&watch, &permit) || is_slow_to_plan(&watch.queries);
         let restoring = Restoring::of(&watch);
         let loading = self.begin_loading(&watch, feeds, &permit, reader);
         // A view that is being restored is not carried across an upgrade, so its rows have the old shape.
@@ -333,7 +352,7 @@ impl Watches {
                 &permit,
             )
         };
-        if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
+        if let Some(rows) = (!is_for_a_job).then(inline)
             && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
         {
             let rows = rows.map_err(|it| restoring.refusal(it));

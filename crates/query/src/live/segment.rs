@@ -182,7 +182,10 @@ impl Segment {
         budget: &mut Budget,
         mut found: impl FnMut(u32),
     ) -> Result<(), Error> {
-        let first = self.entries.partition_point(|entry| entry.time <= from) as u32;
+        let first = match self.entries.first().is_some_and(|entry| entry.time <= from) {
+            true => self.entries.partition_point(|entry| entry.time <= from) as u32,
+            false => 0,
+        };
         let mut since = first..self.entries.len() as u32;
         let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape, among).is_some();
         let anchors = anchors.filter(|it| it.len() < since.len() && it.iter().all(is_indexed));
