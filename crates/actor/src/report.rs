@@ -331,15 +331,11 @@ impl fmt::Display for Report {
             Self::Revised {
                 revision, position, ..
             } => write!(out, "at revision {revision} from position {position}"),
-            Self::Outdated { shortfall, .. } => {
-                write!(out, "stopped: {shortfall}")
-            }
+            Self::Outdated { shortfall, .. } => write!(out, "stopped: {shortfall}"),
             Self::Disputed { .. } => out.write_str(DISPUTED),
             Self::TimerFailed { reducer, .. } => write!(out, "`{reducer}` {TIMER_FAILED}"),
             Self::TimersDiscarded { discarded, .. } => write!(out, "{discarded} {TIMERS_LOST}"),
-            Self::Throttled { offence, .. } => {
-                write!(out, "throttling: {offence}")
-            }
+            Self::Throttled { offence, .. } => write!(out, "throttling: {offence}"),
             Self::Overloaded { is_refusing, .. } => match is_refusing {
                 true => write!(out, "overloaded; a gateway is refusing calls"),
                 false => write!(out, "a gateway admits every call again"),

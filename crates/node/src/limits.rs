@@ -126,6 +126,8 @@ pub(crate) const MAX_TICKS_IN_FLIGHT: usize = 32;
 pub(crate) const LEAST_RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The calls that wait for their turn, in one account and in all. More are dropped, and repeated.
 pub(crate) const MAX_ACCOUNT_BYTES: usize = 4 << 20;
+/// A gateway repeats its calls within this time of an election. A later repeat is only of a call that is slow.
+pub(crate) const OVERTAKING_TIME: Duration = Duration::from_millis(200);
 pub(crate) const MAX_SCHEDULED_BYTES: usize = 64 << 20;
 /// What each counts there, beside its arguments.
 pub(crate) const WAITING_CALL_BYTES: usize = 256;

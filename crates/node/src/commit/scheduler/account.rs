@@ -14,7 +14,7 @@ use super::reducers::Reducers;
 use crate::limits::{
     BACK_OFF_DIVISOR, BULKY_CALL_FACTOR, CHEAP_CALL, IDLE_HALF_LIVES, LEAST_CONGESTED_WINDOW,
     LIGHT_USE, LOOPS_IN_A_ROW, MAX_ACCOUNT_BYTES, MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US,
-    MAX_WINDOW_US, SURPRISING_TIME, WAITING_CALL_BYTES,
+    MAX_WINDOW_US, OVERTAKING_TIME, SURPRISING_TIME, WAITING_CALL_BYTES,
 };
 
 pub(super) struct Account<T> {
@@ -153,7 +153,11 @@ impl<T: PartialEq> Account<T> {
             None => is_roomy || new.bytes <= SMALL_CALL_BYTES,
             Some(first) => {
                 let is_modest = self.waiting_bytes < MAX_ACCOUNT_BYTES;
-                is_roomy && (is_modest || new.payer.caller.is_owner()) && first.call != new.call
+                // A call that reaches a new primary ahead of its predecessor cannot run there, so its repeat must.
+                let may_be_early =
+                    self.waiting.len() > 1 && new.since < first.since + OVERTAKING_TIME;
+                let is_needless = first.call == new.call && !may_be_early;
+                is_roomy && (is_modest || new.payer.caller.is_owner()) && !is_needless
             }
         }
     }

@@ -199,3 +199,24 @@ impl Model {
         assert_eq!(self.honest.refused, 0);
     }
 }
+
+#[test]
+fn a_call_that_overtook_its_predecessor_at_an_election_is_logged_after_it_too() {
+    let mut model = Model::new();
+    (0..1000).for_each(|_| model.send(payer(HONEST, 0), Call::honest(CHEAP)));
+    let window = model.scheduler.decisions.len() as u64;
+    let mut model = Model::new();
+    (0..window).for_each(|_| model.send(payer(HONEST, 0), Call::honest(CHEAP)));
+
+    let [first, second] = [(); 2].map(|()| model.make(Call::honest(CHEAP)));
+    let mut is_taken = |call, ms| {
+        let now = Moment(0) + MILLISECOND * ms;
+        model
+            .scheduler
+            .add(call, payer(HONEST, 0), 0, now)
+            .is_none()
+    };
+    assert!(is_taken(second, 0) && !is_taken(second, 0));
+    assert!(is_taken(first, 1) && is_taken(second, 1));
+    assert!(!is_taken(second, 300));
+}
