@@ -75,6 +75,7 @@ impl WorldCopy {
                 self.system_inputs
                     .on_standing_wait(wait, None, &mut self.intake, context)
             }
+            Message::Replaying => self.service.comeback.on_replaying_peer(context),
             Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
                 let left = Arc::new(AtomicUsize::new(invitation.players));

@@ -1,5 +1,6 @@
 //! One world's copy on this node: where its parts meet, in the order that an input passes them.
 
+mod comeback;
 mod creation;
 mod deletion;
 pub(crate) mod ending;

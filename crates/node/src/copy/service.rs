@@ -15,6 +15,7 @@ use reprise_replication::{Group, Obstacle};
 use reprise_types::membership::LEAST_SEATS;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
+use super::comeback::Comeback;
 use super::lifecycle::Lifecycle;
 use super::sleep::Sleep;
 use crate::backup::Archiver;
@@ -37,6 +38,7 @@ const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct Service {
     status: Option<Status>,
+    pub(super) comeback: Comeback,
     leaderless_since: Option<Moment>,
     /// Since when it has had a stalled disk, and no commit from a present primary.
     unfed_since: Option<Moment>,
@@ -135,6 +137,7 @@ impl Service {
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
         let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
+        let is_current = !self.comeback.must_wait(is_current, delivery, context) && is_current;
         let (refusal, notice) = match trouble {
             // It still runs what the others commit, so its players need not all leave at once.
             Some(_) if self.is_sound && is_only_stalled => (trouble, LEAVING_NOTICE),

@@ -219,6 +219,8 @@ pub(crate) enum Message {
     WantTemplate(WorldId),
     /// The answer to that, for the match: what to log, or why there is nothing.
     Template(Result<Vec<reprise_types::input::Action>, String>),
+    /// The sender has restarted, and will serve once it has run its log.
+    Replaying,
 }
 
 impl Message {
