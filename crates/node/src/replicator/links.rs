@@ -20,6 +20,17 @@ pub(crate) struct Calls {
     next_at: Moment,
 }
 
+/// Where else to dial a peer. Two nodes that have both moved cannot tell which of each other's addresses is the newest.
+fn alternatives(node: NodeId, host: &Host) -> impl Iterator<Item = (NodeId, String)> {
+    let config = &host.process.config;
+    let listed = directory::node(host.directory.tables(), node).map(|it| it.peer);
+    let contact = config.contacts.iter().rfind(|it| it.id == node);
+    let peers = listed.into_iter().chain(contact.map(|it| it.peer.clone()));
+    peers
+        .filter(|_| config.peer_address.is_some())
+        .map(move |it| (node, it))
+}
+
 impl Replicator {
     /// A node keeps links to the voters of its worlds. The directory's voters keep one to every
     /// node, since any of them may have to be the fleet controller.
@@ -91,16 +102,8 @@ impl Replicator {
             let folder = self.host.process.folder.clone();
             (self.address_file).save(others.filter_map(address).collect(), folder, effects);
         }
-        // Two nodes that have both moved cannot tell which of each other's addresses is the newest.
-        let alternatives = |node| {
-            let listed = directory::node(directory.tables(), node).map(|it| it.peer);
-            let contact = config.contacts.iter().rfind(|it| it.id == node);
-            let peers = listed.into_iter().chain(contact.map(|it| it.peer.clone()));
-            peers
-                .filter(|_| config.peer_address.is_some())
-                .map(move |it| (node, it))
-        };
-        let addresses = linked.flat_map(|it| address(it).into_iter().chain(alternatives(it)));
+        let addresses =
+            linked.flat_map(|it| address(it).into_iter().chain(alternatives(it, &self.host)));
         let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
@@ -249,7 +252,15 @@ impl Replicator {
         self.wake_all();
     }
 
-    pub(super) fn report_link(&self, peer: NodeId, up: bool, effects: &mut Vec<Effect>) {
+    pub(super) fn prune_links(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        for peer in self.host.peers.prune(now) {
+            self.report_link(peer, false, effects);
+            self.forget_peer(peer);
+            self.host.are_links_stale = true;
+        }
+    }
+
+    fn report_link(&self, peer: NodeId, up: bool, effects: &mut Vec<Effect>) {
         let matters = up || self.host.peers.is_wanted(peer);
         let peer = self.host.directory.name(peer, &self.host.process.config);
         effects.push(Effect::Report(match matters {

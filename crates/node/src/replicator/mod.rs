@@ -133,11 +133,7 @@ impl Actor for Replicator {
         self.review_disk(now);
         self.review_stutter(now.steady);
         self.host.review_activity(now.steady);
-        for peer in self.host.peers.prune(now.steady) {
-            self.report_link(peer, false, effects);
-            self.forget_peer(peer);
-            self.host.are_links_stale = true;
-        }
+        self.prune_links(now.steady, effects);
 
         while let Some(world) = self.alarms.take_due(now.steady) {
             self.routine.push(world);
