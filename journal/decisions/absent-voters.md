@@ -22,7 +22,7 @@ commit, c dies, and b is rolled back. So every design gives up the second to get
 The scenes that operators meet are in `crates/cli/tests/cluster/reboots.rs`, and need no command now.
 
 A seat goes only if the directory also lists its node as down, or one cut link would cost a seat each time that the primary moved. Worlds are spread over 64 moments
-in one second by their ids. That has not been measured with thousands of worlds.
+in one second by their ids.
 
 The simulator then found a world that had stopped at a poison input, and never got its third seat back, since only a copy that served asked for one. One that has stopped at an input now asks too.
 
@@ -61,3 +61,18 @@ Leaving a note at every stop would make two nodes of a stopped cluster wait for 
 
 R17 does, unless the reboot is clean: its change is already joint, and only undoing that would free it. A zone that is declared lost has its disks barred, as one node has.
 Letting them back as learners, and a switch that trusts disks, are not built.
+
+We looked again at R17, R19, K20 and N96. Each rests on two runs that the nodes cannot tell apart, and we found no fault in those arguments.
+Giving up the leaver's seat before seating the joiner does not help R17: the joiner may then die as one of three voters, just as another loses power.
+
+## Thousands of worlds
+
+Six nodes in three zones had 4,000 sleeping worlds and one that was called a hundred times a second. This is one run on a busy machine, with disks in memory.
+
+| | Until every world had its seats | Processor time of the four survivors | Their memory | The calls: p99, longest |
+|---|---|---|---|---|
+| Calm, while the worlds are listed twice a second | | 2.6 s in 4.1 s | 710 MB | 30, 40 ms |
+| A zone is lost | 3.5 s, for two | 8.1 s | 819 MB | 87, 213 ms |
+| It returns, rebooted | 3.8 s, for three | 21 s | 1,061 MB | 943, 1,040 ms |
+
+So giving up a seat costs about 1.5 ms for each world, and the last goes half a second late. Taking the seats back costs three times as much, and that is what players feel.

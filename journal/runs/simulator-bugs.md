@@ -567,3 +567,19 @@ The last two seeds keep every other promise when those checks are excused.
 Giving up an absent voter's seat broke six directed scenarios and eight tests of the archive's loans. Three scenarios asked for three voters only to find the primary. One took the giving up for the repair, and now waits for three voters.
 The other two, and the eight tests, have a voter that has been away for seconds stand in for one that dies. By default it no longer can, which is the design's stated price. They now run with the seat kept, by `--drop-absent-after-ms`, and assert what they did.
 In seed 3 of `only_the_primary_can_lend`, the simulator also corrupted one of the two connected copies before the other died for good. That is two harmed copies, and the world rightly stopped, so those scenarios now deal no such fault.
+
+## A second reading of six changed checks
+
+| Change | Verdict |
+|---|---|
+| A peer's restart counts as a broken link | Too loose: a twin's start broke links that never saw it. Nodes now report every end of a link, and the check goes only by that. One that was not needed had gone unreported too (seed 91049) |
+| The poison operator waits at two seats | Stricter than before, when it gave up |
+| `is_enough_given` counts a leaver | Sound. It makes more progress owed, and accepts fewer losses |
+| `may_force` allows two seats | Too loose: any two would do. They must now be the same two nodes |
+| Only a quota excuses a player who cannot enter | Stricter than before |
+| A dead voter that holds a revision back is declared lost | Sound, since that waits until nothing else is owed in seats |
+
+The last mends of the world's clock were sound, and left two holes. The time-out for one slow calendar stepped to calendars that had never settled.
+And a calendar that was left alone, because its peers' were new and days ahead, could still step the world by up to a minute. Seed 911041 then did so, by 43 s. Both have unit tests.
+
+One gap is open. In 3 of 1,000 seeds of one scenario a check failed. In the one that we read, a guest was never let into a world at its quota. Only a player who has once been welcomed is excused for that.
