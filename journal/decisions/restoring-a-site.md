@@ -10,7 +10,7 @@ Six nodes and the command shared a busy machine. The disks and the archive were 
 |---|---|---|---|---|---|
 | 32 | 1.71 | 16 | 15.6 | 50 s | 108 s |
 | 400 | 1.28 | 16 | 50.6 | 270 s | 307 s |
-SITE2
+| 400, with one compilation | 1.28 | 32 | 28.3 | 40 s | 201 s |
 
 The first two rows come to 0.10 s for a world and 7.2 s for a GB, or 185 s for the target. That is an estimate, since 20 GB did not fit, and a real store's latency is not in it.
 The command compiled the module again for every world. It now does that once.

@@ -19,7 +19,10 @@ impl Simulation {
                 self.inflict(Fault::Stop(Ending::Crash), node, self.now() + ms(100));
             }
             let slow = voters[1];
-            self.until("a restart", |it| it.life(slow).is_some())?;
+            self.until("a restart", |it| {
+                let process = it.machines[slow.0 as usize - 1].process.as_ref();
+                process.is_some_and(|it| it.addresses().contains(&Address::Executor(world)))
+            })?;
             let starve = |it: &mut Self, starved| {
                 let process = it.machine(slow).process.as_mut().expect("it has restarted");
                 process.schedule(Address::Executor(world)).starved = starved;
