@@ -222,6 +222,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         ping_interval,
         peer_timeout: ping_interval * dice.within(3..=8) + delay * 4,
         peer_retry: dice.millis(10..=200) + delay * 2,
+        crowd_players: 2,
         disk_stall: dice.millis(100..=1000),
         node_lost: dice.millis(500..=3000),
         entry_gap: dice.micros(1..=20_000),

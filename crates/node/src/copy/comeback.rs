@@ -10,8 +10,6 @@ use crate::commit::delivery::Delivery;
 use crate::host::context::Context;
 use crate::peers::message::Message;
 
-/// One node can take in fewer than this many of `Tuning::spare_players` by itself.
-const CROWD_SPARES: usize = 512;
 /// A peer's word that it is replaying is believed for this many of `Tuning::peer_retry`.
 const BELIEVED_RETRIES: u32 = 3;
 
@@ -42,7 +40,7 @@ impl Comeback {
         let processes = &delivery.progress().processes;
         let is_played = (processes.iter()).any(|it| context.host.peers.boot(it.0) == Some(it.1));
         let players: usize = processes.iter().map(|it| it.2).sum();
-        let has_crowd = !is_played && players >= context.tuning().spare_players * CROWD_SPARES;
+        let has_crowd = !is_played && players >= context.tuning().crowd_players;
         if !is_current {
             if has_crowd && delivery.behind_since().is_some() && context.has_come(self.tell_at) {
                 self.tell_at = context.wake_after(context.tuning().peer_retry);

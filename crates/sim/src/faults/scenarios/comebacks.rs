@@ -9,8 +9,7 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// One copy is slow to replay its log. The others wait for it, but not for ever.
     pub(super) fn crowd_waits_for_a_slow_replay(&mut self) -> Checked {
-        // With this, any number of players is a crowd.
-        self.settings.tuning.spare_players = 0;
+        self.settings.tuning.crowd_players = 1;
         let world = self.play()?;
         for slow_ms in [1000, 3000, 60_000] {
             self.until_settled()?;
