@@ -45,7 +45,7 @@ impl WorldCopy {
             Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
             Message::NoCopy { has_left: false } => self.group.forget(from),
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
-            Message::ShutOut => {}
+            Message::ShutOut | Message::Relayed { .. } => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.note_forwarded(!inputs.is_empty(), context);
                 self.intake.add(inputs, checks);

@@ -22,6 +22,8 @@ pub(super) struct Channel {
     subject: Option<(WorldId, StreamId)>,
     /// Where the receiver's primary is thought to be.
     node: Option<NodeId>,
+    /// Whether that was out of reach already when a replica named it, so that parcels are relayed.
+    is_relayed: bool,
     /// What that node has said of the primary, if it is not that itself.
     redirect: Option<Redirect>,
     /// The last number of each parcel that has been sent and not settled.
@@ -190,7 +192,9 @@ impl Channel {
 
         let host = &mut *context.host;
         host.are_links_stale |= host.receivers.insert(world, now + CHANNEL_LINGER).is_none();
-        let is_reachable = self.node.is_some_and(|it| host.peers.is_up(it));
+        let is_reachable = self
+            .node
+            .is_some_and(|it| self.is_relayed || host.peers.is_up(it));
         if is_overdue || !is_reachable {
             self.is_probing |= !self.in_flight.is_empty();
             self.in_flight.clear();
@@ -201,10 +205,8 @@ impl Channel {
                 .map_or(0, |it| it + 1);
             voters.rotate_left(next);
             let named = self.redirect.take().and_then(|it| it.primary);
-            self.node = named
-                .into_iter()
-                .chain(voters)
-                .find(|&it| host.peers.is_up(it));
+            self.is_relayed = named.is_some_and(|it| !host.peers.is_up(it));
+            self.node = named.or_else(|| voters.into_iter().find(|&it| host.peers.is_up(it)));
         }
         self.node
     }

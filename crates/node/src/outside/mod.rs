@@ -5,6 +5,7 @@
 
 mod calls;
 mod channel;
+pub(crate) mod relay;
 mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -104,6 +105,9 @@ fn post((node, world): (NodeId, WorldId), mail: Mail, context: &mut Context<'_>)
     if node == context.config().node {
         let event = ReplicatorEvent::Local(world, ToReplicator::Outside(mail));
         return context.effects.push(Effect::Replicator(event));
+    }
+    if let (Mail::Input(input), false) = (&mail, context.host.peers.is_up(node)) {
+        return relay::send((node, world), input, context);
     }
     let body = crate::peers::message::Body::World(world, Message::Outside(mail));
     context.host.peers.send(node, body, context.effects);

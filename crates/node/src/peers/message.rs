@@ -221,6 +221,12 @@ pub(crate) enum Message {
     Template(Result<Vec<reprise_types::input::Action>, String>),
     /// The sender has restarted, and will serve once it has run its log.
     Replaying,
+    /// A parcel or a receipt between two nodes that cannot reach each other.
+    Relayed {
+        from: NodeId,
+        to: NodeId,
+        input: Box<reprise_actor::Proposal>,
+    },
 }
 
 impl Message {

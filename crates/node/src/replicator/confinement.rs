@@ -128,7 +128,7 @@ impl Reach {
             }
             Body::NodeReport(node_report) => Some(Body::NodeReport(node_report.without_reigns())),
             // A reader is no primary, so it speaks for no world.
-            Body::World(_, Message::Outside(_)) => None,
+            Body::World(_, Message::Outside(_) | Message::Relayed { .. }) => None,
             Body::World(_, Message::NoCopy { .. }) => Some(body),
             Body::World(WorldId::DIRECTORY, message) => {
                 let message = match message {
@@ -219,6 +219,12 @@ mod tests {
         };
 
         assert_eq!([want, fetch_entries].map(heeded), [[true, true, false]; 2]);
+        let relayed = || Message::Relayed {
+            from: NodeId(1),
+            to: NodeId(2),
+            input: Box::new(reprise_types::input::Input::Served(0).into()),
+        };
+        assert_eq!(heeded(relayed), [false; 3]);
         assert_eq!(
             heeded(|| Message::End { is_order: true }),
             [true, false, false]

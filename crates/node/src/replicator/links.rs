@@ -8,6 +8,7 @@ use reprise_types::{Moment, NodeId, WorldId, wire};
 
 use crate::host::Host;
 use crate::limits::LEAST_TURNS_PER_CALL;
+use crate::outside::relay;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
 
@@ -180,7 +181,13 @@ impl Replicator {
             }
         }
         match arrival.body.filter(|_| !self.host.has_rival) {
-            Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
+            Some(Body::World(world, message)) => {
+                if let Some((from, message)) =
+                    relay::unwrap((from, world), message, &mut self.host, effects)
+                {
+                    self.deliver(from, world, message, now, effects);
+                }
+            }
             Some(Body::AwaitStart(world)) => self.on_start_awaited(world, from, now, effects),
             Some(Body::Started(world)) => self.on_started(world, effects),
             Some(Body::NodeReport(node_report)) => {

@@ -25,6 +25,22 @@ impl Simulation {
         self.finish()
     }
 
+    /// Each world keeps its majority, so no election helps.
+    pub(super) fn trading_primaries_cannot_talk(&mut self) -> Checked {
+        let worlds = self.open_trade()?;
+        let primaries = |it: &Self| worlds.map(|world| it.leading_voter(world));
+        self.until("two primaries", |it| primaries(it) != [primaries(it)[0]; 3])?;
+        let [one, rest @ ..] = primaries(self);
+        let other = rest
+            .into_iter()
+            .find(|&it| it != one)
+            .expect("it was awaited");
+        self.sever(one, &[other]);
+        self.run_for(ms(3000))?;
+        self.mend(one, &[other]);
+        self.finish()
+    }
+
     /// What is on its way to it ends as unknown, and what is sent later comes back.
     pub(super) fn receiver_is_deleted(&mut self) -> Checked {
         // A deletion takes a few flushes, in which several messages must be bound.
