@@ -255,6 +255,7 @@ test_all() {
 
 prepare_test_tools() {
     have curl git ps || install_packages curl git procps
+    have systemd-analyze || install_packages systemd
     prepare_promtool
     prepare_clients
     prepare_s3

@@ -62,7 +62,37 @@ nothing was lost, duplicated or missed. The machine differs as well as the code,
 
 The whole scenario, five times each, is in [docs/reference/performance.md](../../docs/reference/performance.md). One fault in 55 passed the limit: 580 ms, with the primary's
 disk stalled. Its players wait 190 ms for the hand-over, and are then all sent elsewhere at once, which takes as long as after a kill. We have not
-timed the two parts apart. A node with a stalled disk can still execute what the others commit, so it could send them away gradually, as a stopping node does. That is not built.
+timed the two parts apart. A node with a stalled disk can still execute what the others commit, so it now sends them away gradually, as a stopping node does.
+
+## By stage
+
+The targets are now 150 ms after a kill, 300 ms after a pause, cut or stall, and 3 s for 11,000 players after all three
+nodes restart. **We miss them.** The benchmark splits the worst gap into leaving (until the client gives up its node),
+connecting, resuming its views, and answering. It charges a wait to the fault during which it ended.
+
+These are single runs on a shared machine, with 5,000 players and 0.1 GB. Reply p99 before any fault shows how busy it was, so
+the rows cannot be compared with each other.
+
+| Worst gap, in ms | Healthy p99 | Primary: kill | Pause | Stall | Replica: kill | Pause | Stall |
+|---|---|---|---|---|---|---|---|
+| `b8212b8a` | 6 | 249 | 415 | 726 | 565 | 277 | 132 |
+| Before the changes: leaving + connecting + the rest | 42 | 64+201+752 | 214+117+809 | 278+137+850 | 86+105+405 | 208+54+579 | 169 |
+| After them | 53 | 609 | 734 | 496 | 662 | 479 | 214 |
+
+Resuming was the largest stage. In the profile the world's thread spent 0.22 ms on a view, opening each feed twice and walking
+its plan, and the jobs 0.65 ms, 38% of it searching the history's many small segments. Two gateways were 80 to 100% busy while
+players connected. What we changed:
+
+- **A resume does less.** A query remembers what the walks found, a feed is opened once, and small segments are merged. A crowd's reloads run on the jobs' threads.
+- **A stalled primary's successor streams the log to it**, so it goes on serving while its players leave.
+- **No call waits for a timer.** Several waits were all 400 to 423 ms. From reading the code: at an election one call can overtake another, and the scheduler then dropped its repeat.
+- **A crowded world's copies come back together**, waiting 2 s at most. After a restart the first node to serve took all 11,000 players, while the others replayed for 2 to 4 s.
+
+The restart took 10.4 and 11.3 s at first, then 7.6 and 8.9 with cheaper resumes (and a leaner load generator), 7.9 with reloads on jobs, and
+4.85 with the copies together. In that run the first player was welcomed at 1.95 s and the last at 3.54, and replies were prompt again at 7.7.
+
+The clients are unchanged, and only Rust's was timed. It gives up a silent node after 200 ms, which leaves 100 for the rest. Not tried: pinging sooner,
+a backoff below its 1 s, more gateways for a burst of arrivals, and less log to replay.
 
 ## What is still in doubt
 
