@@ -10,25 +10,35 @@ impl Simulation {
     /// One copy is slow to replay its log. The others wait for it, but not for ever.
     pub(super) fn crowd_waits_for_a_slow_replay(&mut self) -> Checked {
         self.settings.tuning.crowd_players = 1;
+        // A copy that is still replaying knows of the crowd from its snapshot.
+        self.settings.tuning.snapshot_log_bytes = 1000;
         let world = self.play()?;
-        for slow_ms in [1000, 3000, 60_000] {
+        for slow_ms in [300, 700, 1200, 3000, 3000] {
             self.until_settled()?;
+            self.run_for(ms(1000))?;
             let voters = self.cast(world);
             for node in voters {
                 self.inflict(Fault::Stop(Ending::Crash), node, self.now() + ms(100));
             }
-            let slow = voters[1];
+            let executor = Address::Executor(world);
             self.until("a restart", |it| {
-                let process = it.machines[slow.0 as usize - 1].process.as_ref();
-                process.is_some_and(|it| it.addresses().contains(&Address::Executor(world)))
+                it.machines.iter().all(|machine| {
+                    (machine.process.as_ref()).is_some_and(|it| it.addresses().contains(&executor))
+                })
             })?;
-            let starve = |it: &mut Self, starved| {
-                let process = it.machine(slow).process.as_mut().expect("it has restarted");
-                process.schedule(Address::Executor(world)).starved = starved;
-            };
-            starve(self, Some((ms(300), self.now() + ms(slow_ms))));
+            // Once the snapshots are loaded, every replay takes a while, as a crowded world's does.
+            self.run_for(ms(4))?;
+            let paces = [(100, 500), (100, 500), (slow_ms, 3000)];
+            for (node, (turn, span)) in voters.into_iter().zip(paces) {
+                let until = self.now() + ms(span);
+                let process = self
+                    .machine(node)
+                    .process
+                    .as_mut()
+                    .expect("it has restarted");
+                process.schedule(executor).starved = Some((ms(turn), until));
+            }
             self.until_served(world)?;
-            starve(self, None);
         }
         self.finish()
     }
