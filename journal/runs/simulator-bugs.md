@@ -582,4 +582,9 @@ In seed 3 of `only_the_primary_can_lend`, the simulator also corrupted one of th
 The last mends of the world's clock were sound, and left two holes. The time-out for one slow calendar stepped to calendars that had never settled.
 And a calendar that was left alone, because its peers' were new and days ahead, could still step the world by up to a minute. Seed 911041 then did so, by 43 s. Both have unit tests.
 
-One gap is open. In 3 of 1,000 seeds of one scenario a check failed. In the one that we read, a guest was never let into a world at its quota. Only a player who has once been welcomed is excused for that.
+Two more failures were the simulator's.
+
+- **A world with two seats lost one for good** (seed 947095, and 129 of the club). The traces show the seats going from three to two, and one of the two then dying. The nodes rightly asked for `node lost`.
+  The simulated operator gave it only if two named voters were left, though any learner can be the second disk. It now gives it, and seed 947095 ends with every debt paid. The storm and the deadline are unchanged.
+  `one_of_two_voters_dies` plays the story of seed 129.
+- **A guest was never let into a world at its quota** (3 of 1,000 seeds of one scenario). The model agreed with each refusal, but the excuse waited for a disconnection, which a client reports only after a welcome. It now goes by the refusal too.

@@ -179,7 +179,7 @@ impl Simulation {
         };
         let (player, opened_at) = (socket.player, socket.opened_at);
 
-        let mut rest = &frame[..];
+        let (mut rest, mut refusal) = (&frame[..], None);
         while !rest.is_empty() {
             let message = wire::take(&mut rest).map_err(|problem| {
                 Promise::NoBreakdown.broken(format!("node {node} sends a bad frame: {problem}"))
@@ -199,11 +199,17 @@ impl Simulation {
                     matches!(message, ServerMessage::Reply { .. }),
                 )?;
             }
+            if let ServerMessage::Closing(error) = message {
+                refusal = Some(error);
+            }
         }
 
         self.back_up_if_unread(connection);
         let frame = frame.into();
         self.pass_to_player(connection, |socket| PlayerEvent::Frame(socket, frame));
+        if let Some(error) = refusal {
+            self.mind_first_refusal(player, &error);
+        }
         Ok(())
     }
 

@@ -257,9 +257,17 @@ impl Simulation {
 
     /// The one machine that is gone, and that a world could do without if it were declared lost.
     pub(super) fn culprit(&self, world: WorldId, sound: &[NodeId]) -> Option<NodeId> {
-        let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
-        gone.find(|&&it| self.checker.ledger.is_enough_without(world, sound, it))
-            .copied()
+        let ledger = &self.checker.ledger;
+        let gone = || {
+            self.fleet
+                .lost
+                .iter()
+                .chain(self.ailing_machines())
+                .copied()
+        };
+        gone()
+            .find(|&it| ledger.is_enough_without(world, sound, it))
+            .or_else(|| gone().find(|&it| ledger.is_enough_with_a_joiner(world, sound, it)))
     }
 
     pub(crate) fn declare_lost(&mut self, node: NodeId) {

@@ -39,7 +39,7 @@ impl Ledger {
     /// Whether these machines are enough for a world: a majority of its seated lives, or some life of
     /// every seated name.
     pub(crate) fn is_enough(&self, world: WorldId, machines: &[NodeId]) -> bool {
-        self.is_enough_given(world, machines, &WriteOffs::default())
+        self.is_enough_given(world, machines, &WriteOffs::default(), 2)
     }
 
     /// Whether they are once another has been declared lost.
@@ -49,15 +49,27 @@ impl Ledger {
         machines: &[NodeId],
         gone: NodeId,
     ) -> bool {
-        let disks = self.disks_of(gone).collect();
-        self.is_enough_given(
-            world,
-            machines,
-            &WriteOffs {
-                disks,
-                ..WriteOffs::default()
-            },
-        )
+        self.is_enough_given(world, machines, &self.write_off(gone), 2)
+    }
+
+    /// Whether they are once one of a world's two voters has been declared lost. The other has every entry, and any
+    /// other machine can be its second disk.
+    pub(crate) fn is_enough_with_a_joiner(
+        &self,
+        world: WorldId,
+        machines: &[NodeId],
+        gone: NodeId,
+    ) -> bool {
+        self.has_committed(world)
+            && machines.len() >= 2
+            && self.is_enough_given(world, machines, &self.write_off(gone), 1)
+    }
+
+    fn write_off(&self, gone: NodeId) -> WriteOffs {
+        WriteOffs {
+            disks: self.disks_of(gone).collect(),
+            ..WriteOffs::default()
+        }
     }
 
     /// An operator says that a machine is gone for good.
@@ -119,7 +131,13 @@ impl Ledger {
     }
 
     /// A change has ended for these machines only once one of them knows that it has.
-    fn is_enough_given(&self, world: WorldId, machines: &[NodeId], lost: &WriteOffs) -> bool {
+    fn is_enough_given(
+        &self,
+        world: WorldId,
+        machines: &[NodeId],
+        lost: &WriteOffs,
+        least_named: usize,
+    ) -> bool {
         let Some(group) = self.groups.get(&world).filter(|it| !it.is_deleted) else {
             return !self.is_forfeit(world);
         };
@@ -136,8 +154,8 @@ impl Ledger {
         let possible = Vec::from_iter(committed.chain(group.open().filter(is_held)));
         // A voter that is on its way out still has its copy, and so can be the second disk.
         let is_named = |life: &&VoterId| possible.iter().any(|it| it.names(life.node));
-        let has_two = lives.iter().filter(is_named).count() >= 2;
-        (possible.iter()).all(|it| (has_two || is_lone(it)) && is_quorum(it, &lives, lost))
+        let has_disks = lives.iter().filter(is_named).count() >= least_named;
+        (possible.iter()).all(|it| (has_disks || is_lone(it)) && is_quorum(it, &lives, lost))
     }
 
     fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, DiskId)> {
