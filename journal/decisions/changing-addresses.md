@@ -14,6 +14,9 @@ A founder knows that it has moved from a file with its first address. With an em
 When all five took each other's addresses at once, the two that had joined knew no good address, and no one knew theirs. Such a node now asks at its `--join` URL after five seconds,
 as a retired one does. If that is gone too, no message can pass, as in [K20](../bugs/fleet/K20-a-retired-node-never-exits.md).
 
+A second reader found one more case, in 1 of 1,000 seeds. A voter moved just before it would have heard of the primary's move, so it reached every node but the primary, and never learned the rest.
+A node that has moved now asks its peers for the voters' addresses while one is out of reach (`two_voters_move_unawares`).
+
 ## The shipped files
 
 The scenes read the unit and the manifests, and give each node only the folders that those name, a read-only root and no capabilities. They do not run systemd or Kubernetes.

@@ -22,11 +22,18 @@ pub(crate) struct Calls {
 }
 
 /// Where else to dial a peer. Two nodes that have both moved cannot tell which of each other's addresses is the newest.
-fn alternatives(node: NodeId, host: &Host) -> impl Iterator<Item = (NodeId, String)> {
+fn alternatives(
+    node: NodeId,
+    told: Option<String>,
+    host: &Host,
+) -> impl Iterator<Item = (NodeId, String)> {
     let config = &host.process.config;
     let listed = directory::node(host.directory.tables(), node).map(|it| it.peer);
     let contact = config.contacts.iter().rfind(|it| it.id == node);
-    let peers = listed.into_iter().chain(contact.map(|it| it.peer.clone()));
+    let peers = listed
+        .into_iter()
+        .chain(told)
+        .chain(contact.map(|it| it.peer.clone()));
     peers
         .filter(|_| config.peer_address.is_some())
         .map(move |it| (node, it))
@@ -103,13 +110,22 @@ impl Replicator {
             let folder = self.host.process.folder.clone();
             (self.address_file).save(others.filter_map(address).collect(), folder, effects);
         }
-        let addresses =
-            linked.flat_map(|it| address(it).into_iter().chain(alternatives(it, &self.host)));
+        let others = |it| alternatives(it, self.told_addresses.get(&it).cloned(), &self.host);
+        let addresses = linked.flat_map(|it| address(it).into_iter().chain(others(it)));
         let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
             effects.push(Effect::Dial(addresses));
         }
+    }
+
+    /// A voter that is out of reach of a node that has moved may have moved too, and then neither can dial the other.
+    pub(super) fn needs_addresses(&self) -> bool {
+        let config = &self.host.process.config;
+        let is_away = |it| it != config.node && !self.host.peers.is_up(it);
+        self.lacks_addresses
+            || config.peer_address.is_some()
+                && self.directory_copy().configuration().nodes().any(is_away)
     }
 
     /// A retired node may know of no one who is left, so the directory's voters call one after another.
@@ -195,8 +211,10 @@ impl Replicator {
                     .on_node_report(from, node_report, &self.host, now.steady)
             }
             Some(Body::Addresses(addresses)) => {
-                self.told_addresses.extend(addresses);
-                self.host.are_links_stale = true;
+                for (node, address) in addresses {
+                    let earlier = self.told_addresses.insert(node, address.clone());
+                    self.host.are_links_stale |= earlier != Some(address);
+                }
             }
             Some(Body::Ping(ping)) => {
                 self.review_claim(from, &ping, effects);

@@ -169,7 +169,7 @@ impl Actor for Replicator {
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
             votes_in_directory,
-            lacks_addresses: self.lacks_addresses,
+            lacks_addresses: self.needs_addresses(),
             revision: config.machine.revision,
             fleet_revision: self.fleet_revision,
             earlier_cluster: self.earlier_cluster(),

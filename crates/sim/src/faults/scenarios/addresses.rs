@@ -1,9 +1,13 @@
 //! Scenarios in which nodes change their addresses.
 
 use reprise_directory as directory;
+use reprise_types::WorldId;
 
 use super::script::ms;
 use crate::checks::Checked;
+use crate::cluster::Ending;
+use crate::faults::Fault;
+use crate::faults::lasting::NEVER;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -19,6 +23,35 @@ impl Simulation {
             self.until_settled()?;
             self.until_served(world)?;
         }
+        self.finish()
+    }
+
+    /// Two voters move while each is cut off from the other's news. The third must tell them where to dial.
+    pub(super) fn two_voters_move_unawares(&mut self) -> Checked {
+        self.keep_absent_voters();
+        self.play()?;
+        let [_, early, late] = self.cast(WorldId::DIRECTORY);
+        self.inflict(Fault::Stop(Ending::Crash), late, NEVER);
+        self.inflict(Fault::Stop(Ending::Crash), early, self.now() + ms(100));
+        self.machine(early).address = Some("elsewhere".into());
+        self.until("the new address to be listed", |it| {
+            directory::node(it.directory(), early).is_some_and(|row| it.is_at(early, &row.peer))
+        })?;
+        for _ in 0..8 {
+            let primary = self.leading_voter(WorldId::DIRECTORY);
+            if primary != early {
+                self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(300));
+                self.run_for(ms(1000))?;
+            }
+        }
+
+        self.machine(late).address = Some("far away".into());
+        self.switch_on(late)?;
+        self.until("the two to meet", |it| {
+            it.machines[late.0 as usize - 1]
+                .reaches
+                .contains(&early.to_string())
+        })?;
         self.finish()
     }
 }
