@@ -231,7 +231,10 @@ impl Replicator {
         let (directory, config) = (&self.host.directory, &self.host.process.config);
         let voters = self.directory_copy().configuration().nodes();
         let members = voters.filter_map(|node| directory.member(node, config));
-        let addresses = Body::Addresses(members.map(|it| (it.id, it.peer)).collect());
+        // A founder's own `--member` says nothing of a move.
+        let listed = |node| directory::node(directory.tables(), node).map(|it| it.peer);
+        let addresses = members.map(|it| (it.id, listed(it.id).unwrap_or(it.peer)));
+        let addresses = Body::Addresses(addresses.collect());
         self.host.peers.send(peer, addresses, effects);
     }
 
