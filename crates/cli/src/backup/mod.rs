@@ -2,7 +2,8 @@
 
 mod attempt;
 mod list;
-mod outbox;
+pub(crate) mod outbox;
+pub(crate) mod peers;
 mod restore;
 mod rewind;
 mod site;
