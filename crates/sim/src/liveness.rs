@@ -246,7 +246,9 @@ impl Simulation {
             let voters = Vec::from_iter(voters);
             let counts = Vec::from_iter(voters.iter().map(|&node| self.players_at(node, realm)));
             let (name, total) = (&self.checker.histories[realm].name, counts.iter().sum());
-            if let Some(primary) = self.gatherer(world).filter(|_| total <= self.settings.tuning.gathered_players) {
+            // Whether a world is small enough to gather depends on all its players, even those at an unsound node.
+            let size: usize = self.settings.node_ids().map(|node| self.players_at(node, realm)).sum();
+            if let Some(primary) = self.gatherer(world).filter(|_| size <= self.settings.tuning.gathered_players) {
                 return (voters.contains(&primary) && self.players_at(primary, realm) < total)
                     .then(|| format!("the voters of {name} have {counts:?} players, and node {primary} should have all"));
             }
