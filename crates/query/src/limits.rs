@@ -18,8 +18,7 @@ pub const MAX_JOINED_TABLES: usize = 4;
 pub const MAX_SUBQUERIES: usize = 8;
 /// Different values that a subquery may find, and the highest `LIMIT` of a subquery or a live query.
 pub const MAX_FOUND_VALUES: usize = 1024;
-/// Bytes in a pattern for `LIKE`. Matching needs a bit for each, and one more.
-pub const MAX_PATTERN_BYTES: usize = u128::BITS as usize - 1;
+pub use reprise_types::pattern::MAX_PATTERN_BYTES;
 
 /// The memory of a query's plan, with the rules of its tables and the types of its result.
 pub const MAX_PLAN_BYTES: usize = 8 << 20;
@@ -183,6 +182,8 @@ pub(crate) const SPARE_HISTORY_DIVISOR: usize = 5;
 pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
 /// A segment with this many ends early if a resume is reading it.
 pub(crate) const MIN_SEGMENT_CHANGES: usize = 256;
+/// Such segments are merged again, up to this many. Resumes wait while the result is indexed.
+pub(crate) const MAX_MERGED_SEGMENT_CHANGES: usize = 4 << 10;
 /// A segment holds about this fraction of a history's bytes at most.
 pub(crate) const SEGMENTS_PER_HISTORY: usize = 16;
 /// It goes by what the history holds now, but may always have this many.

@@ -102,6 +102,9 @@ pub(crate) const FORWARD_REVIEW: Duration = Duration::from_secs(1);
 pub(crate) const OTHER_VERSION_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a trusted proxy's. A load balancer gives stray errors unless it is the one that closes idle
+/// connections, and the most patient keep them for ten minutes.
+pub(crate) const PROXY_IDLE_TIMEOUT: Duration = Duration::from_mins(11);
 /// How far a request's body may fall behind the slowest pace, which is half of 500 kbit/s.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const SLOWEST_BODY_BYTES_PER_SECOND: u32 = 32_000;
@@ -157,6 +160,11 @@ pub(crate) const MAX_POSTGRES_PORTALS: usize = 4;
 /// The settings of one PostgreSQL connection, and the name and value of each.
 pub(crate) const MAX_POSTGRES_SETTINGS: usize = 64;
 pub(crate) const MAX_POSTGRES_SETTING_BYTES: usize = 1 << 10;
+pub(crate) const MAX_POSTGRES_SAVEPOINTS: usize = 16;
+/// A query of the catalog, without its commas. That bounds how deep its syntax is, and so the stack that it needs.
+pub(crate) const MAX_CATALOG_TOKENS: usize = 4096;
+pub(crate) const CATALOG_STACK_BYTES: usize = 64 << 20;
+pub(crate) const MAX_CATALOG_STEPS: usize = 8 << 20;
 pub(crate) const POSTGRES_IDLE_TIMEOUT: Duration = Duration::from_mins(30);
 pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -254,6 +262,12 @@ pub(crate) const COMPILE_MEMORY_BYTES: u64 = 1 << 30;
 pub(crate) const COMPILE_MEMORY_PER_BYTE: u64 = 192;
 /// What they may make of it.
 pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 256 << 20;
+/// The machine code of a module of this size is kept on disk.
+pub(crate) const LEAST_CACHED_MODULE_BYTES: usize = 512 << 10;
+/// The most machine code that is kept there...
+pub(crate) const CODE_CACHE_BYTES: u64 = 1 << 30;
+/// ...or one part in this many of the disk's free space, if that is less.
+pub(crate) const CODE_CACHE_DISK_DIVISOR: u64 = 16;
 /// How far they stand back for the node's own threads.
 pub(crate) const COMPILER_NICENESS: i32 = 5;
 /// A module that is in a log gets this many times the time and the memory.

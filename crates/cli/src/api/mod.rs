@@ -139,7 +139,7 @@ impl Request {
         Self { timeout, ..self }
     }
 
-    /// Its body is a module, which the node must compile before it answers.
+    /// Its body may be a module, which the node must compile before it answers.
     pub(crate) fn with_time_to_compile(mut self) -> Self {
         self.timeout += reprise_types::limits::time_to_compile(self.body.len());
         self
@@ -205,6 +205,11 @@ impl Refusal {
     /// Puts these words before its message, where `--json` shows them too.
     pub(crate) fn after(self, words: &str) -> Self {
         let message = format!("{words}: {}", self.message);
+        Self { message, ..self }
+    }
+
+    pub(crate) fn reworded(self, reword: impl FnOnce(&str) -> String) -> Self {
+        let message = reword(&self.message);
         Self { message, ..self }
     }
 

@@ -4,6 +4,7 @@
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
 mod accepted_losses;
+mod analysts;
 mod archive_loans;
 mod archive_losses;
 mod archiving;
@@ -30,6 +31,7 @@ mod fleet;
 mod folders;
 mod forgetting;
 mod foundings;
+mod full_disks;
 mod histories;
 mod identities;
 mod imports;

@@ -13,7 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::anchor::{Anchor, Mark, Shape};
 use super::step::Step;
 use crate::Budget;
-use crate::limits::{LEAST_SHARED_BYTES, MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
+use crate::limits::{
+    LEAST_SHARED_BYTES, MAX_MERGED_SEGMENT_CHANGES, MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES,
+};
 use crate::plan::{Filter, RowRef};
 
 /// Only a job that is vital to the world reads a segment, so its copy is rebuilt after this panic.
@@ -171,6 +173,28 @@ impl Segment {
             && self.bytes.len() + step.key.len() + before + after <= self.max_bytes
     }
 
+    /// Whether it is worth merging with the next.
+    pub(super) fn may_take(&self, next: &Self, max_bytes: usize) -> bool {
+        !self.is_closed
+            && !next.is_closed
+            && self.len() < 2 * next.len()
+            && self.len() + next.len() <= MAX_MERGED_SEGMENT_CHANGES
+            && self.bytes.len() + next.bytes.len() <= max_bytes
+    }
+
+    pub(super) fn followed_by(&self, next: &Self) -> Self {
+        let moved = next.entries.iter().map(|entry| Entry {
+            bounds: entry.bounds.map(|it| it + self.bytes.len() as u32),
+            ..*entry
+        });
+        Self {
+            entries: self.entries.iter().cloned().chain(moved).collect(),
+            bytes: [&self.bytes[..], &next.bytes].concat(),
+            last_position: next.last_position,
+            ..Self::default()
+        }
+    }
+
     /// Makes it full, and gives back its spare room.
     pub(super) fn close(&mut self) {
         self.is_closed = true;
@@ -211,7 +235,10 @@ impl Segment {
         budget: &mut Budget,
         mut found: impl FnMut(u32),
     ) -> Result<(), Error> {
-        let first = self.entries.partition_point(|entry| entry.time <= from) as u32;
+        let first = match self.entries.first().is_some_and(|entry| entry.time <= from) {
+            true => self.entries.partition_point(|entry| entry.time <= from) as u32,
+            false => 0,
+        };
         let mut since = first..self.entries.len() as u32;
         let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape, among).is_some();
         let anchors = anchors.filter(|it| it.len() < since.len() && it.iter().all(is_indexed));
