@@ -53,7 +53,30 @@ Five fleets of 4 nodes, 68 worlds and `--players 170` ran side by side on that m
 | A pass each 2 ms, not 1 | 2.60 | 2.02 |
 | Huge pages where the heap is dense | 2.54 | 2.40 |
 
-QUIET
+The changes within a row were not told apart. Shards now split at 80%, and make a pass each 1.5 ms.
+Two runs of `busy-world --players 3000 --gb 0.1`, each beside the old code, took 3.75 and 3.69 cores against 3.85 and 3.86, and 10.2 and 11.3 µs of the thread against 10.3 and 10.5.
+
+## On a machine that ran nothing else
+
+One run each, of the patch's code, built by `./x build`. No answer was wrong. The rows with small pages have the settings that shipped.
+
+| | Stolen, % | Cores | GB | Reply p50; p99; the worst world's | Watchers' p99 | Misses; in the repair | Gap, ms | Repair's p99 |
+|---|---|---|---|---|---|---|---|---|
+| Half, small pages (a grace of 30 s) | 0.03 | 8.9 | 5.8 | 8.1; 12.2; 21.2 | 27.7 | 0; 0 | 325 | 35 |
+| Half, dense heap | 1.88 | 9.3 | 6.7 | 8.5; 13.5; 14.9 | 28.7 | 0; 0 | 296 | 59 |
+| Whole, small pages | 0.08 | 19.8 | 11.6 | 16.0; 40; 51 | 60 | 0; 0 | 2,146 | 442 |
+| Whole, dense heap, under `perf` | 0.04 | 18.2 | 13.4 | 14.3; 57; 68 | 78 | 0; 0 | 1,001 | 221 |
+| Half, flipping switches | 8.87 | 12.0 | 7.0 | 12.0; 38; 48 | 56 | 0; 0 | 386 | 56 |
+| Whole, dense heap, flipping switches | 7.93 | 18.7 | 15.6 | 33.7; over 1% missed | | 16,156; 46,110 | Over 5,000 | |
+
+The stolen time voids the comparison of switches. Its cheapest phase with small pages, 9.2 cores between 10.8 and 11.8, had each shard pinned to a core, which is worth trying again.
+One pass for each flush was never clearly cheaper than a timer of 2 ms, and was dropped. So was the dense heap, whose gain is unproven: it costs a sixth more memory, and 3 cores for 8 s as it begins.
+
+**A repair hurts twice.** For each 300 ms after the loss, the whole fleet's p99 was 322, 64, 34, 36, 38, 31, 30, 43, 579, 1,703, 1,535 and 1,195 ms. The first is the election.
+The second comes as the new copies are made, on a machine that is already full. We had guessed that the election was all of it. That stretch was not profiled, and no remedy was tried.
+
+**An idle copy's time is not measured well.** `b8212b8a` gave 0.021% of a core here, and the patch 0.12% with time stolen, where earlier runs had 0.023 to 0.09. It is the difference of two readings of about 70%, over 150 copies.
+Nine tenths of an idle fleet's time was on the replicators' threads, which each peer's ping woke. Nodes now ping at the same moments. Twelve woke under 3,000 times a second, where on the busy machine they had 6,200.
 
 ## What was not built
 

@@ -20,8 +20,9 @@ Half a fleet had 9.5 GB resident for 1.7 GB of rows. The floor is the rows and 6
   Now a small history has segments of at most 64 KiB, a replaced row is kept as its difference from the next, and a node that batches keeps an eighth of the world's weight beyond the last 3 s.
   The three were measured only together. The price is that a client who is away for longer is sooner sent its rows again.
 - **Room for changes** is freed after a large transaction, and not merely cut down.
-- **A dense heap.** A node that batches makes huge pages of the stretches that are nearly full, and gives memory back each 20 s. Huge pages everywhere took the half fleet from 9.4 GB to 14.4.
-  [The account](fleet-account.md) has what it gains and costs.
+
+Half a fleet now has 5.8 GB, and the whole 11.6, against a target of 8. Huge pages everywhere took the half from 9.4 GB to 14.4.
+A *dense* heap, which makes huge pages of only the stretches that are nearly full, was built and [dropped](fleet-account.md).
 
 One test of the history had passed only because the history that it compares with wasted half its room. Unfilled room now comes out of the spare part, which is the rule that the test states.
 
