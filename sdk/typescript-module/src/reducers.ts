@@ -141,16 +141,30 @@ export function timer<Row>(
   return declare(options.background ? "background" : "timer", run, rest);
 }
 
+export interface MigrationOptions<Old extends Fields> {
+  /** The old columns whose values go into others of the new row. They may be dropped without `--destroy`. */
+  consumes?: readonly NoInfer<keyof Old & string>[];
+}
+
 /** Converts each row of a world whose table has exactly the `old` columns. It sees nothing else. */
 export function migration<Row, Old extends Fields>(
   table: AnyTable<Row>,
   old: Old,
   convert: (old: Values<Old>) => NoInfer<Row>,
+  options: MigrationOptions<Old> = {},
 ): Reducer<Values<Old>, Row> {
-  checkDeclaration("a migration", {}, []);
+  checkDeclaration("a migration", options, ["consumes"]);
   checkFunction(convert);
+  const { consumes = [] } = options;
+  const words = String(convert).split(/\W+/);
+  const unread = consumes.find((name) => !Object.hasOwn(old, name) || !words.includes(name));
+  if (unread !== undefined) {
+    throw new TypeError(
+      `the migration \`consumes\` \`${unread}\`, but its function reads no such column`,
+    );
+  }
   const declaration = declarationOf(table);
-  const rest = { args: t.struct(old), returns: declaration.row, table: declaration };
+  const rest = { args: t.struct(old), returns: declaration.row, table: declaration, consumes };
   return declare("migration", (_: Tx, row: Values<Old>) => convert(row), rest);
 }
 
@@ -175,11 +189,20 @@ export function declare<Args, Result>(
   rest: Partial<ReducerDeclaration>,
 ): Reducer<Args, Result> {
   checkFunction(run);
-  const { args = t.unit, returns = t.unit, budgetUs, table } = rest;
+  const { args = t.unit, returns = t.unit, budgetUs, table, consumes = [] } = rest;
   if (budgetUs !== undefined && budgetUs !== budgetUs >>> 0) {
     throw new RangeError("`budgetUs` must be a whole number of microseconds");
   }
-  const declaration = { trigger, run, args, returns, budgetUs, table, origin: new Error() };
+  const declaration = {
+    trigger,
+    run,
+    args,
+    returns,
+    budgetUs,
+    table,
+    consumes,
+    origin: new Error(),
+  };
   const declared = { declaration, run: run as Reducer<Args, Result>["run"] };
   registry.reducers.push(declared);
   return declared;

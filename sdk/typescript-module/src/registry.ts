@@ -41,6 +41,8 @@ export interface ReducerDeclaration {
   budgetUs: number | undefined;
   /** The table whose row a timer or a migration takes. */
   table: TableDeclaration | undefined;
+  /** The old columns that a migration carries into its new row, so that dropping them destroys nothing. */
+  consumes: readonly string[];
   /** It was made where the reducer was, so that a problem that is found later can name that line. */
   origin: Error;
 }

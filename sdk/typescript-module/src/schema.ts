@@ -52,8 +52,7 @@ export function describe(tables: TableDeclaration[], reducers: NamedReducer[]): 
   out.list(tables, (table) => writeTable(out, table, reducers));
   out.list(reducers, (reducer) => writeReducer(out, reducer));
   out.list(tables, (table) => writeHeritage(out, table));
-  // No migration function says which columns it reads.
-  out.list(tables, () => out.number(0));
+  out.list(tables, (table) => writeConsumed(out, table, reducers));
   writeVocabulary(out, tables, reducers);
   return new Uint8Array(out.bytes);
 }
@@ -162,6 +161,17 @@ function writeReducer(out: Writer, reducer: NamedReducer): void {
   writeFields(out, table ? [[table.name, args]] : fieldsOf(args));
   writeType(out, returns);
   out.option(budgetUs, (it) => out.number(it));
+}
+
+function writeConsumed(out: Writer, table: TableDeclaration, reducers: NamedReducer[]): void {
+  const migrations = reducers.filter((it) => it.table === table);
+  const pairs = migrations.flatMap(({ name, consumes }) =>
+    consumes.map((column) => ({ name, column })),
+  );
+  out.list(pairs, ({ name, column }) => {
+    out.text(name);
+    out.text(column);
+  });
 }
 
 function writeHeritage(out: Writer, { name, was, row }: TableDeclaration): void {

@@ -9,7 +9,7 @@ import type { Socket } from "node:net";
 import { resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { fromJson, toJson } from "./json.js";
-import type { Reducer } from "./reducers.js";
+import type { Account, Reducer } from "./reducers.js";
 import type { AnyTable, Event } from "./tables.js";
 import type { Duration, Identity, Timestamp } from "./types.js";
 
@@ -180,6 +180,14 @@ export class TestWorld {
   /** Connects a player, or throws if the module turns them away. Their calls are then made in that session. */
   async connect(player: Identity): Promise<void> {
     await this.ask("connect", { player });
+  }
+
+  /** Has `onConnect` see this account for a player from now on. Without one, it sees a guest. */
+  async signIn(
+    player: Identity,
+    account: Pick<Account, "issuer" | "subject"> & Partial<Account>,
+  ): Promise<void> {
+    await this.ask("sign_in", { player, account: { claims: [], guest: null, ...account } });
   }
 
   /** Disconnects a connected player for good. */

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use reprise_testing::TestWorld;
-use reprise_types::{Bytes, Data, Identity, Malformed, Reader, TableId, Type, json};
+use reprise_types::{Account, Bytes, Data, Identity, Malformed, Reader, TableId, Type, json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -38,6 +38,10 @@ enum Action {
     Call(Call),
     Connect {
         player: String,
+    },
+    SignIn {
+        player: String,
+        account: Value,
     },
     Disconnect {
         player: String,
@@ -131,6 +135,9 @@ impl Server {
                 json!(upgraded.map_err(anyhow::Error::msg)?)
             }
             Action::Connect { player } => json!(world.connect(identity(&player)?)?),
+            Action::SignIn { player, account } => {
+                json!(world.sign_in(identity(&player)?, read_account(&account)?))
+            }
             Action::Disconnect { player } => json!(world.disconnect(identity(&player)?)),
             Action::IsConnected { player } => json!(world.is_connected(identity(&player)?)),
             Action::Wait { micros } => json!(world.wait(Duration::from_micros(micros))),
@@ -217,6 +224,13 @@ impl Data for Packed {
 fn identity(digits: &str) -> Result<Identity> {
     let number = u128::from_str_radix(digits, 16).map(Identity);
     number.with_context(|| format!("`{digits}` is not an identity; make one with `testPlayer`"))
+}
+
+fn read_account(account: &Value) -> Result<Account> {
+    let (ty, mut packed) = (Account::ty(), Vec::new());
+    let value = json::to_value(&ty, account).map_err(anyhow::Error::msg)?;
+    value.pack(&ty, &mut packed)?;
+    Ok(Account::from_packed(&packed)?)
 }
 
 fn find_table(world: &TestWorld, name: &str) -> Result<(TableId, Type)> {

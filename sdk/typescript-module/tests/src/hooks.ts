@@ -23,7 +23,10 @@ export const shouts = event("shout", { columns: { text: t.string }, public: true
 
 export const init = onInit((tx) => notes.insert({ owner: tx.caller, text: "init" }));
 export const arrive = onConnect(
-  (tx, { account }) => ensure(account === null && !bans.get(tx.caller), "you are banned"),
+  (tx, { account }) => {
+    ensure(!bans.get(tx.caller), "you are banned");
+    if (account) console.log(account);
+  },
   { account: true },
 );
 export const leave = onDisconnect((tx) => notes.insert({ owner: tx.caller, text: "left" }));

@@ -20,6 +20,30 @@ test("hooks run as a world begins and as players come and go", async () => {
   await assert.rejects(world.connect(ANN), /you are banned/);
 });
 
+test("`onConnect` sees the account of a player who has signed in", async () => {
+  const world = await TestWorld.start(game);
+  const claims = [{ name: "tier", value: "gold" }];
+  await world.signIn(ANN, { issuer: "steam", subject: "76", claims, guest: BOB });
+
+  await world.connect(ANN);
+
+  const seen = `{ issuer: "steam", subject: "76", claims: [{ name: "tier", value: "gold" }], guest: "${BOB}" }`;
+  assert.equal((await world.logs())[0]?.message, seen);
+  await world.connect(BOB);
+  assert.deepEqual(await world.logs(), []);
+});
+
+test("a typed refusal reaches the caller as its variant's name", async () => {
+  const world = await TestWorld.start(game);
+
+  const { kind, message } = await world.fail(ANN, game.knock, {
+    plain: { times: 1 },
+    manner: "soft",
+  });
+
+  assert.deepEqual([kind, message], ["Error", "Locked"]);
+});
+
 test("an invariant that does not hold fails the check", async () => {
   const world = await TestWorld.start(game);
   await world.checkInvariants();

@@ -74,9 +74,8 @@ test("an upgrade renames, fills and converts columns", async () => {
       const columns = { id: t.u8, left: t.u8.was("ore"), name: t.string.default("old") };
       const vein = table("vein", { columns, key: "id", was: "seam" });
       const bag = table("bag", { columns: { id: t.u8, grams: t.u32 }, key: "id" });
-      export const weigh = migration(bag, { id: t.u8, kilos: t.u8 }, ({ id, kilos }) => ({ id, grams: kilos * 1000 }));
+      export const weigh = migration(bag, { id: t.u8, kilos: t.u8 }, ({ id, kilos }) => ({ id, grams: kilos * 1000 }), { consumes: ["kilos"] });
       export const more = onUpgrade(() => bag.insert({ id: 2, grams: vein.count() }));`),
-    ["bag.kilos"],
   );
 
   const veins = table("vein", { columns: { id: t.u8, left: t.u8, name: t.string }, key: "id" });
@@ -86,6 +85,21 @@ test("an upgrade renames, fills and converts columns", async () => {
     { id: 1, grams: 3000 },
     { id: 2, grams: 1 },
   ]);
+});
+
+test("a column that a migration does not say it consumes is dropped only with consent", async () => {
+  const bag = (columns: string) => `const bag = table("bag", { columns: ${columns}, key: "id" });`;
+  const world = await TestWorld.start({}, project(bag("{ id: t.u8, kilos: t.u8 }")));
+  const forgetting = (options: string) =>
+    project(`${bag("{ id: t.u8, grams: t.u32 }")}
+      export const weigh = migration(bag, { id: t.u8, kilos: t.u8 }, ({ id }) => ({ id, grams: 0 }), ${options});`);
+
+  await assert.rejects(world.upgrade({}, forgetting("{}")), /bag.kilos/);
+  await assert.rejects(
+    world.upgrade({}, forgetting('{ consumes: ["kilos"] }')),
+    /reads no such column, at src\/index.ts:3/,
+  );
+  await world.upgrade({}, forgetting("{}"), ["bag.kilos"]);
 });
 
 test("an upgrade is refused if its migration takes other columns than the world has", async () => {
