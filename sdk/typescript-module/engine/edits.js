@@ -36,11 +36,13 @@ function replaceBody(source, name, body) {
 
 const CALL_OPCODES = `
         CASE(OP_call0): CASE(OP_call1): CASE(OP_call2): CASE(OP_call3):
+            if (b->steps) { pc--; goto hand_over; }
             call_argc = opcode - OP_call0;
             opcode = OP_call;
             goto call;
         CASE(OP_call): CASE(OP_tail_call): CASE(OP_call_constructor):
         CASE(OP_call_method): CASE(OP_tail_call_method):
+            if (b->steps && opcode != OP_call_constructor) { pc--; goto hand_over; }
             call_argc = get_u16(pc);
             pc += 2;
         call:
@@ -48,6 +50,25 @@ const CALL_OPCODES = `
             /* leaves */
             activation->call_argc = call_argc;
             goto leave;
+`;
+
+// The frame learns where a jump lands, so that a loop which is stopped can be named.
+const JUMP_OPCODES = `
+        CASE(OP_goto): pc += get_i32(pc); goto landed;
+        CASE(OP_goto16): pc += get_i16(pc); goto landed;
+        CASE(OP_goto8): pc += get_i8(pc);
+        landed:
+            sf->cur_pc = pc + 1;
+            if (b->steps) goto hand_over;
+            BREAK;
+`;
+
+const RUN_STEPS = `
+    if (b->steps && !throws) {
+        opcode = run_steps(b, sf, var_refs, &pc, &sp, &ret_val);
+        if (likely(opcode == RAN_TO_RETURN)) goto done;
+        throws = opcode == RAN_TO_THROW;
+    }
 `;
 
 const LEAF_CALL = `
@@ -83,12 +104,14 @@ function splitInterpreter(source) {
 
   let loop = source.slice(loopStart, loopEnd);
   loop = replaceUpTo(loop, "        CASE(OP_call0):", "        CASE(OP_array_from):", CALL_OPCODES);
+  loop = replaceUpTo(loop, "        CASE(OP_goto):", "        CASE(OP_if_true):", JUMP_OPCODES);
   const parameters = /(?<![\w>.])(caller_ctx|func_obj|this_obj|new_target|argc|argv)\b/g;
   loop = loop.replace(parameters, "activation->$1");
   loop = replace(loop, "= p->u.func.home", "= JS_VALUE_GET_OBJ(sf->cur_func)->u.func.home");
 
   return `${source.slice(0, start)}
 #include "interpreter.c"
+#include "step_runner.c"
 ${macros}
 static no_inline int run_bytecode(Activation *activation) {
     JSStackFrame *sf = activation->frame;
@@ -103,6 +126,8 @@ static no_inline int run_bytecode(Activation *activation) {
     if (activation->throws) goto exception;
 ${loop}
     opcode = RAN_TO_THROW; goto leave;
+ hand_over:
+    opcode = RAN_TO_HANDOVER; goto leave;
  done_generator:
     opcode = RAN_TO_YIELD; activation->result = ret_val; goto leave;
  done:
@@ -113,6 +138,7 @@ ${loop}
 #undef stack_buf
 }
 ${entry} restart:;
+    /* steps */
     Activation activation;
     activation.caller_ctx = caller_ctx; activation.func_obj = func_obj;
     activation.this_obj = this_obj; activation.new_target = new_target;
@@ -122,6 +148,7 @@ ${entry} restart:;
     sp = activation.sp; pc = activation.pc; ret_val = activation.result;
     if (opcode == RAN_TO_RETURN) goto done;
     if (opcode == RAN_TO_YIELD) goto done_generator;
+    if (opcode == RAN_TO_HANDOVER) { throws = false; goto restart; }
 ${source.slice(loopEnd)}`;
 }
 
@@ -151,7 +178,28 @@ export const EDITS = {
       "                print_position(&dbuf, b->filename, line_num1, col_num1);\n",
     ),
 
-  interpreter: splitInterpreter,
+  // A function has its steps, and the place among them of the step for each instruction.
+  interpreter: (source) =>
+    replace(
+      splitInterpreter(source),
+      "} JSFunctionBytecode;",
+      "struct Step *steps; uint16_t *step_places; } JSFunctionBytecode;",
+    ),
+
+  steps: (source) => replace(source, "/* steps */", RUN_STEPS),
+
+  references(source) {
+    const count = "#define JS_REF_COUNT(p) (js_rc(p)->ref_count)\n";
+    const bodies = {
+      js_dup: "if (JS_VALUE_HAS_REF_COUNT(v)) retain(JS_VALUE_GET_PTR(v)); return v;",
+      js_dup_shape: "retain(sh); return sh;",
+      js_free_shape: "if (unlikely(release(sh))) js_free_shape0(rt, sh);",
+    };
+    let edited = replace(source, count, `${count}#include "references.c"\n`);
+    for (const [name, body] of Object.entries(bodies)) edited = replaceBody(edited, name, body);
+    const free = " {\n            js_free_value_rt(rt, v);";
+    return replace(edited, `if (--JS_REF_COUNT(p) <= 0)${free}`, `if (release(p))${free}`);
+  },
 
   leaves: (source) => replace(source, "/* leaves */", LEAF_CALL),
 

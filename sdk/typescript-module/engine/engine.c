@@ -6,12 +6,14 @@
 // Memory is put back after every call. So nothing here frees what lasts until the end of a call, and
 // what is made while the module is prepared is never freed at all.
 
+// The only context. Every part of the glue uses it.
+static struct JSContext *context;
+
+#define ALWAYS_INLINE inline __attribute__((always_inline))
+
 #include "quickjs.c"
 
 #include "imports.h"
-
-// The only context. Every part of the glue uses it.
-static JSContext *context;
 
 // A function that scripts can call.
 #define NATIVE(name) \
@@ -22,6 +24,10 @@ static JSContext *context;
 #include "system.c"
 
 #include "errors.c"
+
+#include "backtrace.c"
+
+#include "translate.c"
 
 #include "values.c"
 

@@ -20,8 +20,8 @@ static struct {
     JSValue refusal_prototype, explain, misfit, refuse_write;
 } sdk;
 
-// QuickJS calls this for each frame of a stack trace.
-static void print_position(DynBuf *out, JSAtom file, int line, int column) {
+// Returns NULL for code of the SDK, or code that was not in the bundle.
+static const Mapping *find_mapping(JSAtom file, int line, int column) {
     uint32_t low = 0, high = file == source_map.bundle_name ? source_map.count : 0;
     while (low < high) {
         uint32_t middle = (low + high) / 2;
@@ -32,7 +32,13 @@ static void print_position(DynBuf *out, JSAtom file, int line, int column) {
             high = middle;
     }
     const Mapping *found = low > 0 ? &source_map.mappings[low - 1] : NULL;
-    if (found && source_map.names[found->name])
+    return found && source_map.names[found->name] ? found : NULL;
+}
+
+// QuickJS calls this for each frame of a stack trace.
+static void print_position(DynBuf *out, JSAtom file, int line, int column) {
+    const Mapping *found = find_mapping(file, line, column);
+    if (found)
         dbuf_printf(out, " (%s:%u)", source_map.names + found->name, found->source_line);
     else
         dbuf_putstr(out, " (native)");

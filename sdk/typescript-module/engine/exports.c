@@ -178,10 +178,10 @@ NATIVE(set_description) {
 }
 
 static const JSCFunctionListEntry TX_MEMBERS[] = {
-    JS_CGETSET_DEF("caller", tx_caller, NULL),
-    JS_CGETSET_DEF("time", tx_time, NULL),
-    JS_CGETSET_DEF("position", tx_position, NULL),
-    JS_CGETSET_DEF("session", tx_session, NULL),
+    LEAF_GETTER_DEF("caller", tx_caller),
+    LEAF_GETTER_DEF("time", tx_time),
+    LEAF_GETTER_DEF("position", tx_position),
+    LEAF_GETTER_DEF("session", tx_session),
     JS_CFUNC_DEF("random", 0, native_random),
     JS_CFUNC_DEF("randomInt", 2, tx_random_int),
     JS_CFUNC_DEF("randomBytes", 1, tx_random_bytes),
@@ -258,6 +258,7 @@ static void install_engine_object(void) {
     for (int i = 0; i < countof(BOUND_NAMES); i++)
         bound_atoms[i] = JS_NewAtom(context, BOUND_NAMES[i]);
 
+    mark_intrinsics(engine);
     JS_SetPropertyStr(context, engine, "tx", js_dup(tx));
     JS_SetPropertyStr(context, engine, "rangePrototype", range);
     JS_SetPropertyStr(context, engine, "Refusal", new_refusal_class());
@@ -291,19 +292,20 @@ static void run_script(void) {
     static const char absent[] = "this is only the engine; make a module with `reprise build`";
     if (length < sizeof(ScriptHeader))
         host_panic(absent, sizeof absent - 1);
-    // The section is kept for good, so it takes just its own size and not that of a class.
-    heap_reserve(length + 8);
-    const ScriptHeader *header = (const ScriptHeader *)heap.next;
-    host_script(heap.next, length);
-    heap.next += (length + 7) / 8 * 8;
+    ScriptHeader *header = heap_allocate_script(length);
+    host_script(header, length);
 
     static const char bundle_name[] = "bundle";
     source_map.bundle_name = JS_NewAtom(context, bundle_name);
     source_map.mappings = (const Mapping *)(header + 1);
     source_map.count = header->mappings;
     source_map.names = (const char *)(source_map.mappings + header->mappings);
-    if (JS_IsException(JS_Eval(context, source_map.names + header->names_bytes, header->bundle_bytes,
-                               bundle_name, JS_EVAL_TYPE_GLOBAL | JS_EVAL_FLAG_STRICT)))
+    JSValue code = JS_Eval(context, source_map.names + header->names_bytes, header->bundle_bytes,
+                           bundle_name, JS_EVAL_FLAG_STRICT | JS_EVAL_FLAG_COMPILE_ONLY);
+    if (JS_IsException(code))
+        panic_with(JS_GetException(context));
+    translate(JS_VALUE_GET_PTR(code));
+    if (JS_IsException(JS_EvalFunction(context, code)))
         panic_with(JS_GetException(context));
 
     // A library may use promises to set itself up.
@@ -340,6 +342,8 @@ EXPORT(reprise_describe) void describe(void) {
 }
 
 EXPORT(reprise_call) void run_reducer(uint32_t id, uint32_t input_length) {
+    if (unlikely(id == BACKTRACE))
+        return give_backtrace();
     const Reducer *reducer = &reducers[id];
     CallHeader *input = heap_allocate(input_length);
     host_input(input);

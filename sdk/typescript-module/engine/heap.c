@@ -17,6 +17,8 @@ extern char __heap_base;
 static struct {
     // The part of memory that has never been handed out.
     char *next, *end;
+    // The one stretch of what has been handed out that is not a block.
+    char *script, *script_end;
     JSMallocBlockHeader *free_lists[SMALL_CLASSES + 32];
 } heap = {&__heap_base, &__heap_base};
 
@@ -37,8 +39,22 @@ static no_inline void heap_reserve(size_t bytes) {
     heap.end = (char *)(__builtin_wasm_memory_size(0) * PAGE_BYTES);
 }
 
-// Forgets the blocks that preparing freed, and leaves this much for each call to use without growing.
+// The script is kept for good, so it takes just its own size and not that of a class.
+static void *heap_allocate_script(size_t bytes) {
+    heap_reserve(bytes + 8);
+    heap.script = heap.next;
+    heap.script_end = heap.next += (bytes + 7) / 8 * 8;
+    return heap.script;
+}
+
+// Makes every block immortal, forgets those that preparing freed, and leaves this much for each call to
+// use without growing.
 static void heap_seal(size_t spare_bytes) {
+    for (char *at = &__heap_base; (at = at == heap.script ? heap.script_end : at) < heap.next;) {
+        JSMallocBlockHeader *block = (JSMallocBlockHeader *)at;
+        make_immortal(block->user_data);
+        at += class_bytes(block->block_size_idx);
+    }
     memset(heap.free_lists, 0, sizeof heap.free_lists);
     heap_reserve(spare_bytes);
 }

@@ -21,8 +21,8 @@ typedef struct {
     int call_argc;
 } Activation;
 
-// The loop returns one of these, or the opcode of a call.
-enum { RAN_TO_RETURN = -1, RAN_TO_YIELD = -2, RAN_TO_THROW = -3 };
+// The loop returns one of these, or the opcode of a call. The last is to go between bytecode and steps.
+enum { RAN_TO_RETURN = -1, RAN_TO_YIELD = -2, RAN_TO_THROW = -3, RAN_TO_HANDOVER = -4 };
 
 // A leaf is a function of the glue that needs no frame, and rarely calls a script. The loop calls it itself.
 enum { LEAF_MAGIC = 0x4c46 };
@@ -30,11 +30,15 @@ enum { LEAF_MAGIC = 0x4c46 };
     {name, JS_PROP_WRITABLE | JS_PROP_CONFIGURABLE, JS_DEF_CFUNC, LEAF_MAGIC, \
      .u = {.func = {length, JS_CFUNC_generic, {.generic = function}}}}
 
+#define LEAF_GETTER_DEF(name, function) \
+    {name, JS_PROP_CONFIGURABLE, JS_DEF_CGETSET, LEAF_MAGIC, .u = {.getset = {.get = {.getter = function}}}}
+
 static inline JSCFunction *as_leaf(JSValueConst callee, int argc) {
     if (!JS_IsObject(callee))
         return NULL;
     const JSObject *object = JS_VALUE_GET_OBJ(callee);
-    bool is_leaf = object->class_id == JS_CLASS_C_FUNCTION && object->u.cfunc.magic == LEAF_MAGIC;
+    bool is_leaf = object->class_id == JS_CLASS_C_FUNCTION && object->u.cfunc.magic == LEAF_MAGIC &&
+                   object->u.cfunc.cproto == JS_CFUNC_generic;
     return is_leaf && argc >= object->u.cfunc.length ? object->u.cfunc.c_function.generic : NULL;
 }
 
@@ -61,7 +65,7 @@ static inline JSValue *replace_operands(JSContext *ctx, JSValue *first, JSValue 
 
 static int run_bytecode(Activation *activation);
 
-// Runs the loop, and makes the calls that it asks for, until its function ends or yields.
+// Runs the loop, and makes the calls that it asks for, until its function ends, yields or goes back to its steps.
 static inline int run_activation(JSContext *ctx, Activation *activation) {
     for (;;) {
         int opcode = run_bytecode(activation);

@@ -75,7 +75,7 @@ static no_inline JSValue abandon(const Table *table, uint32_t start) {
 }
 
 // Appends the range's fixed columns, and then these values for the next ones.
-static inline bool append_key(const Range *range, int count, JSValueConst *values) {
+static ALWAYS_INLINE bool append_key(const Range *range, int count, JSValueConst *values) {
     append_span(range->lower);
     for (int i = 0; i < count; i++) {
         const Type *column = free_column(range, i);
@@ -157,7 +157,7 @@ static no_inline JSValue throw_write_error(JSValueConst table, int32_t status) {
     return throw_refusal(JS_Call(context, sdk.refuse_write, JS_UNDEFINED, 2, arguments));
 }
 
-static inline JSValue write_row(JSValueConst self, JSValueConst value, WriteKind kind) {
+static ALWAYS_INLINE JSValue write_row(JSValueConst self, JSValueConst value, WriteKind kind) {
     const Range *range = range_of(self);
     if (unlikely(!range))
         return JS_EXCEPTION;

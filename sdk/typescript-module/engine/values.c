@@ -116,17 +116,6 @@ static JSValue new_identity(const uint8_t *packed) {
 
 static JSValue unpack(const Type *type);
 
-// Returns an object whose properties are not yet set. The caller must set them all.
-static inline JSObject *new_object(JSShape *shape) {
-    JSObject *object = heap_allocate(sizeof(JSObject));
-    *object = (JSObject){.class_id = JS_CLASS_OBJECT, .extensible = true};
-    object->shape = js_dup_shape(shape);
-    object->prop = heap_allocate(sizeof(JSProperty) * shape->prop_size);
-    JS_REF_COUNT(object) = 1;
-    add_gc_object(context->rt, &object->header, JS_GC_OBJ_TYPE_JS_OBJECT);
-    return object;
-}
-
 // The commonest kinds are read here, with no call.
 static inline JSValue unpack_field(const Type *type) {
     if (type->kind == KIND_U32)
@@ -142,7 +131,7 @@ static inline JSValue unpack_field(const Type *type) {
 }
 
 static JSValue unpack_struct(const Type *type) {
-    JSObject *object = new_object(type->shape);
+    JSObject *object = new_object(type->shape, type->shape->prop_size);
     JSProperty *property = object->prop;
     for (const Type *part = type->parts, *end = part + type->count; part < end; part++)
         property++->u.value = unpack_field(part);
@@ -435,8 +424,7 @@ static no_inline bool pack_identity(const Type *type, JSValueConst value) {
 static bool pack_any(const Type *type, JSValueConst value, bool is_key);
 
 // The commonest kinds are written here, with no call.
-static inline __attribute__((always_inline)) bool pack(const Type *type, JSValueConst value,
-                                                       bool is_key) {
+static ALWAYS_INLINE bool pack(const Type *type, JSValueConst value, bool is_key) {
     int32_t tag = JS_VALUE_GET_TAG(value), number = JS_VALUE_GET_INT(value);
     if (tag == JS_TAG_INT && type->kind == KIND_U32 && number >= 0) {
         append_u32(number);
