@@ -32,11 +32,11 @@ export function refresh(element, ...children) {
 }
 
 /** `columns` maps each heading to what makes its cell from a row. A heading that ends in # is numeric. */
-export function table(columns, rows, whenEmpty) {
+export function table(columns, rows, whenEmpty, label = (_heading, text) => text) {
   if (rows.length === 0) return make("p.empty", whenEmpty);
   const entries = Object.entries(columns);
   const kind = (heading) => (heading.endsWith("#") ? ".number" : "");
-  const heading = ([name]) => make(`th${kind(name)}`, name.replace(/#$/, ""));
+  const heading = ([name]) => make(`th${kind(name)}`, label(name, name.replace(/#$/, "")));
   const cells = (row) => entries.map(([name, cell]) => make(`td${kind(name)}`, cell(row)));
   const body = rows.map((row) => make("tr", cells(row)));
   return make("table", make("thead", make("tr", entries.map(heading))), make("tbody", body));

@@ -48,7 +48,7 @@ export function f32(number) {
 }
 
 /** Whether a text has what was typed in a search box, in any letter case. */
-export const matches = (text, search) => text.toLowerCase().includes(search.toLowerCase());
+export const matches = (text, search) => text.toLowerCase().includes(search.trim().toLowerCase());
 
 /** Any value of a row, from JSON or from the client. */
 export function value(it) {

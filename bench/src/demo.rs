@@ -2,6 +2,7 @@
 //!
 //! Ctrl-C needs no handling here, since the cluster is cleared away however this process ends.
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use crate::owner::Owner;
 use crate::venue::Venue;
 
 const PLAYERS: u32 = 500;
+/// How long a person's offer is left for other people, before the simulated players hear of it.
+const FIRST_PICK_SECONDS: u64 = 6;
 const LINES_PER_HEADING: u64 = 20;
 const HEADING: &str =
     "  time  players  actions/s  rows seen/s  reply p50  reply p99  misses   nodes";
@@ -24,7 +27,13 @@ const PEOPLES_OFFERS: &str = "SELECT offer.id FROM offer \
     WHERE offer.price < 50 AND avatar.name NOT BETWEEN 'wanderer0' AND 'wanderer:'";
 
 pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
-    let venue = Venue::open(options, "lanternfall")?;
+    // The console's History reads the archive.
+    let archive = (options.archive.clone()).or(options.url.is_empty().then_some(None));
+    let archiving = Options {
+        archive,
+        ..options.clone()
+    };
+    let venue = Venue::open(&archiving, "lanternfall")?;
     let size = Size {
         players: options.players.unwrap_or(PLAYERS),
         gigabytes: options.gb.unwrap_or(0.0),
@@ -41,6 +50,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
     }
 
     game.take_notes()?;
+    let mut first_seen = BTreeMap::<u64, u64>::new();
     for second in 0..options.seconds.unwrap_or(u64::MAX) {
         if second % LINES_PER_HEADING == 0 {
             println!("\n{HEADING}");
@@ -66,9 +76,12 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         faults.take(1).for_each(|fault| eprintln!("{fault}"));
 
         let offers = owner.query(PEOPLES_OFFERS).unwrap_or_default();
-        offers
-            .into_iter()
-            .try_for_each(|offer| game.advertise(offer))?;
+        first_seen.retain(|offer, _| offers.contains(offer));
+        for offer in offers {
+            if second >= *first_seen.entry(offer).or_insert(second) + FIRST_PICK_SECONDS {
+                game.advertise(offer)?;
+            }
+        }
     }
     Ok(())
 }
@@ -77,7 +90,12 @@ fn introduce(venue: &Venue, page: &str) -> Result<()> {
     let (cluster, world) = (&venue.cluster, &venue.world);
     let reprise = cluster.binary.display();
     println!("\nLanternfall is running. Ctrl-C stops it. Play it, in as many tabs as you like:\n");
-    println!("    {page}\n\nMeanwhile, in another terminal:\n");
+    println!("    {page}\n\nSee its tables, its log and its history in the console:\n");
+    println!("    {}/console/", cluster.urls[0]);
+    if venue.local.is_some() {
+        println!("    token: {}", cluster.token);
+    }
+    println!("\nMeanwhile, in another terminal:\n");
     if let Some(local) = &venue.local {
         let primary = cluster.primary(world)?;
         let replica = &cluster.urls[(primary + 1) % cluster.urls.len()];

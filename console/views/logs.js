@@ -9,7 +9,7 @@ const LINES_SHOWN = 200;
 const TONES = { debug: "faint", info: "plain", warn: "warm", error: "bad" };
 
 export function logs(pulse, world) {
-  const body = make("div.scroll");
+  const body = make("div.scroll.log");
   const search = make("input", { type: "search", placeholder: "Filter", oninput: draw });
   let [lines, after, isAsking, problem] = [[], 0, false, undefined];
 

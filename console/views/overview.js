@@ -3,11 +3,21 @@
 import { badge, card, figure, make, meter, refresh, table } from "../dom.js";
 import * as format from "../format.js";
 import { sparkline } from "../plot.js";
+import { SortedTable } from "../sorting.js";
 
 const MOST_WORLDS_SHOWN = 200;
+const WORLD_KEYS = {
+  World: (it) => it.name,
+  Health: (it) => it.health[0],
+  "Players#": (it) => it.players,
+  "Transactions/s#": (it) => it.rate,
+  "p99#": (it) => it.tail,
+  "Size#": (it) => it.bytes,
+};
 
 export function overview(pulse) {
-  const [figures, worlds, nodes] = [make("div.figures"), make("div.scroll"), make("div.scroll")];
+  const [figures, unshown, nodes] = [make("div.figures"), make("div.note"), make("div.scroll")];
+  const worlds = new SortedTable(WORLD_KEYS, "Health");
   const search = make("input", { type: "search", placeholder: "Find a world", oninput: update });
 
   function update() {
@@ -27,11 +37,17 @@ export function overview(pulse) {
       figure("transactions a second", format.whole(total("rate"))),
     );
     const found = pulse.worlds.filter((it) => format.matches(it.name, search.value));
-    refresh(worlds, worldTable(pulse, found));
+    showWorlds(worlds, pulse, found);
+    const isCut = found.length > MOST_WORLDS_SHOWN;
+    refresh(unshown, isCut && `The first ${MOST_WORLDS_SHOWN} of ${format.whole(found.length)}.`);
     refresh(nodes, nodeTable(pulse, all));
   }
 
-  const element = [figures, card(["Worlds", search], worlds), card("Nodes", nodes)];
+  const element = [
+    figures,
+    card(["Worlds", search], worlds.element, unshown),
+    card("Nodes", nodes),
+  ];
   return { element, update };
 }
 
@@ -54,13 +70,19 @@ function copies(pulse, world) {
     const role = reading?.role(world.name);
     const isOut = !pulse.isUp(node) || reading?.value("world_serving", world.name) === 0;
     const tone = isOut ? "bad" : role === "primary" ? "good" : "plain";
-    return make(`span.chip.${tone}`, { title: role }, node.name);
+    return make(
+      `span.chip.${tone}`,
+      { title: isOut ? "down" : role },
+      node.name,
+      tone === "good" && " · primary",
+      isOut && " · down",
+    );
   });
 }
 
-function worldTable(pulse, worlds) {
+function showWorlds(list, pulse, worlds) {
   const rows = worlds.map((it) => ({ ...it, ...pulse.latest(it.name), health: health(pulse, it) }));
-  rows.sort((a, b) => b.health[0] - a.health[0] || a.name.localeCompare(b.name));
+  rows.sort((a, b) => a.name.localeCompare(b.name));
   const columns = {
     World: (it) => make("a", { href: `#/${it.name}/` }, it.name),
     Health: (it) => badge(...it.health.slice(1)),
@@ -71,7 +93,7 @@ function worldTable(pulse, worlds) {
     "p99#": (it) => format.span(it.tail),
     "Size#": (it) => format.weight(it.bytes),
   };
-  return table(columns, rows.slice(0, MOST_WORLDS_SHOWN), whyNoWorlds(pulse));
+  list.show(columns, rows, whyNoWorlds(pulse), MOST_WORLDS_SHOWN);
 }
 
 function whyNoWorlds(pulse) {

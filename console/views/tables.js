@@ -14,6 +14,7 @@ const MOST_ROWS_WATCHED = 2000;
 export function tables(pulse, world) {
   const [list, grid] = [make("nav.list"), new Grid()];
   const editor = make("input.sql", { "aria-label": "Query", spellcheck: "false" });
+  const search = make("input", { type: "search", placeholder: "Find a table", oninput: drawList });
   let sizes = new Map();
   let client, task, isConnecting, isCounting, isClosed;
   /** What is being shown. It is run again on a new client, or after a refusal that may pass. */
@@ -86,6 +87,7 @@ export function tables(pulse, world) {
     if (names(all) !== names(list.children)) fill(list, all.map(entry));
     all.forEach(({ name, kind }, place) => {
       const button = list.children[place];
+      button.hidden = !format.matches(name, search.value);
       const size = format.whole(client.isLive ? sizes.get(name) : undefined);
       refresh(button.lastChild, kind === "events" ? "events" : size);
       button.toggleAttribute("aria-current", editor.value.startsWith(`SELECT * FROM "${name}"`));
@@ -120,6 +122,10 @@ export function tables(pulse, world) {
   const onclick = () => run({ watch: editor.value });
   const live = make("button", { type: "button", onclick }, "Watch");
   const form = make("form.bar", { onsubmit }, editor, make("button.quiet", "Run once"), live);
-  const element = make("div.split", card("Tables", list), card("Query", form, grid.element));
+  const element = make(
+    "div.split",
+    card(["Tables", search], list),
+    card("Query", form, grid.element),
+  );
   return { element, update, close };
 }

@@ -4,14 +4,26 @@ import { ask, Refusal } from "../api.js";
 import { badge, card, figure, make, meter, refresh, table } from "../dom.js";
 import * as format from "../format.js";
 import { plot } from "../plot.js";
+import { SortedTable } from "../sorting.js";
 
 /** How much of a reducer's rate is the last beat's, which keeps the rows from jumping about. */
 const SMOOTHING = 0.3;
 
+const REDUCER_KEYS = {
+  Reducer: (it) => it.name,
+  "Calls/s#": (it) => it.calls,
+  "Work each#": (it) => it.each,
+  "Failed#": (it) => it.failing,
+  "Share of the work#": (it) => it.work,
+};
+
 export function world(pulse, name) {
   const figures = make("div.figures");
   const [rate, latency] = [make("div"), make("div")];
-  const [copies, reducers] = [make("div.scroll"), make("div.scroll")];
+  const [copies, reducers] = [
+    make("div.scroll"),
+    new SortedTable(REDUCER_KEYS, "Share of the work#"),
+  ];
   const [statuses, usage] = [new Map(), new Map()];
 
   function draw() {
@@ -29,7 +41,7 @@ export function world(pulse, name) {
     const quantiles = [line("p99", "cool", "tail"), line("median", "good", "median")];
     refresh(latency, plot(quantiles, format.span));
     refresh(copies, copyTable(pulse, name, listed ? pulse.holders(listed) : [], statuses));
-    refresh(reducers, reducerTable(name, usage, pulse.serving(name).length > 0));
+    showReducers(reducers, name, usage, pulse.serving(name).length > 0);
   }
 
   function update() {
@@ -52,7 +64,7 @@ export function world(pulse, name) {
     card("Transactions", rate),
     card("Time to answer a call", latency),
   );
-  const element = [figures, plots, card("Copies", copies), card("Costliest reducers", reducers)];
+  const element = [figures, plots, card("Copies", copies), card("Reducers", reducers.element)];
   return { element, update };
 }
 
@@ -111,8 +123,8 @@ function measure(usage, reading, world) {
   }
 }
 
-function reducerTable(world, usage, isServed) {
-  const rows = [...usage.values()].sort((a, b) => b.work - a.work || b.each - a.each);
+function showReducers(reducers, world, usage, isServed) {
+  const rows = [...usage.values()].sort((a, b) => b.each - a.each);
   const total = rows.reduce((sum, it) => sum + (it.work || 0), 0);
   const link = ({ name }) => make("a", { href: `#/${world}/history?reducer=${name}` }, name);
   const columns = {
@@ -123,7 +135,7 @@ function reducerTable(world, usage, isServed) {
     "Share of the work#": (it) => format.percent(it.work / total),
     "": (it) => meter(it.work / total),
   };
-  return table(
+  reducers.show(
     columns,
     rows,
     isServed ? "No reducer has run since the last publish." : "No serving copy is heard from.",

@@ -48,6 +48,27 @@ pub fn offer(tx: &mut Tx, item: u64, price: u64) -> Result<u64> {
     Ok(offer.id)
 }
 
+/// Makes an offer under the caller's name.
+#[reducer]
+pub fn open_stall(tx: &mut Tx, item: u64, price: u64) -> Result<u64> {
+    let (id, here) = (offer(tx, item, price)?, whereabouts(tx)?);
+    let seller = tx.avatar().get(here.id).ok_or("no such player")?.name;
+    log::info!("{seller} asks {price} gold for lantern {item}");
+    tx.stall().insert(Stall {
+        id,
+        chunk: here.chunk,
+        seller,
+        closes: tx.time() + Rules::current(tx).offer_lifetime,
+    })?;
+    Ok(id)
+}
+
+/// A timer's row is deleted as it fires, which is all that a stall needs.
+#[reducer(timer)]
+pub fn close_stall(_tx: &mut Tx, stall: Stall) {
+    drop(stall);
+}
+
 /// Buys what is on offer, and returns the item's id.
 #[reducer]
 pub fn accept(tx: &mut Tx, offer: u64) -> Result<u64> {

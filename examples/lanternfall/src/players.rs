@@ -22,7 +22,10 @@ pub fn enter(tx: &mut Tx, name: String, x: u32, y: u32) -> Result<u64> {
     let chunk = map::tile(tx, x, y)?.chunk;
     let id = match player_id(tx) {
         Some(id) => id,
-        None => register(tx, tx.caller(), name, STARTING_GOLD)?,
+        None => {
+            log::info!("{name} has come to Lanternfall, at {x}, {y}");
+            register(tx, tx.caller(), name, STARTING_GOLD)?
+        }
     };
 
     let arrival = tx.location().insert(Location { id, chunk, x, y });

@@ -128,6 +128,19 @@ pub struct Listing {
     pub price: u64,
 }
 
+/// Names the seller of the offer with the same id. It stands until that would have expired.
+#[table(public)]
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stall {
+    #[key]
+    pub id: u64,
+    #[index]
+    pub chunk: u32,
+    pub seller: String,
+    #[due]
+    pub closes: Timestamp,
+}
+
 /// Gives stamina back to a player who is in the world.
 #[table]
 #[derive(Clone, Debug, PartialEq)]

@@ -1,25 +1,23 @@
-// What players say: in the log, and over their heads.
+// What players say and make: in the log, and over their heads.
 
 import { complain, element, field, make } from "./page.js";
 
 const LINES = 6;
 const BUBBLE_MS = 3500;
+/** The demo's simulated players. Hundreds of them would push what people say out of the log at once. */
+const WANDERER = /^wanderer\d+$/;
 
 export class Chat {
-  /** @type {Map<bigint, string>} */
+  /** @type {Map<bigint, { text: string, isMurmur: boolean }>} */
   bubbles = new Map();
-  /**
-   * The log's lines by their text. A crowd that says one thing gets one line.
-   *
-   * @type {Map<string, { line: HTMLElement, voices: number }>}
-   */
-  #lines = new Map();
 
   /** @param {import("./bindings/world.js").World} world */
   constructor(world) {
     world.events.chat.on(({ speaker, text }) => {
-      this.#hear(world.tables.avatar.get(speaker)?.name ?? "Someone", text);
-      if (![...this.bubbles.values()].includes(text)) this.#float(speaker, text);
+      this.#hear(speaker, world.tables.avatar.get(speaker)?.name ?? "Someone", text);
+    });
+    world.tables.avatar.onUpdate(({ id, name, crafted }, before) => {
+      if (crafted > before.crafted) this.#hear(id, name, `✦ crafts lantern no. ${crafted}`, "news");
     });
 
     const words = field("words");
@@ -37,40 +35,35 @@ export class Chat {
    * @param {string} text
    */
   announce(text) {
-    const { line } = this.#line(text);
-    line.className = "news";
-    line.textContent = text;
+    addLine("news", text);
   }
 
   /**
+   * The wanderers share one line and one bubble, which pass to another of them every few seconds.
+   *
+   * @param {bigint} speaker
    * @param {string} name
    * @param {string} text
    */
-  #hear(name, text) {
-    const entry = this.#line(text);
-    const echoes = entry.voices++;
-    entry.line.replaceChildren(make("b", echoes > 0 ? `${name} +${echoes}` : name), text);
-  }
+  #hear(speaker, name, text, kind = "") {
+    const bubble = { text, isMurmur: WANDERER.test(name) };
+    if (!bubble.isMurmur) addLine(kind, make("b", name), text);
+    else if ([...this.bubbles.values()].some((it) => it.isMurmur)) return;
+    else element("murmur").replaceChildren(make("b", name), text);
 
-  /** @param {string} text */
-  #line(text) {
-    const entry = this.#lines.get(text) ?? { line: make("li"), voices: 0 };
-    if (!entry.line.isConnected) element("log").append(entry.line);
-    this.#lines.set(text, entry);
-
-    for (const [oldest, { line }] of [...this.#lines].slice(0, -LINES)) {
-      line.remove();
-      this.#lines.delete(oldest);
-    }
-    return entry;
+    this.bubbles.set(speaker, bubble);
+    const burst = () => this.bubbles.get(speaker) === bubble && this.bubbles.delete(speaker);
+    setTimeout(burst, BUBBLE_MS);
   }
+}
 
-  /**
-   * @param {bigint} speaker
-   * @param {string} text
-   */
-  #float(speaker, text) {
-    this.bubbles.set(speaker, text);
-    setTimeout(() => this.bubbles.get(speaker) === text && this.bubbles.delete(speaker), BUBBLE_MS);
-  }
+/**
+ * @param {string} className
+ * @param {...(Node | string)} parts
+ */
+function addLine(className, ...parts) {
+  const log = element("log");
+  log.append(Object.assign(make("li", ...parts), { className }));
+  if (log.children.length > LINES) log.firstElementChild?.remove();
+  log.scrollTop = log.scrollHeight;
 }

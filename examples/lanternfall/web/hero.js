@@ -12,6 +12,10 @@ import { complain, toast } from "./page.js";
 
 /** How far the hero may get ahead of the world. */
 const MAX_UNANSWERED_STEPS = 12;
+/** The lanterns that a player can carry. */
+export const PACK_ITEMS = 8;
+/** How long a warning waits to be confirmed. */
+const WARNING_MS = 4000;
 
 export class Hero {
   /** Zero until it has entered. */
@@ -23,20 +27,22 @@ export class Hero {
   replyMs = 0;
   #world;
   #unansweredSteps = 0;
+  #warnedUntil = 0;
 
   /**
-   * Looks at the middle of the map, where the town is.
+   * Looks at where the player last stood, or else at the middle of the map, where the town is.
    *
    * @param {World} world
+   * @param {Point | null} formerTile
    */
-  static async arrive(world) {
+  static async arrive(world, formerTile) {
     const chunks = world.tables.terrain.where((it) => it.id.lt(MAX_MAP_CHUNKS ** 2));
     const [last] = await world.query(chunks.orderBy("id", "desc").limit(1));
     const corner = cornerOf(Number(last?.id ?? 0));
     const middle = (/** @type {number} */ edge) =>
       Math.ceil(edge / CHUNK_TILES / 2) * CHUNK_TILES + 6 + Math.floor(Math.random() * 4);
 
-    const hero = new Hero(world, { x: middle(corner.x), y: middle(corner.y) });
+    const hero = new Hero(world, formerTile ?? { x: middle(corner.x), y: middle(corner.y) });
     await hero.#look();
     return hero;
   }
@@ -72,7 +78,7 @@ export class Hero {
 
   /** A query for each chunk, so that neighbours share them and crossing a border keeps two thirds. */
   #look() {
-    const { terrain, location, avatar, vein, listing, ...own } = this.#world.tables;
+    const { terrain, location, avatar, vein, listing, stall, ...own } = this.#world.tables;
     const nearby = surroundings(this.tile).flatMap((chunk) => {
       const people = location.where((it) => it.chunk.eq(chunk));
       return [
@@ -81,6 +87,7 @@ export class Hero {
         terrain.where((it) => it.id.eq(chunk)),
         vein.where((it) => it.chunk.eq(chunk)),
         listing.where((it) => it.chunk.eq(chunk)),
+        stall.where((it) => it.chunk.eq(chunk)),
         this.#world.events.chat.where((it) => it.chunk.eq(chunk)),
       ];
     });
@@ -129,6 +136,12 @@ export class Hero {
   }
 
   craft() {
+    const isFull = this.#world.tables.item.size >= PACK_ITEMS;
+    if (isFull && performance.now() > this.#warnedUntil) {
+      this.#warnedUntil = performance.now() + WARNING_MS;
+      return toast("your pack is full. Craft again to burn your oldest lantern", WARNING_MS);
+    }
+    this.#warnedUntil = 0;
     this.#world.reducers.craft().catch(complain);
   }
 }

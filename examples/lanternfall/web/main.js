@@ -1,12 +1,13 @@
 // Lanternfall in a browser: signing in, and starting each part of the game.
 //
-// Nothing here retries, reconnects or reloads. When a node fails, the client does all of that.
+// Once the player is in, nothing here retries, reconnects or reloads. When a node fails, the client does all of that.
 
 import { RepriseError, World } from "./bindings/world.js";
 import { Chat } from "./chat.js";
 import { takeControls } from "./controls.js";
 import { Hero } from "./hero.js";
 import { showLink } from "./link.js";
+import { showMarket } from "./market.js";
 import { element, field, toast } from "./page.js";
 import { showPanels } from "./panels.js";
 import { Scene } from "./scene.js";
@@ -14,26 +15,58 @@ import { Scene } from "./scene.js";
 /** Each tab is a player of its own, who outlasts a reload. */
 const saved = sessionStorage;
 
+/** How long the world may be silent before the player is told, and the pause before trying it again. */
+const PATIENCE_MS = 1500;
+
+/** @param {string} text */
+const notify = (text) => (element("notice").textContent = text);
+
+/** Waits for as long as the world is down. */
 async function connect() {
   const options = await (await fetch("world.json")).json();
-  try {
-    return await World.connect({ ...options, token: saved.getItem("token") ?? undefined });
-  } catch (error) {
-    if (!(error instanceof RepriseError && error.code === "unauthenticated")) throw error;
-    // The token is from a cluster that has gone.
-    saved.clear();
-    return World.connect(options);
+  const timer = setTimeout(notify, PATIENCE_MS, "The world is not answering. Still trying…");
+  for (;;) {
+    const token = saved.getItem("token") ?? undefined;
+    try {
+      const world = await World.connect({ ...options, token });
+      clearTimeout(timer);
+      notify("");
+      return world;
+    } catch (error) {
+      if (!(error instanceof RepriseError)) throw error;
+      // A token that is refused is from a cluster that has gone.
+      if (token && error.code === "unauthenticated") saved.clear();
+      else if (error.isTransient) await new Promise((wake) => setTimeout(wake, PATIENCE_MS));
+      else throw error;
+    }
   }
 }
 
 /** @returns {Promise<string>} */
 function askName() {
   return new Promise((resolve) => {
-    element("gate").addEventListener("submit", (event) => {
+    element("gate").onsubmit = (event) => {
       event.preventDefault();
       resolve(field("name").value.trim() || "Stranger");
-    });
+    };
   });
+}
+
+/**
+ * Asks again until the world takes a name.
+ *
+ * @param {Hero} hero
+ * @param {string} name
+ */
+async function enter(hero, name) {
+  for (; ; name = await askName()) {
+    try {
+      return await hero.enter(name, BigInt(saved.getItem("id") ?? 0));
+    } catch (error) {
+      if (!(error instanceof Error)) throw error;
+      notify(error.message === "bad name" ? "That name is too long. Try another." : error.message);
+    }
+  }
 }
 
 async function play() {
@@ -42,17 +75,18 @@ async function play() {
   saved.setItem("token", world.token);
   addEventListener("pagehide", () => world.close());
 
-  const hero = await Hero.arrive(world);
+  const hero = await Hero.arrive(world, JSON.parse(saved.getItem("tile") ?? "null"));
   const chat = new Chat(world);
   const scene = new Scene(world, hero, chat);
 
-  const name = saved.getItem("name") ?? (await typedName);
-  await hero.enter(name, BigInt(saved.getItem("id") ?? 0));
-  saved.setItem("name", name);
+  await enter(hero, saved.getItem("name") ?? (await typedName));
+  addEventListener("pagehide", () => saved.setItem("tile", JSON.stringify(hero.tile)));
+  saved.setItem("name", hero.name);
   saved.setItem("id", String(hero.id));
 
   showLink(world, hero, chat);
   showPanels(world, hero);
+  showMarket(world);
   takeControls(hero, scene);
   element("gate").hidden = true;
   element("game").hidden = false;

@@ -1,13 +1,12 @@
-// The purse, the pack and the market. Each is drawn from the cache, and keeps no state of the game's.
+// The purse and the pack. Each is drawn from the cache, and keeps no state of the game's.
 
+import { PACK_ITEMS } from "./hero.js";
 import { complain, element, field, make, toast } from "./page.js";
 
 /** @typedef {import("./bindings/world.js").World} World */
 /** @typedef {{ key: string, text: string, verb: string, act: () => Promise<unknown> }} Entry */
 
-const MARKET_ROWS = 5;
-/** In a crowd most offers are taken at once. Only those that last this long are worth showing. */
-const MARKET_REFRESH_MS = 1000;
+const BURNING_MS = 4000;
 
 /**
  * @param {World} world
@@ -23,6 +22,7 @@ export function showPanels(world, hero) {
     element("ore").textContent = String(own?.ore ?? 0);
     element("place").textContent = here ? `${here.x}, ${here.y}` : "";
     element("stamina").setAttribute("value", String(vitals.get(world.identity)?.stamina ?? 0));
+    element("load").textContent = `${world.tables.item.size} of ${PACK_ITEMS}`;
     showList("pack", packEntries(world));
   }
   refresh();
@@ -31,7 +31,8 @@ export function showPanels(world, hero) {
   purse.onUpdate(({ gold }, before) => {
     if (gold > before.gold) toast(`sold, for ${gold - before.gold} gold after the fee`);
   });
-  showMarket(world);
+  tellOfBurning(world);
+  offerSheets();
 }
 
 /**
@@ -43,7 +44,7 @@ function packEntries({ tables, reducers }) {
     key: `item ${id}`,
     text: `${engraving}’s no. ${brightness}`,
     verb: "Sell",
-    act: () => reducers.offer({ item: id, price: BigInt(Math.trunc(+field("price").value)) }),
+    act: () => reducers.open_stall({ item: id, price: BigInt(Math.trunc(+field("price").value)) }),
   }));
   const offers = [...tables.offer].map(({ id, price }) => ({
     key: `offer ${id}`,
@@ -54,20 +55,31 @@ function packEntries({ tables, reducers }) {
   return [...items, ...offers];
 }
 
-/** @param {World} world */
-function showMarket({ tables: { listing, offer }, reducers }) {
-  let seen = new Set(listing);
-  setInterval(() => {
-    const lasting = [...listing].filter((it) => seen.has(it) && !offer.get(it.id));
-    seen = new Set(listing);
-    const entries = lasting.map(({ id, brightness, price }) => ({
-      key: `listing ${id}`,
-      text: `Brightness ${brightness}`,
-      verb: `Buy for ${price}`,
-      act: () => reducers.accept({ offer: id }),
-    }));
-    showList("market", entries, MARKET_ROWS);
-  }, MARKET_REFRESH_MS);
+/**
+ * A lantern that arrives in a full pack burns the oldest there.
+ *
+ * @param {World} world
+ */
+function tellOfBurning({ tables: { item, offer } }) {
+  item.onDelete(({ id, engraving, brightness }) => {
+    if (item.size < PACK_ITEMS || [...offer].some((it) => it.item === id)) return;
+    toast(`your pack was full, so ${engraving}’s no. ${brightness} was burned`, BURNING_MS);
+  });
+}
+
+/** A small screen has room for one of the pack, the market and the chat at a time. */
+function offerSheets() {
+  const tabs = [...element("actions").querySelectorAll("[aria-controls]")];
+  for (const pressed of tabs) {
+    pressed.addEventListener("click", () => {
+      for (const tab of tabs) {
+        const isOpen = tab === pressed && tab.ariaExpanded !== "true";
+        tab.ariaExpanded = String(isOpen);
+        element(tab.getAttribute("aria-controls") ?? "").classList.toggle("open", isOpen);
+      }
+      element("log").scrollTop = element("log").scrollHeight;
+    });
+  }
 }
 
 /**
@@ -76,16 +88,13 @@ function showMarket({ tables: { listing, offer }, reducers }) {
  * @param {string} id
  * @param {Entry[]} entries
  */
-function showList(id, entries, rows = Infinity) {
+function showList(id, entries) {
   const list = element(id);
   const missing = new Map(entries.map((entry) => [entry.key, entry]));
   for (const row of [...list.querySelectorAll("li")]) {
     if (!missing.delete(row.dataset["key"] ?? "")) row.remove();
   }
-  for (const { key, text, verb, act } of [...missing.values()].slice(
-    0,
-    rows - list.children.length,
-  )) {
+  for (const { key, text, verb, act } of missing.values()) {
     const button = make("button", verb);
     button.addEventListener("click", () => act().catch(complain));
     const row = make("li", make("span", text), button);

@@ -122,7 +122,7 @@ export class Scene {
     const [isHero, tiles] = [id === this.#hero.id, distance(at, this.#camera)];
     const opacity = isHero ? 1 : Math.min(tiles - NAME_TILES.from, NAME_TILES.to - tiles, 0.6);
     if (name && opacity > 0) paint.name(this.#context, at, name, isHero, opacity);
-    if (words) paint.bubble(this.#context, at, words);
+    if (words) paint.bubble(this.#context, at, words.text);
   }
 }
 

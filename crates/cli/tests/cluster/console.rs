@@ -71,3 +71,38 @@ fn a_watch_shows_what_a_run_does_and_nothing_outlasts_a_deletion_or_an_outage() 
         }
     });
 }
+
+#[test]
+fn a_token_that_may_only_read_sees_every_page_on_a_phone_and_changes_nothing() {
+    let folder = TempDir::new().unwrap();
+    let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
+    let (operator, stage) = Operator::with_cluster("mischief", &[place], &[]);
+    stage
+        .publish("bank", &bundled_module("bank").unwrap())
+        .unwrap();
+    stage.order("call open first=1 count=150 balance=1 --world=bank");
+    operator
+        .reads(&[
+            "call",
+            "transfer",
+            "from=1",
+            "to=2",
+            "amount=9",
+            "--world=bank",
+        ])
+        .unwrap_err();
+    stage.run("write", json!({"text": "as it was"}));
+    stage.run("mutter", json!({"text": "a lantern is lost"}));
+    stage.wait_for_archive();
+    let issued = operator.gets(&["token", "issue", "support", "--worlds", "*"]);
+
+    let token = issued["token"].as_str().unwrap();
+    browse("console-phone.js", &[&stage.urls[0], token], |wish| {
+        panic!("cannot {wish}")
+    });
+
+    assert_eq!(
+        json!(stage.rows("SELECT text FROM note")),
+        json!([{"text": "as it was"}])
+    );
+}

@@ -7,7 +7,17 @@
 import { ensure, fail, type Identity, type Infer, reducer, t, timer } from "@reprise/module";
 import { stow } from "./crafting.js";
 import { spendStamina, whereabouts } from "./players.js";
-import { currentRules, items, listings, offers, purseOf, purses, record } from "./tables.js";
+import {
+  avatars,
+  currentRules,
+  items,
+  listings,
+  offers,
+  purseOf,
+  purses,
+  record,
+  stalls,
+} from "./tables.js";
 
 /** The offers that one player may have open. */
 const MAX_OFFERS = 8;
@@ -37,6 +47,27 @@ export const offer = reducer({
     return id;
   },
 });
+
+/** Makes an offer under the caller's name. */
+export const open_stall = reducer({
+  args: { item: t.u64, price: t.u64 },
+  returns: t.u64,
+  run(tx, { item, price }) {
+    const [id, here] = [offer.run(tx, { item, price }), whereabouts(tx)];
+    const seller = avatars.get(here.id)?.name ?? fail("no such player");
+    console.log(`${seller} asks ${price} gold for lantern ${item}`);
+    stalls.insert({
+      id,
+      chunk: here.chunk,
+      seller,
+      closes: tx.time + currentRules().offer_lifetime,
+    });
+    return id;
+  },
+});
+
+/** A timer's row is deleted as it fires, which is all that a stall needs. */
+export const close_stall = timer(stalls, () => {});
 
 /** Buys what is on offer, and returns the item's id. */
 export const accept = reducer({

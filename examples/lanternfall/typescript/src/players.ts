@@ -39,7 +39,7 @@ export const enter = reducer({
   run(tx, { name, x, y }) {
     ensure(fits(name, MAX_NAME_BYTES), "bad name");
     const { chunk } = tile(x, y);
-    const id = players.by.identity.get(tx.caller)?.id ?? welcome(tx, name);
+    const id = players.by.identity.get(tx.caller)?.id ?? welcome(tx, name, x, y);
 
     ensure(!locations.get(id), "already here");
     locations.insert({ id, chunk, x, y });
@@ -50,7 +50,8 @@ export const enter = reducer({
   },
 });
 
-function welcome(tx: Tx, name: string): bigint {
+function welcome(tx: Tx, name: string, x: number, y: number): bigint {
+  console.log(`${name} has come to Lanternfall, at ${x}, ${y}`);
   const id = record((totals) => {
     totals.players += 1n;
     totals.gold_minted += STARTING_GOLD;

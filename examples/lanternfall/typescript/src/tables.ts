@@ -120,6 +120,15 @@ export const listings = table("listing", {
   public: true,
 });
 
+/** Names the seller of the offer with the same id. It stands until that would have expired. */
+export const stalls = table("stall", {
+  columns: { id: t.u64, chunk: t.u32, seller: t.string, closes: t.timestamp },
+  key: "id",
+  indexes: { chunk: "chunk" },
+  due: "closes",
+  public: true,
+});
+
 /** Gives stamina back to a player who is in the world. */
 export const rests = table("rest", {
   columns: { owner: t.identity, due: t.timestamp, every: t.duration },

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = files![
     "outage.js",
     "plot.js",
     "pulse.js",
+    "sorting.js",
     "views/change.js",
     "views/grid.js",
     "views/history.js",
