@@ -4,6 +4,7 @@
 //! chosen here, so its `Cargo.toml` needs nothing but the SDK. Or it is in TypeScript, and is bundled.
 
 mod debian;
+mod lines;
 mod package;
 mod system;
 mod toolchain;
@@ -29,8 +30,8 @@ const PROFILE: [(&str, &str); 5] = [
     ("OPT_LEVEL", "3"),
     ("PANIC", "abort"),
     ("OVERFLOW_CHECKS", "true"),
-    ("DEBUG", "false"),
-    ("STRIP", "symbols"),
+    ("DEBUG", "line-tables-only"),
+    ("STRIP", "none"),
 ];
 
 /// Where this repository keeps its modules.
@@ -99,9 +100,10 @@ fn build_package(folder: &Path, profile: Profile) -> Result<Built> {
         .with_context(|| format!("cannot build the module in {}", package.folder.display()))?;
 
     let wasm = package.wasm_path();
+    let linked = fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))?;
     Ok(Built {
         inputs: read_inputs(&fs::read_to_string(wasm.with_extension("d")).unwrap_or_default()),
-        wasm: fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))?,
+        wasm: lines::strip_to_lines(&linked, &package)?,
     })
 }
 

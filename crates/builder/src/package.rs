@@ -10,6 +10,10 @@ use serde::Deserialize;
 use crate::system;
 use crate::toolchain::TARGET;
 
+const SDK: &str = "reprise-module";
+/// Where the SDK's repository keeps the crates that go into a module.
+const SDK_FOLDERS: [&str; 2] = ["sdk/module", "crates/types"];
+
 pub(crate) struct Package {
     pub(crate) folder: PathBuf,
     /// Apart from native builds, whose flags and perhaps whose compiler differ, and from any other
@@ -18,6 +22,9 @@ pub(crate) struct Package {
     /// Folders outside the workspace that sources come from, each with a name to show instead.
     pub(crate) sources: Vec<(PathBuf, String)>,
     library: String,
+    workspace: PathBuf,
+    /// The folders of the SDK's crates, if it is named by a path.
+    sdk: Vec<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -69,12 +76,24 @@ impl Package {
         let sources = (member.dependencies.iter())
             .filter_map(Dependency::source)
             .filter(|(path, _)| !path.starts_with(&metadata.workspace_root));
+        let sdk = (member.dependencies.iter()).filter(|it| it.name == SDK);
+        let sdk = sdk.filter_map(Dependency::source);
         Ok(Self {
+            sdk: (sdk.flat_map(|(root, _)| SDK_FOLDERS.map(|it| root.join(it)))).collect(),
+            workspace: metadata.workspace_root.clone(),
             sources: sources.collect(),
             output: metadata.output(&folder, &library),
             library,
             folder,
         })
+    }
+
+    /// The name within the workspace of a file that the compiler read, unless it is a library's.
+    pub(crate) fn own_file(&self, path: &str) -> Option<String> {
+        let path = self.workspace.join(path);
+        let is_own = path.is_file() && !self.sdk.iter().any(|it| path.starts_with(it));
+        let name = path.strip_prefix(&self.workspace).ok().filter(|_| is_own)?;
+        Some(name.to_str()?.replace('\\', "/"))
     }
 
     pub(crate) fn wasm_path(&self) -> PathBuf {
@@ -110,7 +129,7 @@ impl Dependency {
     fn source(&self) -> Option<(PathBuf, String)> {
         let path = self.path.as_deref()?;
         Some(match self.name.as_str() {
-            "reprise-module" => (path.ancestors().nth(2)?.to_owned(), "reprise".to_owned()),
+            SDK => (path.ancestors().nth(2)?.to_owned(), "reprise".to_owned()),
             name => (path.to_owned(), name.to_owned()),
         })
     }

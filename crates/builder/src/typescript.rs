@@ -9,18 +9,17 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use reprise_types::{abi, resources, write_length};
+use reprise_types::{abi, resources};
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::lines::append_section;
 use crate::{Built, system};
 
 const ENGINE: &[u8] = include_bytes!("../../../sdk/typescript-module/engine/engine.wasm");
 const BUNDLER: &str = include_str!("../../../sdk/typescript-module/bundle.js");
 /// The bundler's exit code when the project has no esbuild.
 const NOT_INSTALLED: i32 = 69;
-/// WebAssembly's id for a custom section.
-const CUSTOM_SECTION: u8 = 0;
 
 macro_rules! sdk_files {
     ($($path:literal)*) => {
@@ -140,15 +139,4 @@ fn link(declarations: &[u8], script: &[u8]) -> Vec<u8> {
     }
     append_section(&mut wasm, abi::SCRIPT_SECTION, script);
     wasm
-}
-
-fn append_section(wasm: &mut Vec<u8>, name: &str, contents: &[u8]) {
-    let mut section = Vec::new();
-    write_length(&mut section, name.len() as u64);
-    section.extend_from_slice(name.as_bytes());
-    section.extend_from_slice(contents);
-
-    wasm.push(CUSTOM_SECTION);
-    write_length(wasm, section.len() as u64);
-    wasm.extend(section);
 }

@@ -12,6 +12,7 @@ mod history;
 mod history_event;
 mod limits;
 mod moment;
+mod profile;
 mod reach;
 mod recording;
 mod rehearsal;

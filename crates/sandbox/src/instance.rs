@@ -1,17 +1,20 @@
 //! A world's use of its module: one call after another, with nothing carried between them.
 
+mod samples;
+
 use std::sync::Arc;
 
 use reprise_store::Store;
 use reprise_types::limits::{MAX_RESULT_BYTES, MAX_ROW_BYTES};
 use reprise_types::{
-    Bytes, Failure, Features, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision,
-    SessionId, TableId, Timestamp, Trigger, abi, probe,
+    Bytes, Failure, FailureKind, Features, Identity, LogLine, Position, Reader, Reducer, ReducerId,
+    Revision, SessionId, TableId, Timestamp, Trigger, abi, probe,
 };
 
+use crate::backtrace::{self, Place};
 use crate::host::Host;
 use crate::limits::MAX_IDLE_BUFFER_BYTES;
-use crate::machine::Machine;
+use crate::machine::{Machine, Ran};
 use crate::{HostFault, Module, OutsideCall, deep, price, verdict};
 
 /// Everything but the tables that a call's outcome may depend on.
@@ -121,13 +124,29 @@ impl Instance {
         context: CallContext<'_>,
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
-        let machine = match self.machine.take() {
-            Some(machine) => machine,
-            None => Box::new(self.module.take_machine()?),
-        };
+        if self.module.sampling.is_some() {
+            self.profile(store, context)?;
+        }
+        let machine = self.take_machine()?;
         match self.attempt(machine, store, context, emitted) {
             Err(fault) if deep::is_exhausted(&fault) => self.attempt_again(store, context, emitted),
             finished => finished,
+        }
+    }
+
+    #[inline(always)]
+    fn take_machine(&mut self) -> Result<Box<Machine>, HostFault> {
+        match self.machine.take() {
+            Some(machine) => Ok(machine),
+            None => Ok(Box::new(self.module.take_machine()?)),
+        }
+    }
+
+    /// Undoes a run whose outcome is not wanted.
+    fn roll_back(&mut self, store: &mut Store) {
+        store.rollback();
+        if let Some(call) = self.outside() {
+            (call.requests, call.bytes) = Default::default();
         }
     }
 
@@ -138,10 +157,7 @@ impl Instance {
         context: CallContext<'_>,
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
-        store.rollback();
-        if let Some(call) = self.outside() {
-            (call.requests, call.bytes) = Default::default();
-        }
+        self.roll_back(store);
         let machine = Box::new(self.module.deep_machine()?);
         let finished = deep::on_deep_stack(|| self.attempt(machine, store, context, emitted));
         self.machine = None;
@@ -156,18 +172,15 @@ impl Instance {
         context: CallContext<'_>,
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
-        let reducer = self.module.schema().reducer(context.reducer);
         let budget = i64::from(context.budget_us) * price::MICROSECOND;
-
-        set_input(machine.host(), &context);
-        machine.host().max_result_bytes = max_result_bytes(reducer, context.revision);
-        // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
-        std::mem::swap(store, &mut machine.host().store);
-        std::mem::swap(&mut self.outside, &mut machine.host().outside);
-        let ran = machine.run_reducer(context.reducer.0.into(), budget);
-        std::mem::swap(&mut self.outside, &mut machine.host().outside);
-        std::mem::swap(store, &mut machine.host().store);
-        let (result, fuel) = ran?;
+        let (mut result, fuel) = self.run(&mut machine, store, &context, budget)?;
+        if fuel < 0
+            && is_out_of_budget(&result)
+            && Features::at(context.revision).budget_failures_say_where
+        {
+            result = Err(self.say_where(&mut machine, &context, budget - fuel)?);
+        }
+        let reducer = self.module.schema().reducer(context.reducer);
         let result = result.map_err(|failure| self.module.resources.explain(failure));
 
         // Clearing up is part of the call, or a few instructions could cause a great deal of it.
@@ -193,6 +206,58 @@ impl Instance {
         let work_us = (work.min(budget) as u64).div_ceil(price::MICROSECOND as u64) as u32;
         Ok(Finished { result, work_us })
     }
+
+    #[inline(always)]
+    fn run(
+        &mut self,
+        machine: &mut Machine,
+        store: &mut Box<Store>,
+        context: &CallContext<'_>,
+        fuel: i64,
+    ) -> Result<Ran, HostFault> {
+        let reducer = self.module.schema().reducer(context.reducer);
+        set_input(machine.host(), context);
+        machine.host().max_result_bytes = max_result_bytes(reducer, context.revision);
+        // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
+        std::mem::swap(store, &mut machine.host().store);
+        std::mem::swap(&mut self.outside, &mut machine.host().outside);
+        let ran = machine.run_reducer(context.reducer.0.into(), fuel);
+        std::mem::swap(&mut self.outside, &mut machine.host().outside);
+        std::mem::swap(store, &mut machine.host().store);
+        ran
+    }
+
+    /// The failure of a call that has just been stopped, having done this much work.
+    #[cold]
+    fn say_where(
+        &self,
+        machine: &mut Machine,
+        context: &CallContext<'_>,
+        work: i64,
+    ) -> Result<Failure, HostFault> {
+        let import_percent = (100 * machine.host().import_work + work / 2) / work;
+        let frame = machine.noted_frame();
+        let places = self.backtrace(machine, frame, context.budget_us)?;
+        Ok(verdict::out_of_budget_at(&places, import_percent))
+    }
+
+    /// Where a stopped call was, given its frames if the module is compiled.
+    fn backtrace(
+        &self,
+        machine: &mut Machine,
+        frames: impl IntoIterator<Item = u32>,
+        budget_us: u32,
+    ) -> Result<Vec<Place>, HostFault> {
+        if self.module.is_interpreter() {
+            return machine.script_backtrace(budget_us);
+        }
+        let places = |frame| backtrace::of_frame(&self.module.lines, frame);
+        Ok(frames.into_iter().flat_map(places).collect())
+    }
+}
+
+fn is_out_of_budget(result: &Result<Bytes, Failure>) -> bool {
+    matches!(result, Err(failure) if failure.kind == FailureKind::OutOfBudget)
 }
 
 impl Drop for Instance {

@@ -7,6 +7,7 @@
 //! calls, the machine, or the version of the compiler underneath. Whatever could differ between
 //! machines is a [`HostFault`] instead. `docs/reference/metering.md` states the rules.
 
+mod backtrace;
 mod compile_cost;
 mod deep;
 mod error;
@@ -22,6 +23,7 @@ mod module;
 mod native_frames;
 mod panel;
 mod price;
+mod profiler;
 mod resources;
 mod rewrite;
 mod runtime;
@@ -36,6 +38,7 @@ pub use limits::{
     DEFAULT_BUDGET_US, DEFAULT_CEILING_US, NODE_THREAD_STACK_BYTES, THREAD_STACK_BYTES,
 };
 pub use module::Module;
+pub use profiler::{Profile, Profiler};
 pub use runtime::{Compilation, Compiler, Runtime, Source};
 
 /// The newest version of the rules that are compiled into a module. A publish records the version that

@@ -51,6 +51,15 @@ pub(crate) const MAX_TEXT_BYTES: usize = 2048;
 /// The sum of the squares of the branches in each function of a module that is offered. At this bound they
 /// add about 40 s to compiling it.
 pub(crate) const MAX_SQUARED_BRANCHES: u64 = 16_000_000_000;
+/// The work that an interpreter may do to say where a call was stopped, unless the call's budget was less.
+pub(crate) const BACKTRACE_BUDGET_US: u32 = 500;
+/// The frames of a backtrace that are read.
+pub(crate) const MAX_BACKTRACE_FRAMES: usize = 64;
+/// The lines of source that a failure's message names.
+pub(crate) const MAX_PLACES_IN_MESSAGE: usize = 4;
+/// The name of a function or a file in a backtrace. Any more is cut off.
+pub(crate) const MAX_SOURCE_NAME_BYTES: usize = 200;
+
 /// The stack that a thread needs to have free when it calls a module.
 pub const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 /// The runtime's own limit, which ours keeps a module from reaching. A frame is pushed before it is

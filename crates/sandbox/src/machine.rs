@@ -1,13 +1,15 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
 use reprise_types::{Bytes, Failure, Features, abi, probe};
-use wasmtime::{Global, InstancePre, TypedFunc};
+use wasmtime::{Global, InstancePre, TypedFunc, WasmBacktrace};
 
+use crate::backtrace::{self, Place};
 use crate::host::Host;
 use crate::image::Image;
 use crate::interrupt::Exposure;
 use crate::limits::{
-    CARD_SHIFT, MAX_INTERPRETER_STACK_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES, PAGE_BYTES,
+    BACKTRACE_BUDGET_US, CARD_SHIFT, MAX_INTERPRETER_STACK_BYTES, MAX_SCHEMA_BYTES,
+    MAX_STACK_BYTES, PAGE_BYTES,
 };
 use crate::panel::Panel;
 use crate::rewrite::export;
@@ -23,6 +25,8 @@ pub(crate) struct Machine {
     own_globals: Vec<Global>,
     /// What the frames in progress may weigh.
     stack_bytes: u32,
+    /// Where in the rewritten module each frame was at the last stop. Only a profiler's runtime says.
+    stopped_at: Vec<usize>,
 }
 
 impl Machine {
@@ -45,6 +49,7 @@ impl Machine {
             runtime,
             instance,
             own_globals,
+            stopped_at: Vec::new(),
             stack_bytes: match script::is_interpreter(linked.module()) {
                 true => MAX_INTERPRETER_STACK_BYTES,
                 false => MAX_STACK_BYTES,
@@ -84,6 +89,7 @@ impl Machine {
     /// Runs a reducer on the input that the host holds.
     #[inline(always)]
     pub(crate) fn run_reducer(&mut self, reducer: u32, fuel: i64) -> Result<Ran, HostFault> {
+        self.host().import_work = 0;
         let arguments = (reducer, self.host().input.len() as u32);
         self.run(fuel, |machine| {
             machine.call.call(&mut machine.runtime, arguments)
@@ -111,9 +117,37 @@ impl Machine {
         let result = match ended {
             Ok(()) if fuel < 0 => Err(verdict::out_of_budget()),
             Ok(()) => said,
-            Err(error) => Err(verdict::explain(error, gauges)?),
+            Err(error) => {
+                self.note_stop(&error);
+                Err(verdict::explain(error, gauges)?)
+            }
         };
         Ok((result, fuel))
+    }
+
+    #[cold]
+    fn note_stop(&mut self, error: &wasmtime::Error) {
+        let frames = error.downcast_ref().map_or(&[][..], WasmBacktrace::frames);
+        self.stopped_at = frames.iter().filter_map(|it| it.module_offset()).collect();
+    }
+
+    /// The offsets of the frames at the last stop, innermost first. They are given only once.
+    pub(crate) fn take_stopped_at(&mut self) -> Vec<usize> {
+        std::mem::take(&mut self.stopped_at)
+    }
+
+    /// The frame of its line table that a compiled module noted last.
+    pub(crate) fn noted_frame(&mut self) -> Option<u32> {
+        self.panel().frame()
+    }
+
+    /// Asks an interpreter that has been stopped, and not yet reset, where its script was.
+    pub(crate) fn script_backtrace(&mut self, budget_us: u32) -> Result<Vec<Place>, HostFault> {
+        let fuel = i64::from(budget_us.min(BACKTRACE_BUDGET_US)) * price::MICROSECOND;
+        let logged = self.host().logs.len();
+        let (answer, _) = self.run_reducer(abi::BACKTRACE, fuel)?;
+        self.host().logs.truncate(logged);
+        Ok(backtrace::of_script(&answer.unwrap_or_default()))
     }
 
     /// Makes an image of the present state, with zeros after it up to `least_bytes`. Those take no memory.

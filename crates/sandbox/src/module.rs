@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use reprise_types::limits::MAX_PATCHED_COLUMNS;
+use reprise_types::line_table::LineTable;
 use reprise_types::upgrade::{Declarations, Heritage, Version};
 use reprise_types::{
     Bytes, Failure, FailureKind, Features, Reducer, Revision, Schema, Trigger, abi, probe, wire,
@@ -14,6 +15,7 @@ use crate::host::Host;
 use crate::image::Image;
 use crate::limits::{LOAD_BUDGET_US, MAX_SPARE_INSTANCES, PAGE_BYTES};
 use crate::machine::Machine;
+use crate::profiler::Sampling;
 use crate::resources::Resources;
 use crate::{HostFault, LoadError, deep, price, script};
 
@@ -29,6 +31,10 @@ pub struct Module {
     pub(crate) resources: Resources,
     fits_the_stack: bool,
     vocabulary: Box<[u8]>,
+    /// The frames and names of its line table.
+    pub(crate) lines: LineTable,
+    /// Only a profiler's runtime gives it this.
+    pub(crate) sampling: Option<Box<Sampling>>,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
     spares: Mutex<Vec<(Machine, SparePlace)>>,
 }
@@ -90,6 +96,8 @@ impl Module {
 
         Ok(Self {
             vocabulary: vocabulary.into(),
+            lines: LineTable::default(),
+            sampling: None,
             hash,
             schema_hash: Self::hash_of(&wire::encode(&schema)),
             schema: Arc::new(schema),
@@ -183,6 +191,10 @@ impl Module {
         }
     }
 
+    pub(crate) fn is_interpreter(&self) -> bool {
+        script::is_interpreter(self.linked.module())
+    }
+
     pub(crate) fn can_reach_outside(&self) -> bool {
         let hears = |it: &Reducer| {
             matches!(
@@ -211,7 +223,11 @@ impl Module {
         let spares = self.spares.lock().expect("counting does not panic").len();
         let schema =
             wire::encode(&*self.schema).len() * MEMORY_PER_SCHEMA_BYTE + self.vocabulary.len();
-        code.end.addr() - code.start.addr() + schema + self.image.memory.len() * (1 + spares)
+        let lines = self.lines.names.len() + size_of_val(&self.lines.frames[..]);
+        code.end.addr() - code.start.addr()
+            + schema
+            + lines
+            + self.image.memory.len() * (1 + spares)
     }
 
     pub(crate) fn image(&self) -> &Image {

@@ -1,7 +1,7 @@
 //! What a rewritten module keeps count of, in a second memory that none of its own code can name.
 //!
 //! ```text
-//! floor: i64 | fuel: i64 | stack: i32 | growth: i32 | joins: i32 | spare | a byte for each card of the module's own memory
+//! floor: i64 | fuel: i64 | stack: i32 | growth: i32 | joins: i32 | frame: i32 | spare | a byte for each card of the module's own memory
 //! ```
 //!
 //! Globals would do as well for the module, but the host reads and writes the fuel around every
@@ -23,6 +23,8 @@ pub(crate) const STACK: usize = 16;
 pub(crate) const GROWTH: usize = 20;
 /// All ones if a frame's weight includes its joins, as it does from revision 5, and otherwise 0.
 pub(crate) const JOINS: usize = 24;
+/// One more than the index in its line table of the module's last noted frame, or 0.
+pub(crate) const FRAME: usize = 28;
 /// The card map, in which 1 says that a card was written.
 pub(crate) const CARDS: usize = 64;
 
@@ -32,6 +34,11 @@ pub(crate) const GROWTH_OVER_LIMIT: i32 = 1;
 pub(crate) const GROWTH_FAILED: i32 = 2;
 /// In [`GROWTH`]: it was done, so the memory may be elsewhere now.
 pub(crate) const GROWTH_DONE: i32 = 3;
+
+/// The frame that a value of [`FRAME`] stands for.
+pub(crate) fn frame_in(value: i32) -> Option<u32> {
+    (value as u32).checked_sub(1)
+}
 
 /// The host's view of that memory.
 pub(crate) struct Panel<'a>(pub(crate) &'a mut [u8]);
@@ -51,6 +58,11 @@ impl<'a> Panel<'a> {
         *self.at(STACK) = stack_bytes.to_le_bytes();
         *self.at(JOINS) = (-i32::from(counts_joins)).to_le_bytes();
         *self.at(GROWTH) = 0_i32.to_le_bytes();
+        *self.at(FRAME) = 0_i32.to_le_bytes();
+    }
+
+    pub(crate) fn frame(&mut self) -> Option<u32> {
+        frame_in(i32::from_le_bytes(*self.at(FRAME)))
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! The compiler and its settings, and the modules that it has already compiled.
 
+use std::num::NonZero;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use wasmtime::{Config, Engine, Linker};
@@ -8,14 +9,18 @@ use crate::error::require;
 use crate::host::{self, Host};
 use crate::interpreters::Interpreters;
 use crate::limits::{
-    DEEP_STACK_BYTES, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES,
-    NODE_NATIVE_STACK_BYTES,
+    DEEP_STACK_BYTES, MAX_BACKTRACE_FRAMES, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES,
+    NATIVE_STACK_BYTES, NODE_NATIVE_STACK_BYTES,
 };
 use crate::module::Compiled;
+use crate::profiler::Sampling;
 use crate::resources::Resources;
 use crate::rewrite::{Rewritten, check_size, rewrite};
 use crate::script::{self, Scripted};
-use crate::{HostFault, LoadError, METERING_VERSION, Module, compile_cost, native_frames};
+use crate::{
+    HostFault, LoadError, METERING_VERSION, Module, Profiler, backtrace, compile_cost,
+    native_frames,
+};
 
 /// Where modules are compiled. It makes no difference to what they do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +58,7 @@ pub struct Runtime {
     deep_linker: Arc<Linker<Host>>,
     /// Without one, it compiles in this process, and with no bound but the module's own limits.
     compiler: Option<Arc<dyn Compiler>>,
+    profiler: Option<Arc<Profiler>>,
     interpreters: Interpreters,
     /// The most recently wanted last.
     slots: Mutex<Vec<Arc<Slot>>>,
@@ -69,24 +75,41 @@ struct Slot {
 impl Runtime {
     /// Sets up the compiler for this machine.
     pub fn new(compilation: Compilation) -> Result<Arc<Self>, HostFault> {
-        Self::start(compilation, None, NATIVE_STACK_BYTES)
+        Self::start(compilation, None, NATIVE_STACK_BYTES, None)
+    }
+
+    /// A runtime whose calls are sampled. They have the same outcomes, and take several times as long.
+    pub fn with_profiler(profiler: Arc<Profiler>) -> Result<Arc<Self>, HostFault> {
+        Self::start(
+            Compilation::Parallel,
+            None,
+            NATIVE_STACK_BYTES,
+            Some(profiler),
+        )
     }
 
     /// A node's runtime, which compiles nothing itself. A thread that uses it must have
     /// [`NODE_THREAD_STACK_BYTES`](crate::NODE_THREAD_STACK_BYTES) of stack free.
     pub fn with_compiler(compiler: Arc<dyn Compiler>) -> Result<Arc<Self>, HostFault> {
-        Self::start(Compilation::Serial, Some(compiler), NODE_NATIVE_STACK_BYTES)
+        Self::start(
+            Compilation::Serial,
+            Some(compiler),
+            NODE_NATIVE_STACK_BYTES,
+            None,
+        )
     }
 
     fn start(
         compilation: Compilation,
         compiler: Option<Arc<dyn Compiler>>,
         stack_bytes: usize,
+        profiler: Option<Arc<Profiler>>,
     ) -> Result<Arc<Self>, HostFault> {
         Ok(Arc::new(Self {
-            linker: linker(compilation, stack_bytes)?,
-            deep_linker: Arc::new(linker(compilation, DEEP_STACK_BYTES)?),
+            linker: linker(compilation, stack_bytes, profiler.is_some())?,
+            deep_linker: Arc::new(linker(compilation, DEEP_STACK_BYTES, profiler.is_some())?),
             compiler,
+            profiler,
             interpreters: Interpreters::default(),
             slots: Mutex::default(),
         }))
@@ -139,7 +162,18 @@ impl Runtime {
         if let Err(LoadError::Invalid(problem)) = &built {
             slot.refusal.get_or_init(|| problem.clone());
         }
-        Ok(module.insert(Arc::new(built?)).clone())
+        let built = self.add_source_lines(built?, wasm)?;
+        Ok(module.insert(Arc::new(built)).clone())
+    }
+
+    fn add_source_lines(&self, mut module: Module, wasm: &[u8]) -> Result<Module, LoadError> {
+        module.lines = backtrace::line_table_of(wasm);
+        // Only the rewriting pass needs these.
+        module.lines.sites = Vec::new();
+        if let Some(profiler) = &self.profiler {
+            module.sampling = Some(Box::new(Sampling::new(profiler.clone(), wasm)?));
+        }
+        Ok(module)
     }
 
     fn build(&self, wasm: &[u8], source: Source, hash: [u8; 32]) -> Result<Module, LoadError> {
@@ -208,7 +242,11 @@ impl Runtime {
     }
 }
 
-fn linker(compilation: Compilation, stack_bytes: usize) -> wasmtime::Result<Linker<Host>> {
+fn linker(
+    compilation: Compilation,
+    stack_bytes: usize,
+    is_profiled: bool,
+) -> wasmtime::Result<Linker<Host>> {
     let mut config = Config::new();
     config
         .parallel_compilation(compilation == Compilation::Parallel)
@@ -218,9 +256,9 @@ fn linker(compilation: Compilation, stack_bytes: usize) -> wasmtime::Result<Link
         .async_stack_size(stack_bytes)
         // A module's data is small, and copying it is cheaper than mapping and faulting it.
         .memory_init_cow(false)
-        // Nothing reads native backtraces, and a failing call should not pay for one.
-        .wasm_backtrace_max_frames(None)
-        .generate_address_map(false);
+        // Only a profiler reads native backtraces, and a failing call should not pay for one.
+        .wasm_backtrace_max_frames(NonZero::new(MAX_BACKTRACE_FRAMES).filter(|_| is_profiled))
+        .generate_address_map(is_profiled);
     host::linker(&Engine::new(&config)?)
 }
 

@@ -6,7 +6,8 @@ use std::fmt;
 use reprise_types::{Failure, FailureKind};
 use wasmtime::Trap;
 
-use crate::limits::{MAX_MEMORY_PAGES, PAGE_BYTES};
+use crate::backtrace::Place;
+use crate::limits::{MAX_MEMORY_PAGES, MAX_PLACES_IN_MESSAGE, PAGE_BYTES};
 use crate::panel::{GROWTH_FAILED, GROWTH_OVER_LIMIT, Gauges};
 use crate::{HostFault, deep};
 
@@ -65,11 +66,37 @@ fn explain_unreachable(gauges: Gauges) -> Result<Failure, HostFault> {
 
 #[cold]
 pub(crate) fn out_of_budget() -> Failure {
-    let advice = "the reducer used up its budget; \
-                  declare a larger one, or spread the work over several transactions";
+    out_of_budget_with("")
+}
+
+/// The same, with where the call was and the percentage of its work that imports did.
+pub(crate) fn out_of_budget_at(places: &[Place], import_percent: i64) -> Failure {
+    // However deep in a library or a recursion the call was, the author's own lines matter most.
+    let mut named = Vec::new();
+    for (depth, place) in places.iter().enumerate() {
+        let is_own = depth == 0 || !place.file.contains("node_modules/");
+        let text = place.to_string();
+        if is_own && named.len() < MAX_PLACES_IN_MESSAGE && !named.contains(&text) {
+            named.push(text);
+        }
+    }
+    let place = match named.is_empty() {
+        true => String::new(),
+        false => format!(" at {}", named.join(", from ")),
+    };
+    out_of_budget_with(&format!(
+        "{place}, having spent {}% of it computing and {import_percent}% in the database",
+        100 - import_percent
+    ))
+}
+
+fn out_of_budget_with(details: &str) -> Failure {
     Failure {
         kind: FailureKind::OutOfBudget,
-        message: advice.into(),
+        message: format!(
+            "the reducer used up its budget{details}; \
+             declare a larger one, or spread the work over several transactions"
+        ),
     }
 }
 

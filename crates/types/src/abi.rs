@@ -43,6 +43,10 @@ pub const CALL: &str = "reprise_call";
 pub const SCRIPT_IMPORT: &str = "script";
 /// The custom section that holds an interpreter's script.
 pub const SCRIPT_SECTION: &str = "reprise_script";
+/// Passed to an interpreter's [`CALL`] in place of a reducer, after a call has been stopped and before
+/// memory is put back. It gives `finish` a line for each frame of its script, innermost first: the
+/// function, the file and the line's number, with tabs between them.
+pub const BACKTRACE: u32 = u32::MAX;
 
 /// From a write: it was done.
 pub const DONE: i32 = 0;

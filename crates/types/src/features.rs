@@ -50,6 +50,8 @@ features! {
     declared_resources: 6,
     /// A table may have over 64 columns.
     wide_tables: 6,
+    /// The message of a call that runs out of budget says where it was, and what the work went on.
+    budget_failures_say_where: 6,
     /// A world knows its name, and has an outbox, inboxes, settings and webhooks. A restore holds the outbox.
     reaches_outside: 6,
 

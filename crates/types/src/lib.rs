@@ -21,6 +21,7 @@ pub mod input;
 #[cfg(feature = "json")]
 pub mod json;
 pub mod limits;
+pub mod line_table;
 pub mod membership;
 mod nonce;
 mod outcome;

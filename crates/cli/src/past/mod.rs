@@ -3,6 +3,7 @@
 
 mod bisect;
 mod changes;
+mod flame_graph;
 mod history;
 pub(crate) mod live;
 pub(crate) mod lives;

@@ -1,14 +1,17 @@
-//! `reprise replay`: what a candidate module would have made of the recorded traffic.
+//! `reprise replay`: what a candidate module would have made of the recorded traffic, and what
+//! the work of that traffic goes on.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reprise_past::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
+use reprise_sandbox::{Profiler, Runtime};
+use reprise_types::Bytes;
 use serde_json::{Value as Json, json};
 
-use super::Passage;
 use super::live::guarded;
 use super::show::{self, FAINT, GOOD, STRONG, count, indent, paint, thousands};
+use super::{Passage, flame_graph};
 use crate::output::{Output, rows_table};
 use crate::publish::read_module;
 
@@ -16,18 +19,25 @@ use crate::publish::read_module;
 const DIFFERENCES_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  reprise replay --module . --from '1h ago' --expect-same --world meadow --archive backups")]
+#[command(after_help = "Examples:
+  reprise replay --module . --from '1h ago' --expect-same --world meadow --archive backups
+  reprise replay --flame-graph slow.html --reducer craft --from '10m ago' --world meadow --archive backups")]
 pub(crate) struct Replay {
     /// The candidate: a module's folder, or a built `.wasm` file
-    #[arg(long, value_name = "PATH")]
-    module: PathBuf,
+    #[arg(long, value_name = "PATH", required_unless_present = "flame_graph")]
+    module: Option<PathBuf>,
+    /// Write a page with a flame graph of the calls' work: the candidate's, or without --module, as recorded
+    #[arg(long, alias = "flamegraph", value_name = "FILE.html")]
+    flame_graph: Option<PathBuf>,
+    /// Draw only this reducer's calls
+    #[arg(long, value_name = "NAME", requires = "flame_graph")]
+    reducer: Option<String>,
     /// Go back to the recorded state after each difference, to show only those that the module itself
     /// makes, and none of their consequences
-    #[arg(long)]
+    #[arg(long, requires = "module")]
     isolate: bool,
     /// Exit with 1 if any outcome or table would differ, or cannot be compared, as a gate before publishing
-    #[arg(long)]
+    #[arg(long, requires = "module")]
     expect_same: bool,
     #[command(flatten)]
     passage: Passage,
@@ -40,12 +50,41 @@ pub(crate) struct Differs;
 
 impl Replay {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let module = read_module(&self.module, output)?.into();
-        let (past, span) = self.passage.open()?;
-        let rehearse = || guarded("--to", || past.rehearse(span, &module, self.isolate));
-        let rehearsal = output.during("replaying", rehearse)?;
-        output.show(&json!(rehearsal), || describe(&rehearsal, self.isolate))?;
-        match self.expect_same && !rehearsal.is_same() {
+        let module = self.module.as_ref().map(|it| read_module(it, output));
+        let module = module.transpose()?.map(Bytes::from);
+        let (mut past, span) = self.passage.open()?;
+        let profiler = Profiler::new(self.reducer.clone());
+        let runtime = match self.flame_graph {
+            Some(_) => Runtime::with_profiler(profiler.clone())?,
+            None => past.runtime.clone(),
+        };
+        match module {
+            Some(_) => profiler.switch(true),
+            None => past.runtime = runtime.clone(),
+        }
+
+        let replay = || match &module {
+            Some(module) => (past.rehearse_on(&runtime, span, module, self.isolate)).map(Some),
+            None => past.profile(span, &profiler).map(|()| None),
+        };
+        let rehearsal = output.during("replaying", || guarded("--to", replay))?;
+
+        let mut answer = rehearsal.as_ref().map_or(json!({}), |it| json!(it));
+        let mut paragraphs = Vec::from_iter(rehearsal.iter().map(|it| describe(it, self.isolate)));
+        if let Some(page) = &self.flame_graph {
+            let profile = profiler.profile();
+            let which = self.reducer.as_ref().map(|it| format!(" of `{it}`"));
+            ensure!(
+                profile.calls > 0,
+                "no call{} ran in that part of the past, so there is nothing to draw",
+                which.unwrap_or_default()
+            );
+            flame_graph::write_page(&profile, &self.passage.world, page)?;
+            answer["profile"] = flame_graph::to_json(&profile);
+            paragraphs.push(flame_graph::describe(&profile, page));
+        }
+        output.show(&answer, || paragraphs.join("\n\n"))?;
+        match self.expect_same && rehearsal.is_some_and(|it| !it.is_same()) {
             true => Err(Differs.into()),
             false => Ok(()),
         }

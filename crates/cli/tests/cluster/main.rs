@@ -26,6 +26,7 @@ mod divergence;
 mod durability;
 mod failed_timers;
 mod failover;
+mod flame_graphs;
 mod fleet;
 mod folders;
 mod forgetting;

@@ -6,8 +6,10 @@
 mod pairing;
 mod report;
 
+use std::sync::Arc;
+
 use anyhow::{Result, anyhow, bail};
-use reprise_sandbox::LoadError;
+use reprise_sandbox::{LoadError, Runtime};
 use reprise_types::Bytes;
 use reprise_types::input::{Action, Input};
 use reprise_types::upgrade::is_within;
@@ -30,11 +32,22 @@ impl Past {
     /// If it `isolates` them, the candidate goes back to the recorded state after each difference, so
     /// that none is merely the consequence of another.
     pub fn rehearse(&self, span: Span, module: &Bytes, isolates: bool) -> Result<Rehearsal> {
+        self.rehearse_on(&self.runtime, span, module, isolates)
+    }
+
+    /// The same, with a runtime for the candidate alone, such as a profiler's.
+    pub fn rehearse_on(
+        &self,
+        runtime: &Arc<Runtime>,
+        span: Span,
+        module: &Bytes,
+        isolates: bool,
+    ) -> Result<Rehearsal> {
         let mut cursor = self.play(&self.origins(span)?[0], span.to)?;
         span.from.map_or(Ok(()), |from| cursor.skip(from))?;
 
         let mut report = Rehearsal::default();
-        let mut understudy = self.cast(&mut cursor.world, module)?;
+        let mut understudy = Self::cast(runtime, &mut cursor.world, module)?;
         report
             .starts
             .extend(understudy.is_ok().then_some(cursor.world.position()));
@@ -52,7 +65,7 @@ impl Past {
             if step.published || has_missed || has_strayed && isolates {
                 let unpaired = understudy.iter().flat_map(|it| &it.pairing.unpaired);
                 report.uncompared.extend(unpaired.cloned());
-                understudy = self.cast(&mut cursor.world, module)?;
+                understudy = Self::cast(runtime, &mut cursor.world, module)?;
                 let is_start = step.published && understudy.is_ok();
                 report
                     .starts
@@ -72,11 +85,15 @@ impl Past {
 
     /// Copies the recorded world, and gives the copy the candidate. If that could not have been
     /// published here, the inner error says why: it may yet fit the world's next module.
-    fn cast(&self, recorded: &mut World, module: &Bytes) -> Result<Result<Understudy, String>> {
+    fn cast(
+        runtime: &Arc<Runtime>,
+        recorded: &mut World,
+        module: &Bytes,
+    ) -> Result<Result<Understudy, String>> {
         if !recorded.is_published() {
             return Ok(Err("the world had no module to compare with".to_owned()));
         }
-        let mut world = World::restore(self.runtime.clone(), recorded.freeze())?;
+        let mut world = World::restore(runtime.clone(), recorded.freeze())?;
         let plan = match world.substitute(module) {
             Ok(plan) => plan.expect("the world had a module"),
             Err(LoadError::Invalid(problem)) => {

@@ -44,6 +44,10 @@ pub(crate) struct Host {
     /// What the module last gave to `finish`.
     pub(crate) outcome: Result<Bytes, Failure>,
     pub(crate) max_result_bytes: usize,
+    /// The work that the call's imports have done.
+    pub(crate) import_work: i64,
+    /// The import whose own work used up the budget.
+    pub(crate) last_import: Option<&'static str>,
 }
 
 impl Host {
@@ -64,6 +68,8 @@ impl Host {
             logs: Vec::new(),
             outcome: Ok(Bytes::new()),
             max_result_bytes: MAX_RESULT_BYTES,
+            import_work: 0,
+            last_import: None,
         }
     }
 }
@@ -74,7 +80,7 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     macro_rules! import {
         ($name:ident($($parameter:ident),*) as $($argument:expr),*) => {
             let import = |caller: Caller<'_, Host>, $($parameter: u32),*| {
-                serve(caller, |host, guest| host.$name(guest, $($argument),*))
+                serve(caller, stringify!($name), |host, guest| host.$name(guest, $($argument),*))
             };
             linker.func_wrap(abi::IMPORTS, stringify!($name), import)?;
         };
@@ -146,18 +152,24 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
 #[inline(always)]
 fn serve<T>(
     mut caller: Caller<'_, Host>,
+    name: &'static str,
     import: impl FnOnce(&mut Host, &mut Guest<'_>) -> Result<T, Failure>,
 ) -> wasmtime::Result<T> {
     let (memory, mut panel, host) = memories::split(&mut caller);
     host.memories.check_floor()?;
 
-    let mut guest = Guest::new(memory, panel.fuel());
+    let fuel_before = panel.fuel();
+    let mut guest = Guest::new(memory, fuel_before);
     let result = (guest.pay(price::HOST_CALL)).and_then(|()| import(host, &mut guest));
     let (fuel, written) = guest.finish();
 
     panel.set_fuel(fuel);
+    host.import_work += fuel_before - fuel;
     if let Some(written) = written {
         panel.mark(written);
     }
-    result.map_err(|failure| Stopped(failure).into())
+    result.map_err(|failure| {
+        host.last_import = (fuel_before >= 0).then_some(name);
+        Stopped(failure).into()
+    })
 }

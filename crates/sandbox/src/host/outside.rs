@@ -41,7 +41,7 @@ pub struct OutsideCall {
 
 pub(super) fn define(linker: &mut Linker<Host>) -> wasmtime::Result<()> {
     let import = |caller: Caller<'_, Host>, operation, argument, length, out, room| {
-        super::serve(caller, |host, guest| {
+        super::serve(caller, "outside", |host, guest| {
             host.outside(guest, operation, (argument, length), (out, room))
         })
     };

@@ -11,12 +11,13 @@
 //! **Writes.** Each store is followed by a mark on the card where it began. One that traps has
 //! written nothing and marks nothing.
 
+use reprise_types::line_table::LineTable;
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{Function, InstructionSink, ValType};
 use wasmparser::{FuncToValidate, FunctionBody, MemArg, Operator, ValidatorResources};
 
 use super::frame::{Frame, Totals};
-use super::helpers::{check_fuel, in_panel, load_fuel, mark_card, pay, stop_if};
+use super::helpers::{check_fuel, in_panel, load_fuel, mark_card, note_frame, pay, stop_if};
 use super::{Added, frame};
 use crate::limits::CARD_SHIFT;
 use crate::{LoadError, panel, price};
@@ -47,6 +48,7 @@ pub(super) fn rewrite(
     body: &FunctionBody<'_>,
     added: Added,
     is_interpreter: bool,
+    lines: &LineTable,
     totals: &mut Totals,
 ) -> Result<Function, LoadError> {
     let mut validator = function.into_validator(Default::default());
@@ -66,6 +68,7 @@ pub(super) fn rewrite(
         run: Vec::new(),
         run_price: 0,
         run_is_checked: true,
+        loop_frame: None,
     };
 
     writer.enter(&frame);
@@ -74,7 +77,8 @@ pub(super) fn rewrite(
         let start = operators.original_position() - body.range().start;
         let operator = operators.read()?;
         let end = operators.original_position() - body.range().start;
-        writer.instruction(&operator, &body.as_bytes()[start..end]);
+        let source = lines.frame_at(body.range().start + start);
+        writer.instruction(&operator, &body.as_bytes()[start..end], source);
     }
     Ok(writer.function)
 }
@@ -96,6 +100,13 @@ pub(crate) fn stored(operator: &Operator<'_>) -> Option<(MemArg, Local)> {
     }
 }
 
+/// Whether it calls a function, once it has been rewritten.
+fn makes_call(operator: &Operator<'_>) -> bool {
+    use Operator::*;
+    let is_bulk = matches!(operator, MemoryCopy { .. } | MemoryFill { .. });
+    is_bulk || matches!(operator, Call { .. } | CallIndirect { .. })
+}
+
 fn ends_run(operator: &Operator<'_>) -> bool {
     use Operator::*;
     let branches = matches!(operator, Br { .. } | BrIf { .. } | BrTable { .. });
@@ -111,6 +122,8 @@ struct Writer {
     run: Vec<u8>,
     run_price: i64,
     run_is_checked: bool,
+    /// The line of source of the loop that the run opens.
+    loop_frame: Option<u32>,
 }
 
 impl Writer {
@@ -142,8 +155,9 @@ impl Writer {
         load_fuel(&mut self.code(), fuel);
     }
 
-    fn instruction(&mut self, operator: &Operator<'_>, encoded: &[u8]) {
+    fn instruction(&mut self, operator: &Operator<'_>, encoded: &[u8], source: Option<u32>) {
         let added = self.added;
+        note_frame(&mut self.code(), source.filter(|_| makes_call(operator)));
         self.run_price += price::instruction(operator);
         match operator {
             Operator::Call { .. } | Operator::CallIndirect { .. } => {
@@ -166,6 +180,7 @@ impl Writer {
         if ends_run(operator) {
             self.end_run();
             self.run_is_checked = matches!(operator, Operator::Loop { .. });
+            self.loop_frame = source;
         }
     }
 
@@ -202,7 +217,7 @@ impl Writer {
             pay(code, fuel, |code| _ = code.i64_const(price));
         }
         if self.run_is_checked {
-            check_fuel(code, fuel);
+            check_fuel(code, fuel, self.loop_frame);
         }
         self.function.raw(self.run.drain(..));
     }

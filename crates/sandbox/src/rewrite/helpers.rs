@@ -1,6 +1,7 @@
 //! The three functions that the pass adds to every module, and the snippets that it uses throughout.
 
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
+use wasmparser::Operator;
 
 use super::{OWN_MEMORY, PANEL_MEMORY};
 use crate::limits::CARD_SHIFT;
@@ -32,11 +33,26 @@ pub(super) fn pay(
     code.i64_store(in_panel(panel::FUEL));
 }
 
+/// Tells the host which line of source is running, if the module's table has one. It costs no fuel.
+pub(super) fn note_frame(code: &mut InstructionSink<'_>, frame: Option<u32>) {
+    if let Some(frame) = frame {
+        code.i32_const(0).i32_const(frame.wrapping_add(1) as i32);
+        code.i32_store(in_panel(panel::FRAME));
+    }
+}
+
+/// Whether this instruction of a rewritten module is the store of [`note_frame`].
+pub(crate) fn is_note_of_frame(operator: &Operator<'_>) -> bool {
+    matches!(operator, Operator::I32Store { memarg }
+        if (memarg.memory, memarg.offset) == (PANEL_MEMORY, panel::FRAME as u64))
+}
+
 /// The host tells why the module stopped from the panel.
-pub(super) fn check_fuel(code: &mut InstructionSink<'_>, local: u32) {
+pub(super) fn check_fuel(code: &mut InstructionSink<'_>, local: u32, frame: Option<u32>) {
     code.local_get(local).i32_const(0);
     code.i64_load(in_panel(panel::FLOOR)).i64_lt_s();
-    code.if_(BlockType::Empty).unreachable().end();
+    note_frame(code.if_(BlockType::Empty), frame);
+    code.unreachable().end();
 }
 
 /// Pops a condition. If it holds, stops with `reason` at that place in the panel.
@@ -114,5 +130,5 @@ fn pay_for_each(code: &mut InstructionSink<'_>, fuel: u32, count: u32, price: i6
         code.local_get(count).i64_extend_i32_u();
         code.i64_const(price).i64_mul();
     });
-    check_fuel(code, fuel);
+    check_fuel(code, fuel, None);
 }

@@ -24,10 +24,11 @@ use wasm_encoder::{
 
 pub(crate) use self::body::stored;
 use self::frame::Totals;
+pub(crate) use self::helpers::is_note_of_frame;
 use self::survey::Survey;
 pub(crate) use self::validate::check_size;
 use crate::limits::{CARD_SHIFT, MAX_MEMORY_PAGES, PAGE_BYTES};
-use crate::{LoadError, panel};
+use crate::{LoadError, backtrace, panel};
 
 /// The names under which a rewritten module exports what the host needs.
 pub(crate) mod export {
@@ -68,6 +69,7 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Rewritten, LoadError> {
     };
 
     let mut code = CodeSection::new();
+    let lines = backtrace::line_table_of(wasm);
     let mut totals = Totals::default();
     for (function, body) in std::mem::take(&mut survey.bodies) {
         code.function(&body::rewrite(
@@ -75,6 +77,7 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Rewritten, LoadError> {
             &body,
             added,
             survey.is_interpreter,
+            &lines,
             &mut totals,
         )?);
     }

@@ -1,5 +1,6 @@
 //! The sandbox through its public interface, with modules written in the WebAssembly text format.
 
+mod backtraces;
 mod game;
 mod imports;
 mod interpreters;

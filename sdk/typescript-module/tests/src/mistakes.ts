@@ -25,11 +25,14 @@ const MISTAKES = {
   loop() {
     for (;;) {
       try {
-        for (;;);
+        for (;;); // The line of `loop`.
       } catch {
         continue;
       }
     }
+  },
+  scan() {
+    for (;;) bans.by.key.range({ gt: "0".repeat(32) }).count(); // The line of `scan`.
   },
   recursion: () => recurse(0),
   memory: () => new Uint8Array(64 << 20),
@@ -54,7 +57,7 @@ export const err = reducer({
   args: { name: t.string },
   run(tx, { name }) {
     bans.insert({ who: tx.caller });
-    MISTAKES[name as Mistake]();
+    MISTAKES[name as Mistake](); // The caller of each.
   },
 });
 

@@ -20,7 +20,11 @@ const EXPECTED: Record<game.Mistake, [kind: string, message: string]> = {
   value: ["Panic", `^the script threw { code: 7n }, at ${at("line of `value`")},`],
   refusal: ["Error", "^no$"],
   subclass: ["Error", "^outbid$"],
-  loop: ["OutOfBudget", "declare a larger one"],
+  loop: [
+    "OutOfBudget",
+    `budget at ${at("line of `loop`")}, from ${at("caller of each")}, .*declare a larger one`,
+  ],
+  scan: ["OutOfBudget", `budget at ${at("line of `scan`")}, .* \\d\\d% in the database`],
   recursion: ["Panic", `Maximum call stack size exceeded, at ${at("const recurse")}`],
   memory: ["OutOfMemory", "32 MiB"],
   promise: ["Panic", `cannot use \`async\`.* use a timer, at .*${at("void idle()")}`],

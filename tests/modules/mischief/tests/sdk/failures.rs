@@ -42,3 +42,26 @@ fn a_panic_names_its_message_and_place() {
     let start = "the lantern is out, at tests/modules/mischief/src/misdeeds.rs:";
     assert!(failure.message.starts_with(start), "{}", failure.message);
 }
+
+#[test]
+fn a_call_that_uses_up_its_budget_says_where_and_on_what() {
+    let source = include_str!("../../src/misdeeds.rs");
+    for (reducer, is_computing) in [("write_then_loop", true), ("write_then_scan", false)] {
+        let message = world().fail(ADA, reducer, ()).message;
+
+        let head = source
+            .lines()
+            .position(|it| it.contains(&format!("fn {reducer}(")));
+        let mut body = (3..=5).map(|it| head.unwrap() + it);
+        let place = "budget at tests/modules/mischief/src/misdeeds.rs";
+        assert!(
+            body.any(|line| message.contains(&format!("{place}:{line},"))),
+            "{message}"
+        );
+        assert_eq!(
+            message.contains("100% of it computing"),
+            is_computing,
+            "{message}"
+        );
+    }
+}
