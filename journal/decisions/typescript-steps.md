@@ -50,4 +50,6 @@ A third of the engine's time is gone where almost half had to go. Next would be 
 
 ## How it was checked
 
-`language.test.ts` gives 23 functions every pair of 31 operands, and compares the answers with Node's. QuickJS's own tests, with every function translated, give the same 163 verdicts as before. Of those, 52 fail on both engines when run without QuickJS's runner.
+`language.test.ts` gives 23 functions every pair of 31 operands, and compares the answers with Node's. It found nothing wrong in the steps, but three faults in QuickJS itself, which `edits.js` now corrects.
+One could have hurt a game: `-100 < -3n` was false.
+QuickJS's own tests, with every function translated, give the same 163 verdicts as before. Of those, 52 fail on both engines when run without QuickJS's runner.

@@ -63,6 +63,15 @@ const JUMP_OPCODES = `
             BREAK;
 `;
 
+const SPREAD_OF_STRING = `
+    if (JS_IsString(source)) {
+        val = JS_ToObject(ctx, source);
+        ret = JS_IsException(val) ? -1 : JS_CopyDataProperties(ctx, target, val, excluded, setprop);
+        JS_FreeValue(ctx, val);
+        return ret;
+    }
+`;
+
 const RUN_STEPS = `
     if (b->steps && !throws) {
         opcode = run_steps(b, sf, var_refs, &pc, &sp, &ret_val);
@@ -177,6 +186,29 @@ export const EDITS = {
       "            } else if (b) {",
       "                print_position(&dbuf, b->filename, line_num1, col_num1);\n",
     ),
+
+  // QuickJS notes the lines only of what can throw, but any loop can run out of budget.
+  statements(source) {
+    const start = "    /* specific label handling */";
+    return replace(source, start, `    emit_source_loc(s);\n${start}`);
+  },
+
+  // Where QuickJS departs from the standard. `tests/tests/language.test.ts` shows each.
+  corrections(source) {
+    // Of a negative bigint and a negative number, the one of the greater size is the lesser.
+    const compared = replaceUpTo(
+      source,
+      "            if (f < e)\n",
+      "        } else {",
+      "return (f < e) == a_sign ? 1 : -1;\n",
+    );
+    // Spreading a string into an object gives its characters.
+    const test = "    if (JS_VALUE_GET_TAG(source) != JS_TAG_OBJECT)\n        return 0;";
+    const spread = replace(compared, test, SPREAD_OF_STRING + test);
+    // To a typed array, "NaN" is an index and not a name.
+    const infinity = "        if (!is_num(c)) {\n            if (!(c =='I'";
+    return replace(spread, infinity, infinity.replace("(c))", "(c) && c != 'N')"));
+  },
 
   // A function has its steps, and the place among them of the step for each instruction.
   interpreter: (source) =>
