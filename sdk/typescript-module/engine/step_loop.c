@@ -79,6 +79,10 @@ static ALWAYS_INLINE int compare_numbers(JSValueConst left, JSValueConst right) 
     return a < b ? IF_LESS : a > b ? IF_GREATER : a == b ? IF_EQUAL : IF_UNORDERED;
 }
 
+static ALWAYS_INLINE bool is_ensure(JSValueConst callee) {
+    return JS_IsObject(callee) && INTRINSIC_OF(callee) == INTRINSIC_ENSURE;
+}
+
 // Returns false unless every argument is of a kind that holds no reference.
 static ALWAYS_INLINE bool call_intrinsic(Intrinsic intrinsic, int argc, const JSValue *argv, JSValue *result) {
     double number;
@@ -133,6 +137,14 @@ static ALWAYS_INLINE bool call_intrinsic(Intrinsic intrinsic, int argc, const JS
     if (likely(read_field(left, step + 1, &right))) \
         PUSH(js_dup(right), 2) \
     PUSH_VARIABLE(left) \
+}
+
+#define PUSH_METHOD_OF(variable) { \
+    left = variable; \
+    if (unlikely(!read_field(left, step + 1, &right))) \
+        PUSH_VARIABLE(left) \
+    *sp++ = js_dup(left); \
+    PUSH(js_dup(right), 2) \
 }
 
 // A whole result of zero is computed again as a float if it might be negative.
@@ -214,12 +226,14 @@ static no_inline void step_loop(void) {
         case STEP_LOCAL_FIELD: PUSH_FIELD_OF(locals[step->number])
         case STEP_ARGUMENT_FIELD: PUSH_FIELD_OF(frame->arg_buf[step->number])
         case STEP_CAPTURED_FIELD: PUSH_FIELD_OF(*captured[step->number]->pvalue)
-        case STEP_CAPTURED_METHOD:
-            left = *captured[step->number]->pvalue;
-            if (unlikely(!read_field(left, step + 1, &right)))
-                PUSH_VARIABLE(left)
-            *sp++ = js_dup(left);
-            PUSH(js_dup(right), 2)
+        case STEP_LOCAL_METHOD: PUSH_METHOD_OF(locals[step->number])
+        case STEP_CAPTURED_METHOD: PUSH_METHOD_OF(*captured[step->number]->pvalue)
+        case STEP_METHOD_TO_LOCAL:
+            REQUIRE(read_field(sp[-1], step, &right));
+            left = locals[step[1].number];
+            locals[step[1].number] = js_dup(right);
+            step += 2;
+            RELEASE(left)
         case STEP_DUP_FIELD_TO_LOCAL:
             REQUIRE(read_field(sp[-1], step + 1, &right));
             left = locals[step[2].number];
@@ -288,6 +302,11 @@ static no_inline void step_loop(void) {
         case STEP_JUMP_UNLESS_NULLISH:
             step = JS_IsUndefined(sp[-1]) || JS_IsNull(sp[-1]) ? step + 3 : step[2].target;
             continue;
+        case STEP_COMPARE_AND_ENSURE:
+            if (likely(is_ensure(sp[-3]) && compare_numbers(sp[-2], sp[-1]) & step->flags)) {
+                sp -= 3;
+                NEXT(4)
+            }
         case STEP_COMPARE: {
             int outcome = compare_numbers(sp[-2], sp[-1]);
             REQUIRE(outcome);
@@ -321,7 +340,7 @@ static no_inline void step_loop(void) {
 
         // An intrinsic is immortal, so the reference to it need not be released.
         case STEP_ENSURE:
-            if (sp[-1] != JS_TRUE || !JS_IsObject(sp[-2]) || INTRINSIC_OF(sp[-2]) != INTRINSIC_ENSURE)
+            if (sp[-1] != JS_TRUE || !is_ensure(sp[-2]))
                 PUSH(step->constant, 1)
             sp -= 2;
             NEXT(3)

@@ -40,9 +40,12 @@ static ALWAYS_INLINE int run_steps(JSFunctionBytecode *function, JSStackFrame *f
     if (*pc != function->byte_code_buf)
         step += function->step_places[*pc - function->byte_code_buf];
     for (JSValue *sp = *top;;) {
-        cursor.step = step, cursor.sp = sp, cursor.frame = frame, cursor.captured = captured;
-        step_loop();
-        step = cursor.step, *top = sp = cursor.sp;
+        if (step->kind >= STEP_CONSTANT) {
+            cursor.step = step, cursor.sp = sp, cursor.frame = frame, cursor.captured = captured;
+            step_loop();
+            step = cursor.step, sp = cursor.sp;
+        }
+        *top = sp;
         if (cursor.unreferenced) {
             JSValue unreferenced = cursor.unreferenced;
             cursor.unreferenced = 0;
@@ -62,6 +65,11 @@ static ALWAYS_INLINE int run_steps(JSFunctionBytecode *function, JSStackFrame *f
             if (step->flags & CALL_IS_TAIL)
                 return RAN_TO_RETURN;
             sp = replace_operands(context, argv - 1 - has_this, sp, *result);
+            // These two follow most calls, and here they need no dispatch.
+            if (step[1].kind == STEP_DROP && !JS_VALUE_HAS_REF_COUNT(*result))
+                sp--, step++;
+            else if (step[1].kind == STEP_JUMP_UNLESS_NULLISH && JS_IsObject(*result))
+                step = step[3].target - 1;
         } else if (step->kind == STEP_RETURN) {
             *result = *--*top;
             return RAN_TO_RETURN;

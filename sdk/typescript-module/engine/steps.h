@@ -22,7 +22,7 @@ typedef enum {
     // Each of these also does the work of the next few, which stay in place for a jump to land on.
     STEP_LOCAL_FIELD, STEP_ARGUMENT_FIELD, STEP_CAPTURED_FIELD, STEP_CAPTURED_METHOD,
     STEP_DUP_FIELD_TO_LOCAL, STEP_JUMP_UNLESS_NULLISH, STEP_COMPARE_AND_JUMP, STEP_ASSIGN_LOCAL,
-    STEP_INCREMENT_LOCAL, STEP_ENSURE,
+    STEP_INCREMENT_LOCAL, STEP_ENSURE, STEP_COMPARE_AND_ENSURE, STEP_LOCAL_METHOD, STEP_METHOD_TO_LOCAL,
 } StepKind;
 
 // The outcomes for which a comparison holds.

@@ -15,6 +15,8 @@ static const struct {
     {STEP_LOCAL_FIELD, {STEP_LOCAL, STEP_FIELD}},
     {STEP_ARGUMENT_FIELD, {STEP_ARGUMENT, STEP_FIELD}},
     {STEP_CAPTURED_FIELD, {STEP_CAPTURED, STEP_FIELD}},
+    {STEP_LOCAL_METHOD, {STEP_LOCAL, STEP_METHOD}},
+    {STEP_METHOD_TO_LOCAL, {STEP_METHOD, STEP_PUT_LOCAL}},
     {STEP_CAPTURED_METHOD, {STEP_CAPTURED, STEP_METHOD}},
     {STEP_DUP_FIELD_TO_LOCAL, {STEP_DUP, STEP_FIELD, STEP_PUT_LOCAL}},
     {STEP_ASSIGN_LOCAL, {STEP_DUP, STEP_PUT_CHECKED_LOCAL, STEP_DROP}},
@@ -191,6 +193,11 @@ static void plan_literals(JSFunctionBytecode *function, uint32_t count) {
     free(landings);
 }
 
+// Whether a statement ends here that calls some function with a condition and a constant.
+static bool may_end_ensure(const Step *step) {
+    return step->kind == STEP_CONSTANT && *step[1].pc == OP_call2 && step[2].kind == STEP_DROP;
+}
+
 // The last step is followed by one that matches nothing.
 static void fuse(Step *step) {
     for (int i = 0; i < countof(FUSIONS); i++) {
@@ -204,7 +211,9 @@ static void fuse(Step *step) {
     if (step->kind == STEP_LOCAL && *step[1].pc == OP_post_inc && step[2].kind == STEP_PUT_CHECKED_LOCAL &&
         step[2].number == step->number && step[3].kind == STEP_DROP)
         step->kind = STEP_INCREMENT_LOCAL;
-    if (step->kind == STEP_CONSTANT && *step[1].pc == OP_call2 && step[2].kind == STEP_DROP)
+    if (step->kind == STEP_COMPARE && may_end_ensure(step + 1))
+        step->kind = STEP_COMPARE_AND_ENSURE;
+    if (may_end_ensure(step))
         step->kind = STEP_ENSURE;
     // A declaration that takes an object apart begins by testing whether `undefined` is undefined.
     if (*step->pc == OP_undefined && step[1].kind == STEP_DUP && *step[2].pc == OP_is_undefined &&
