@@ -109,7 +109,10 @@ async function run() {
   }
 }
 
-addEventListener("hashchange", () => view && show());
+addEventListener("hashchange", () => {
+  if (view) show();
+  scrollTo(0, 0);
+});
 leave.addEventListener("click", () => {
   token.forget();
   location.reload();
