@@ -3,9 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use reprise_harness::Cluster;
+use reprise_harness::{Cluster, Janitor};
 use serde_json::Value as Json;
-use tempfile::TempDir;
 
 use crate::report::Report;
 
@@ -14,7 +13,7 @@ const SNAPSHOT_INTERVAL: &str = "--archive-snapshot-interval=20s";
 
 pub(crate) struct Backup {
     place: String,
-    _folder: Option<TempDir>,
+    _janitor: Option<Janitor>,
 }
 
 impl Backup {
@@ -25,11 +24,14 @@ impl Backup {
                 .prefix("archive-")
                 .tempdir_in(binary.with_file_name(""))
         };
-        let folder = place.is_none().then(make).transpose()?;
-        let made = folder.as_ref().map(|it| it.path().display().to_string());
+        let folder = place.is_none().then(make).transpose()?.map(|it| it.keep());
+        let made = folder.as_ref().map(|it| it.display().to_string());
         Ok(Self {
             place: place.cloned().or(made).unwrap_or_default(),
-            _folder: folder,
+            _janitor: folder
+                .as_deref()
+                .map(Janitor::hire_for_folder)
+                .transpose()?,
         })
     }
 

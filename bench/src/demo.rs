@@ -17,6 +17,8 @@ use crate::venue::Venue;
 const PLAYERS: u32 = 500;
 /// How long a person's offer is left for other people, before the simulated players hear of it.
 const FIRST_PICK_SECONDS: u64 = 6;
+/// A demo that is left running must not fill the disk.
+const RETENTION: &str = "--archive-retention=15m";
 const LINES_PER_HEADING: u64 = 20;
 const HEADING: &str =
     "  time  players  actions/s  rows seen/s  reply p50  reply p99  misses   nodes";
@@ -33,7 +35,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         archive,
         ..options.clone()
     };
-    let venue = Venue::open(&archiving, "lanternfall")?;
+    let venue = Venue::open_with(&archiving, "lanternfall", &[RETENTION.to_owned()])?;
     let size = Size {
         players: options.players.unwrap_or(PLAYERS),
         gigabytes: options.gb.unwrap_or(0.0),

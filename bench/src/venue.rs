@@ -73,9 +73,18 @@ impl Directions {
 impl Venue {
     /// Publishes one of the example modules.
     pub(crate) fn open(options: &Options, example: &str) -> Result<Self> {
+        Self::open_with(options, example, &[])
+    }
+
+    /// The same, with these arguments for any nodes that it starts.
+    pub(crate) fn open_with(
+        options: &Options,
+        example: &str,
+        node_arguments: &[String],
+    ) -> Result<Self> {
         let module = Self::module(options, example)?;
         let mut venue = match options.url.is_empty() {
-            true => Self::local(options, example.to_owned(), STANDARD_NODES, &[])?,
+            true => Self::local(options, example.to_owned(), STANDARD_NODES, node_arguments)?,
             false => Self::elsewhere(options, format!("{example}_{:08x}", rand::random::<u32>()))?,
         };
         venue.cluster.publish(&venue.world, &module)?;

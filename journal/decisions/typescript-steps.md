@@ -9,18 +9,19 @@ The loop's machine code said why: 28,900 instructions, of which 8,800 touch the 
 
 The roofline for an interpreter here is about 25 instructions for each of a transfer's 50 to 85 opcodes, half of them dispatch and metering. At three a cycle that is 0.15 µs, against the 0.5 µs that the loop took.
 
-The machine was at a load of 60 to 110, and times varied by half. So the figures are samples in the engine for each 100 in the world's own Rust, which does the same work in every variant. They repeat to about 3%.
+The machine was at a load of 60 to 110, and times varied by half. So the figures are samples in the engine for each 100 in the world's own Rust, which does the same work in every variant. Variants that ran side by side can differ by up to 10% from noise alone, so smaller differences below show nothing.
 
 ## What was built
 
 | | Transfer | Lanternfall |
 |---|---|---|
-| Before | 165 | 212 |
+| Before | 151 to 165 | 211 to 228 |
 | The author's functions are translated to *steps*, with ten fused ones, ready shapes for object literals and eight intrinsics. Prepared objects are immortal | 123 | 169 |
 | The step loop's last three calls are inlined, and so are making an object, a key and a write | 114 | 171 |
-| It has no integer division, and takes its state from memory and not from arguments | 108 to 111 | 162 to 164 |
+| It has no integer division, and takes its state from memory and not from arguments | 108 to 123 | 162 to 179 |
+| Three more fusions, and the runner does the `drop` or the `??` after a call | 103 to 120 | 165 to 179 |
 
-The reset, by the same measure, went from 75 to 54 and from 47 to 31. That is what immortality gains, since a call no longer writes to the count of each function, table, shape and message that it names.
+The reset, by the same measure, went from about 70 to 55 and from 48 to 30. That is what immortality gains, since a call no longer writes to the count of each function, table, shape and message that it names.
 Its share of the first gain in the engine was not measured, nor was that of each fusion.
 
 In `prices`, a counting loop went from 1,998 to 741 µs, lookups from 1,785 to 673, and moving rows from 1,257 to 746. Scans, JSON and the orbit gained nothing. Those are single runs.
@@ -37,16 +38,17 @@ Steps take ten times the memory of bytecode, so packages get none. Each step sta
 | A run of instructions is paid for through its `br_if`s | 106 | 155 | `X=B` |
 | Both | 104 | 157 | `X=LB` |
 | Both, and a store marks its base's card | 105 | 162 | `X=LBC` |
+| The first four properties are compared before the hash table is used | 112 to 129 | 157 to 172 | [The patch](typescript-steps-first-properties.patch). Beside it, the plain loop took 117 to 123 and 163 to 179 |
 | Dispatch by a tree of tests, and no jump table | 129 | 181 | [The patch](typescript-steps-tree.patch) |
 
-4% does not pay for a second set of metering rules.
+At most 4% does not pay for a second set of metering rules.
 
 **Wrong guesses.** We expected a loop with no calls to keep everything in registers, and to be three times as fast. It is under twice as fast on a transfer. The register allocator spills any long-lived value that once meets a fixed register, as an argument or a division does, and it still spills the step and the stack pointer.
 Then we guessed that the metering's instructions were the limit, and then that mispredicted dispatch was. Neither is. The samples are spread over chains of dependent loads: five for a property, and three for a dispatch.
 
 ## What is left
 
-A third of the engine's time is gone where almost half had to go. Next would be steps that address variables directly and skip the stack, a cached place for each property, and frames for calls that are made without QuickJS's twelve stores.
+About 30% of the engine's time for a transfer is gone, and 20% for an action, where almost half had to go. Next would be steps that address variables directly and skip the stack, a cached place for each property, and frames for calls that are made without QuickJS's twelve stores.
 
 ## How it was checked
 

@@ -31,7 +31,7 @@ Without the first bound, a hostile interpreter's timers of 1 µs could each take
 | A second rewriting, which calls the host at intervals | A second pass to keep equal to the first, and the engine would have to be entered in the middle of a call |
 | **Run the call again with less fuel, see where it stops, and roll it back** | Chosen. It is the failure's own mechanism, serves both languages, and gives the same graph everywhere |
 
-A reducer's first call gets 256 samples. A later one gets as many as its share of that reducer's work so far, and at least one, so a rare slow call is drawn in detail. Each call is then run at least three times.
+A reducer's first call gets 256 samples. A later one gets as many as its share of that reducer's work so far, and at least one, so a rare slow call is drawn in detail. Each call is then run at least three times. The demo's 47,579 calls took 1.1 s to draw, and 0.3 s to replay plainly.
 The replay still checks the logged hashes, so a sample that left a trace would be found. Here the callers come from the runtime's backtrace, since no outcome depends on them.
 A stop is noticed at the next function, loop or import, so straight code is charged to the line of that.
 

@@ -38,8 +38,17 @@ const SERVERS_SCRIPT: &str = r#"
     rm -rf "$1"
 "#;
 
+/// Nodes may write to the folder until their own janitor has ended them, so it is removed twice.
+const FOLDER_SCRIPT: &str = r#"
+    read -r _
+    rm -rf "$1"
+    sleep 1
+    rm -rf "$1"
+"#;
+
+/// Clears something away when it is dropped, or when this process ends.
 #[derive(Debug)]
-pub(crate) struct Janitor {
+pub struct Janitor {
     process: Child,
     pids: PathBuf,
 }
@@ -52,6 +61,11 @@ impl Janitor {
 
     pub(crate) fn hire_for_servers(folder: &Path) -> Result<Self> {
         Self::start(SERVERS_SCRIPT, &[folder.as_ref()], folder)
+    }
+
+    /// One that only removes a folder.
+    pub fn hire_for_folder(folder: &Path) -> Result<Self> {
+        Self::start(FOLDER_SCRIPT, &[folder.as_ref()], folder)
     }
 
     /// It has a process group of its own, so that Ctrl-C does not reach it.

@@ -22,6 +22,7 @@ use anyhow::{Result, bail};
 pub use cluster::{Cluster, Response};
 pub use cores::{allowed_cores, keep_to_cores};
 pub use firewall::Cut;
+pub use janitor::Janitor;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;
 pub use shop::{Order, Shop};

@@ -89,7 +89,10 @@ impl Profiler {
     /// Adds work to a stack, whose places are given innermost first.
     pub(crate) fn add(&self, reducer: &str, places: &[Place], import: Option<&str>, work: f64) {
         let mut stack = vec![reducer.to_owned()];
-        stack.extend(places.iter().rev().map(|it| match it.function.as_str() {
+        // The Rust SDK enters each reducer through a closure, which would only repeat its name.
+        let places = places.iter().rev();
+        let places = places.skip_while(|it| it.function.starts_with("{closure"));
+        stack.extend(places.map(|it| match it.function.as_str() {
             "" => it.to_string(),
             function => format!("{function} ({it})"),
         }));
