@@ -46,6 +46,20 @@ At most 4% does not pay for a second set of metering rules.
 **Wrong guesses.** We expected a loop with no calls to keep everything in registers, and to be three times as fast. It is under twice as fast on a transfer. The register allocator spills any long-lived value that once meets a fixed register, as an argument or a division does, and it still spills the step and the stack pointer.
 Then we guessed that the metering's instructions were the limit, and then that mispredicted dispatch was. Neither is. The samples are spread over chains of dependent loads: five for a property, and three for a dispatch.
 
+## Whole clusters
+
+The same nodes, built without LTO or a guiding profile, ran each engine in turn, on 32 cores that other builds were using. Runs took 4 or 5 s, and none had a miss or a wrong answer. The benchmark machine was not free.
+
+| | Before | With steps |
+|---|---|---|
+| Transfers a second | 335,000 (earlier, alone); 277,000; 295,000 | 281,000; 304,000 |
+| µs of the thread for each | 2.92; 3.01; 3.09 | 3.05; 2.91 |
+| 2,500 players, 0.02 GB: µs for an action, and reply p99 | 20.3, 12.7 ms | 18.2, 12.7 ms |
+| 5,000 players | | 16.3, 30.5 ms, with the thread 49% busy |
+
+**The gain in a transfer does not show in a cluster.** In this build the engine is about a third of the thread's time, so we expected 10%, which is also the noise. So 330,000 is not shown to be met.
+Neither size of the busy world held here, though the thread was under a third busy at 2,500.
+
 ## What is left
 
 About 30% of the engine's time for a transfer is gone, and 20% for an action, where almost half had to go. Next would be steps that address variables directly and skip the stack, a cached place for each property, and frames for calls that are made without QuickJS's twelve stores.
