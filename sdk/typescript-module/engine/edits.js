@@ -72,6 +72,11 @@ const SPREAD_OF_STRING = `
     }
 `;
 
+const LEAVE_SCOPES = `
+    for (int scope = first_scope; scope < s->cur_func->scope_count; scope++)
+        close_scopes(s, scope, scope - 1);
+`;
+
 const RUN_STEPS = `
     if (b->steps && !throws) {
         opcode = run_steps(b, sf, var_refs, &pc, &sp, &ret_val);
@@ -208,6 +213,25 @@ export const EDITS = {
     // To a typed array, "NaN" is an index and not a name.
     const infinity = "        if (!is_num(c)) {\n            if (!(c =='I'";
     return replace(spread, infinity, infinity.replace("(c))", "(c) && c != 'N')"));
+  },
+
+  // Each turn of a `for` has its own variables. QuickJS's `continue` jumps past the place that sees to it.
+  turns(source) {
+    const body = "            pos_body = s->cur_func->byte_code.size;\n";
+    const labelled = replace(source, body, `break_entry.label_cont = new_label(s);\n${body}`);
+    const end = "            /* close the closures before the next iteration */\n";
+    return replace(labelled, end, `emit_label(s, break_entry.label_cont);\n${end}`);
+  },
+
+  // An exception leaves the blocks within a `try` too. Otherwise the closures that were made there would
+  // share their variables with the next run of those blocks.
+  unwinding(source) {
+    const start = "            int label_catch, label_catch2, label_finally, label_end;\n";
+    const end = "            emit_label(s, label_finally);\n";
+    const from = find(source, start);
+    const statement = source.slice(from, find(source, end, from));
+    const edited = statement.replace(/emit_label\(s, label_catch2?\);/g, `$&${LEAVE_SCOPES}`);
+    return replace(source, statement, `int first_scope = s->cur_func->scope_count;\n${edited}`);
   },
 
   // A function has its steps, and the place among them of the step for each instruction.

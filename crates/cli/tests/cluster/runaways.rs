@@ -6,7 +6,7 @@ use reprise_client::Verdict;
 use reprise_types::FailureKind;
 use serde_json::{Value as Json, json};
 
-use crate::rig::{NODES, Player, Stage, assert_says};
+use crate::rig::{NODES, Player, Stage, assert_says, proven_snapshots, wait_until};
 
 const MISDEEDS: [(&str, FailureKind, &str); 6] = [
     ("write_then_loop", FailureKind::OutOfBudget, "budget"),
@@ -35,6 +35,34 @@ fn six_kinds_of_mischief_leave_the_hash_as_it_was_with_the_same_outcome_on_every
 
     stage.run("scribble", json!({}));
     assert_ne!(stage.settle(), before);
+}
+
+#[test]
+fn a_copy_that_began_from_a_snapshot_runs_out_of_budget_where_the_others_do() {
+    for module in ["bank", "bank/typescript"] {
+        let mut stage = Stage::start(module, &["bank"], &["--snapshot-replay-ms=5"]);
+        let run_out = |stage: &Stage, key: &str| {
+            let accounts = json!({"first": 1_000_000, "count": 100_000_000, "balance": 1});
+            let call = |node| stage.call(node, "bank", "open", &accounts, Some(key));
+            NODES.map(|node| stage.insist([node], call).body["error"]["message"].take())
+        };
+        let first = run_out(&stage, "first");
+        assert_says(&first[0], "used up its budget at ");
+        assert!(first.iter().all(|it| *it == first[0]), "{first:?}");
+
+        let (node, mut opened) = (stage.leader(), 0);
+        wait_until("the primary has a snapshot", || {
+            stage.run("open", json!({"first": opened, "count": 500, "balance": 1}));
+            opened += 500;
+            !proven_snapshots(stage.data(node)).is_empty()
+        });
+        stage.kill_together(&[node]);
+        stage.restart_all(&[node]);
+
+        assert_eq!(run_out(&stage, "first"), first);
+        assert_eq!(run_out(&stage, "second"), first);
+        stage.settle();
+    }
 }
 
 #[test]

@@ -70,6 +70,47 @@ fn an_interpreter_that_loops_when_it_is_asked_where_it_was_is_stopped_again() {
 }
 
 #[test]
+fn a_damaged_table_changes_only_the_place_that_is_named() {
+    let plain = module("", LOOPS);
+    let wasm = with_frames(plain.clone(), &[(7, Some(1)), (20, None)]);
+    let name = line_table::SECTION.as_bytes();
+    let start = wasm.windows(name.len()).position(|it| it == name).unwrap() + name.len();
+    let ending = message(&plain, Revision(6)).replace("the reducer used up its budget", "");
+
+    // These bytes hold the names, the frames, the count of sites and the first of those.
+    for place in start..start + 32 {
+        for byte in [0, 0x7f, 0xff] {
+            let mut damaged = wasm.clone();
+            damaged[place] = byte;
+            assert!(message(&damaged, Revision(6)).ends_with(&ending));
+        }
+    }
+}
+
+#[test]
+fn an_interpreter_reaches_no_table_when_it_is_asked_where_it_was() {
+    let row = item(0, 1, "a");
+    let items = format!(
+        r#"(data (i32.const 1100) {}) (data (i32.const 1300) "f\tgame.ts\t7")"#,
+        quoted(&row)
+    );
+    let says = |deed: &str| {
+        let body = format!(
+            "(if (i32.ge_s (local.get $reducer) (i32.const 0)) (then {LOOPS}))
+             {deed} (call $give (i32.const 1300) (i32.const 11))"
+        );
+        message(&interpreter(&items, &body), Revision(6))
+    };
+    let insert = format!(
+        "(drop (call $insert (i32.const 0) (i32.const 1100) (i32.const {}) (i32.const 1200)))",
+        row.len()
+    );
+
+    assert!(says("").contains("budget at game.ts:7, having"));
+    assert!(says(&insert).contains("budget, having"));
+}
+
+#[test]
 fn a_profile_accounts_for_all_the_work_and_leaves_the_outcome_as_it_was() {
     let row = item(0, 1, "a");
     let items = format!("(data (i32.const 1100) {})", quoted(&row));

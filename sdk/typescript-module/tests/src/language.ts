@@ -76,6 +76,34 @@ export const CASES: Record<string, (a: Any, b: Any) => unknown> = {
     const late = { x: a };
     return read();
   },
+  turns(a, b) {
+    const readers = [];
+    outer: for (let row = 0; row < 3; row++) {
+      for (let column = 0; column < 2; ) {
+        column++;
+        readers.push(() => [row, column]);
+        if (a) continue;
+        if (b) continue outer;
+      }
+    }
+    return readers.map((read) => read());
+  },
+  turnsThatThrow(a, b) {
+    const readers = [];
+    for (const item of [a, b, 1]) {
+      try {
+        try {
+          const kind = typeof item;
+          readers.push(() => kind);
+          if (item) throw item;
+        } catch (thrown) {
+          readers.push(() => typeof thrown);
+          throw thrown;
+        }
+      } catch {}
+    }
+    return readers.map((read) => read());
+  },
   unwinding(a, b) {
     const seen = [];
     try {
