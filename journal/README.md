@@ -14,7 +14,7 @@ These describe the present design, unless they are listed as replaced.
 |---|---|
 | Where we began | [What other systems taught us](decisions/prior-art.md) |
 | State | [The store](decisions/store.md), [making an action cheap](decisions/prefetching.md), [and cheaper](decisions/cheaper-execution.md), [page faults](decisions/page-faults.md), [snapshots](decisions/snapshots.md), [large worlds](decisions/large-worlds.md), [replay by measured time](decisions/measured-replay.md), [a snapshot's sections](decisions/snapshot-sections.md), [auditing played worlds](decisions/auditing-played-worlds.md), [a guided build](decisions/guided-build.md) |
-| Modules | [Metering](decisions/metering.md), [resetting memory](decisions/sandbox-reset.md), [the SDK](decisions/module-sdk.md), [building them](decisions/building-modules.md), [large modules](decisions/large-modules.md), [static data and declared memory](decisions/declared-memory.md), [Lanternfall](decisions/lanternfall.md), [live upgrades](decisions/upgrades.md), [the first ten minutes](decisions/first-ten-minutes.md), [the TypeScript engine](decisions/typescript-engine.md), [its SDK](decisions/typescript-sdk.md), [declarations with no effect](decisions/unused-declarations.md), [failed timers](decisions/failed-timers.md), [a floor for the fuel](decisions/fuel-floor.md) |
+| Modules | [Metering](decisions/metering.md), [resetting memory](decisions/sandbox-reset.md), [the SDK](decisions/module-sdk.md), [building them](decisions/building-modules.md), [large modules](decisions/large-modules.md), [static data and declared memory](decisions/declared-memory.md), [Lanternfall](decisions/lanternfall.md), [its page](decisions/lanternfalls-page.md), [live upgrades](decisions/upgrades.md), [the first ten minutes](decisions/first-ten-minutes.md), [the TypeScript engine](decisions/typescript-engine.md), [its second loop](decisions/typescript-steps.md), [its SDK](decisions/typescript-sdk.md), [where a call's work goes](decisions/where-work-goes.md), [declarations with no effect](decisions/unused-declarations.md), [failed timers](decisions/failed-timers.md), [a floor for the fuel](decisions/fuel-floor.md) |
 | Replication | [Voters are lives](decisions/lives.md), [modelling them](decisions/modelling-replication.md), [the log](decisions/log.md), [holding back acknowledgements](decisions/holding-back-acknowledgements.md), [elections](decisions/elections.md), [running a call once](decisions/run-once.md), [a world's time](decisions/world-time.md), [read copies](decisions/read-copies.md), [late retries](decisions/late-retries.md), [vetting the calendar](decisions/vetting-the-calendar.md), [founding by an order](decisions/cluster-init.md), [absent voters](decisions/absent-voters.md), [primaries that stutter](decisions/stuttering-primaries.md), [one public name](decisions/one-public-name.md), [short calls and fuller entries](decisions/short-calls.md) |
 | Recovery | [Accepting a loss](decisions/forced-election.md), [damaged logs](decisions/damage.md), [comparing hashes](decisions/hash-checks.md), [proven snapshots](decisions/proven-snapshots.md), [proof at a snapshot's own position](decisions/proof-at-its-own-position.md), [poison inputs](decisions/poison.md), [failover](decisions/failover.md), [saying what a loss keeps](decisions/accounting-for-a-loss.md) |
 | Serving | [Parsing SQL](decisions/parsing-sql.md), [live queries](decisions/live-queries.md), [subqueries, limits and totals kept live](decisions/derived-queries.md), [boxes](decisions/boxes.md), [view actors](decisions/view-actors.md), [paced lanes](decisions/paced-lanes.md), [vouching for a view](decisions/vouching-for-views.md), [a crate for each actor](decisions/actor-crates.md), [threads](decisions/threads.md), [a core for a busy world](decisions/a-core-for-a-busy-world.md), [gateways](decisions/gateways.md), [the write delay](decisions/write-delay.md), [slow readers](decisions/slow-readers.md), [the client](decisions/client.md), [three clients](decisions/three-clients.md), [who is there](decisions/presence.md), [keeping players spread](decisions/spreading.md), [values in typed queries](decisions/values-in-typed-queries-and-calls.md), [clients without a minor version](decisions/clients-without-a-minor-version.md), [indexes that rules need](decisions/indexes-that-rules-need.md), [memory for visible rows](decisions/reserve-for-visible-rows.md) |

@@ -69,3 +69,11 @@ About 30% of the engine's time for a transfer is gone, and 20% for an action, wh
 `language.test.ts` gives 23 functions every pair of 31 operands, and compares the answers with Node's. It found nothing wrong in the steps, but three faults in QuickJS itself, which `edits.js` now corrects.
 One could have hurt a game: `-100 < -3n` was false.
 QuickJS's own tests, with every function translated, give the same 163 verdicts as before. Of those, 52 fail on both engines when run without QuickJS's runner.
+
+Then about 2,000 generated programs, with generators, `await`, exceptions, closures, getters and numbers at their bounds, were each run as steps, as bytecode and in Node. A `WeakRef` to every object showed which had been freed.
+Steps and bytecode never differed, in an answer or in what they freed. Node showed two more faults in QuickJS's compiler, either of which could have hurt a game, and `edits.js` corrects both:
+
+- After a `continue` in `for (let i = 0; …)`, the closures of that turn shared `i` with the next turn.
+- After an exception, the closures of the blocks that it left shared their variables with the next run of those blocks.
+
+The two differences that remain are Node's departures from the standard: it joins an array that contains itself, and after a spread it orders a repeated key by its last place.

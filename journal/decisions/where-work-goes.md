@@ -13,7 +13,10 @@ A failure's message is in a receipt, and so is hashed. Whatever it says must be 
 | The runtime's backtrace, in the message | Its offsets come from the compiler's tables. A release that merged two traps would change old hashes |
 | The same, in a log line, which is not hashed | Safe, but the caller, the failed timer and the unit test would still not be told |
 | A shadow stack that the rewriting pass keeps | Whole stacks, for a store and a cache line at every call |
-| **One word of the panel, set before each call that the author's code makes, and where a loop stops** | Chosen. It is plain WebAssembly. It costs one store of a constant for each of those calls, and no fuel. Its time was not measured |
+| **One word of the panel, set before each call that the author's code makes, and where a loop stops** | Chosen. It is plain WebAssembly. It costs one store of a constant for each of those calls, and no fuel. |
+
+Callgrind counted the instructions within `World::apply` in the example `replay 0 500 50000`, with one binary: 1,324.6 million with Lanternfall's table, and 1,312.0 million with its section renamed.
+So the stores add 1.0%. The earlier Lanternfall, which has no debug information, stalls or log lines, takes 1,304.4 million.
 
 The word gives the innermost of the author's frames, with those that it was inlined into. It does not give callers that were not inlined.
 
