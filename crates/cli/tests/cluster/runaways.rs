@@ -6,7 +6,8 @@ use reprise_client::Verdict;
 use reprise_types::FailureKind;
 use serde_json::{Value as Json, json};
 
-use crate::rig::{NODES, Player, Stage, assert_says, proven_snapshots, wait_until};
+use crate::rig::files::proven_snapshots;
+use crate::rig::{NODES, Player, Stage, assert_says, wait_until};
 
 const MISDEEDS: [(&str, FailureKind, &str); 6] = [
     ("write_then_loop", FailureKind::OutOfBudget, "budget"),

@@ -79,7 +79,7 @@ export const CASES: Record<string, (a: Any, b: Any) => unknown> = {
   turns(a, b) {
     const readers = [];
     outer: for (let row = 0; row < 3; row++) {
-      for (let column = 0; column < 2; ) {
+      for (let column = 0; column < 2;) {
         column++;
         readers.push(() => [row, column]);
         if (a) continue;
