@@ -6,9 +6,12 @@ use std::collections::VecDeque;
 use reprise_actor::Proposal;
 use reprise_directory as directory;
 use reprise_limits::Retry;
+use reprise_store::Tables;
+use reprise_types::input::Input;
 use reprise_types::outside::{Address, OutsideInput, Receipt, StreamId};
-use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Moment, NodeId, Timestamp, WorldId};
+use reprise_world::limits::ROUTE_LIFETIME;
 use reprise_world::outside::Outgoing;
 
 use super::{Pass, Repeated, mail_of, post};
@@ -33,6 +36,11 @@ pub(super) struct Channel {
     receipt: Option<(u64, Proposal)>,
     settling: Repeated,
     binding: Repeated,
+    /// The number and the time of the newest message that has been seen.
+    newest: (u64, Timestamp),
+    routing: Retry,
+    /// Where the latest route leads. It may have expired.
+    route: Option<Address>,
     /// Since when the directory has lacked the name, and the history that the first message is bound to.
     nameless_since: Option<Moment>,
     unlisted_since: Option<Moment>,
@@ -41,6 +49,10 @@ pub(super) struct Channel {
 
 struct Redirect {
     primary: Option<NodeId>,
+}
+
+fn is_listed(directory: &Tables, history: &Address) -> bool {
+    directory::world(directory, history.id).is_some_and(|it| it.nonce == history.nonce)
 }
 
 impl Channel {
@@ -70,6 +82,7 @@ impl Channel {
         may_linger: bool,
         pass: &mut Pass<'_, '_>,
     ) -> bool {
+        self.close_dead_route(pass);
         let Some(head) = pass.latest.outbox.after(name, 0).next() else {
             self.nameless_since = None;
             let since = *self.empty_since.get_or_insert(pass.context.now());
@@ -77,6 +90,7 @@ impl Channel {
         };
         self.empty_since = None;
         self.bind(name, pass);
+        self.keep_route(name, pass);
         if let Some(to) = &head.bound_to {
             if self.subject.replace((to.id, head.stream)) != Some((to.id, head.stream)) {
                 (self.node, self.receipt, self.in_flight) = Default::default();
@@ -100,8 +114,39 @@ impl Channel {
             .nameless_since
             .is_none_or(|it| context.has_come(it + context.tuning().node_lost));
         if is_sure && self.binding.is_due(first.number, context) {
-            let (name, through) = (name.to_owned(), pass.latest.outbox.last_number());
-            pass.log(OutsideInput::Bind { name, through, to });
+            pass.bind(first, to);
+        }
+    }
+
+    /// This input goes ahead of the calls that wait. What they send is then refused, or goes to the name's next world.
+    fn close_dead_route(&mut self, pass: &mut Pass<'_, '_>) {
+        let tables = pass.context.host.agreed_directory.tables();
+        if let Some(to) = self
+            .route
+            .take_if(|it| !is_listed(tables, it) && !planted("keep-a-dead-route"))
+        {
+            reached("node: a route to a deleted world is closed");
+            pass.log(OutsideInput::CloseRoute(to));
+        }
+    }
+
+    /// Has a busy channel's messages bound as they are made.
+    fn keep_route(&mut self, name: &str, pass: &mut Pass<'_, '_>) {
+        let outbox = &pass.latest.outbox;
+        let Some(newest) = outbox.queue(name).and_then(|it| outbox.get(name, it.last)) else {
+            return;
+        };
+        let (number, time) = std::mem::replace(&mut self.newest, (newest.number, newest.sent_at));
+        let (renewal, now) = (ROUTE_LIFETIME / 2, pass.context.now());
+        let is_busy = newest.number > number && newest.sent_at < time + renewal;
+        if is_busy
+            && self.routing.is_due(renewal, now)
+            && let Some(to) = directory::find(pass.context.host.agreed_directory.tables(), name)
+        {
+            reached("node: a busy channel gets a route");
+            self.routing.restart(now);
+            let to = self.route.insert(address_of(to));
+            pass.log(OutsideInput::Route(to.clone()));
         }
     }
 
@@ -109,12 +154,12 @@ impl Channel {
         self.receipt.take_if(|it| it.0 < head.number);
         if let Some((_, receipt)) = &self.receipt {
             if self.settling.is_due(head.number, pass.context) {
-                pass.intake.add(vec![receipt.clone()], Vec::new());
+                pass.settle(receipt.clone(), head);
             }
         } else if self.is_gone(to, pass.context) {
             if self.settling.is_due(head.number, pass.context) {
                 reached("node: a receiver is gone");
-                pass.log(OutsideInput::Gone(to.clone()));
+                pass.settle(Input::from(OutsideInput::Gone(to.clone())).into(), head);
             }
             return;
         }
@@ -139,7 +184,10 @@ impl Channel {
                 .in_flight
                 .back()
                 .or(self.receipt.as_ref().map(|it| &it.0));
-            let range = (after.copied().unwrap_or(0), pass.agreed_through);
+            let range = (
+                after.copied().unwrap_or(0),
+                pass.agreed_through.max(pass.witnessed_through),
+            );
             let Some(parcel) = pass.latest.parcel(name, range, pass.position) else {
                 break;
             };
@@ -161,7 +209,7 @@ impl Channel {
     /// node, unless the message has come with a restore from another cluster.
     fn is_gone(&mut self, to: &Address, context: &mut Context<'_>) -> bool {
         let tables = context.host.agreed_directory.tables();
-        if directory::world(tables, to.id).is_some_and(|it| it.nonce == to.nonce) {
+        if is_listed(tables, to) {
             self.unlisted_since = None;
             return false;
         }

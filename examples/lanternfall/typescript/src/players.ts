@@ -3,6 +3,7 @@
 import {
   ensure,
   fail,
+  type Identity,
   type Infer,
   onDisconnect,
   reducer,
@@ -52,16 +53,20 @@ export const enter = reducer({
 
 function welcome(tx: Tx, name: string, x: number, y: number): bigint {
   console.log(`${name} has come to Lanternfall, at ${x}, ${y}`);
+  return register(tx.caller, name, STARTING_GOLD);
+}
+
+/** Makes the rows of a new player, and returns their id. */
+export function register(owner: Identity, name: string, gold: bigint): bigint {
   const id = record((totals) => {
     totals.players += 1n;
-    totals.gold_minted += STARTING_GOLD;
+    totals.gold_minted += gold;
   }).players;
-  const owner = tx.caller;
 
   players.insert({ id, identity: owner, days_away: 0, story: "" });
   avatars.insert({ id, name, crafted: 0 });
   vitals.insert({ owner, stamina: MAX_STAMINA });
-  purses.insert({ owner, gold: STARTING_GOLD, ore: 0n });
+  purses.insert({ owner, gold, ore: 0n });
   return id;
 }
 
