@@ -102,6 +102,9 @@ pub(crate) const FORWARD_REVIEW: Duration = Duration::from_secs(1);
 pub(crate) const OTHER_VERSION_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a trusted proxy's. A load balancer gives stray errors unless it is the one that closes idle
+/// connections, and the most patient keep them for ten minutes.
+pub(crate) const PROXY_IDLE_TIMEOUT: Duration = Duration::from_mins(11);
 /// How far a request's body may fall behind the slowest pace, which is half of 500 kbit/s.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const SLOWEST_BODY_BYTES_PER_SECOND: u32 = 32_000;
@@ -157,6 +160,11 @@ pub(crate) const MAX_POSTGRES_PORTALS: usize = 4;
 /// The settings of one PostgreSQL connection, and the name and value of each.
 pub(crate) const MAX_POSTGRES_SETTINGS: usize = 64;
 pub(crate) const MAX_POSTGRES_SETTING_BYTES: usize = 1 << 10;
+pub(crate) const MAX_POSTGRES_SAVEPOINTS: usize = 16;
+/// A query of the catalog, without its commas. That bounds how deep its syntax is, and so the stack that it needs.
+pub(crate) const MAX_CATALOG_TOKENS: usize = 4096;
+pub(crate) const CATALOG_STACK_BYTES: usize = 64 << 20;
+pub(crate) const MAX_CATALOG_STEPS: usize = 8 << 20;
 pub(crate) const POSTGRES_IDLE_TIMEOUT: Duration = Duration::from_mins(30);
 pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 

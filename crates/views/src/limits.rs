@@ -24,6 +24,9 @@ pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
 pub(crate) const LAP_ROWS: usize = 8000;
 /// ...where none counts as less than this, since it has rows to read too.
 pub(crate) const LEAST_VIEW_ROWS: usize = 250;
+/// While views wait to be resumed, a lap makes up for one in each such time since the last, up to so many.
+pub(crate) const RESUMING_LAP_GAP: Duration = Duration::from_millis(1);
+pub(crate) const MAX_RESUMING_LAPS: usize = 16;
 /// This much of a query's plan counts as a row in that.
 pub(crate) const PLAN_BYTES_PER_ROW: usize = 256;
 /// The feeds of one view that are closed at once, by their memory. A thousand ordinary ones take less.
@@ -51,8 +54,11 @@ pub(crate) const RESUME_ROWS_FACTOR: usize = 25;
 /// A client that vouches for its rows gets only this many times. It loses no event if its rows are read
 /// again, and in a crowd that is less work than going through all that they have missed.
 pub(crate) const VOUCHED_RESUME_ROWS_FACTOR: usize = 2;
-/// A view that has to be loaded counts as this many more in its round, since that is done at once.
+/// A view that has to be loaded counts as this many more in its round, unless a job does that.
 pub(crate) const RESUMES_PER_LOAD: usize = 16;
+/// Any more than this in one turn are loaded by jobs, while fewer than so many are out.
+pub(crate) const INLINE_RELOADS_PER_TURN: usize = 2;
+pub(crate) const MAX_RELOAD_JOBS: usize = 96;
 /// Views that wait to be resumed. More are reloaded.
 pub(crate) const MAX_WAITING_RESUMES: usize = 1 << 15;
 /// The views that are resumed from one frozen state, and by one job.

@@ -133,10 +133,7 @@ impl Actor for Replicator {
         self.review_disk(now);
         self.review_stutter(now.steady);
         self.host.review_activity(now.steady);
-        for peer in self.host.peers.prune(now.steady) {
-            self.forget_peer(peer);
-            self.host.are_links_stale = true;
-        }
+        self.prune_links(now.steady, effects);
 
         while let Some(world) = self.alarms.take_due(now.steady) {
             self.routine.push(world);
@@ -172,7 +169,7 @@ impl Actor for Replicator {
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
             votes_in_directory,
-            lacks_addresses: self.lacks_addresses,
+            lacks_addresses: self.needs_addresses(),
             revision: config.machine.revision,
             fleet_revision: self.fleet_revision,
             earlier_cluster: self.earlier_cluster(),

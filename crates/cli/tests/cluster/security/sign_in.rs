@@ -363,6 +363,11 @@ fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was(
     );
     assert_eq!(account_of(&sign_in(&stage, 1, &ann.token)), expected);
 
+    assert_eq!(
+        stage.post(1, "call/introduce", &ann.token, b"").body["value"],
+        expected
+    );
+
     // Clients of earlier releases reject a schema in which `connect` has a parameter.
     let told = ann.client.read(|it| it.schema().connect_takes_account());
     assert!(!crate::rig::finish(told).unwrap());
@@ -384,4 +389,35 @@ fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was(
             status
         );
     }
+}
+
+#[test]
+fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_accounts() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let stage = studio.stage(&["mischief"], &["--claims=roles"]);
+    let project = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::create_dir(project.path().join("src")).unwrap();
+    let publish = |options: &str| {
+        let rules = format!(
+            "import {{ callerAccount, onConnect, reducer, t }} from '@reprise/module';
+             export const arrive = onConnect(() => {{}}, {options});
+             export const role = reducer({{ returns: t.string, run: () => callerAccount().claims[0].value }});"
+        );
+        fs::write(project.path().join("src/index.ts"), rules).unwrap();
+        stage.order(&format!(
+            "publish {} --world club",
+            project.path().display()
+        ));
+    };
+    publish("");
+    let token = key.sign(&studio.url, json!({"roles": "moderator"}));
+    let ann = Player::connect(&stage.guest_at(1).token(&token), "club");
+
+    publish("{ account: true }");
+
+    wait_until("her account to be known", || {
+        ann.call("role", &()).value::<String>().is_some()
+    });
+    assert_eq!(ann.run::<String>("role", &()), "moderator");
 }
