@@ -70,7 +70,7 @@ About 30% of the engine's time for a transfer is gone, and 20% for an action, wh
 One could have hurt a game: `-100 < -3n` was false.
 QuickJS's own tests, with every function translated, give the same 163 verdicts as before. Of those, 52 fail on both engines when run without QuickJS's runner.
 
-Then about 2,000 generated programs, with generators, `await`, exceptions, closures, getters and numbers at their bounds, were each run as steps, as bytecode and in Node. A `WeakRef` to every object showed which had been freed.
+Then about 1,500 generated programs, with generators, `await`, exceptions, closures, getters and numbers at their bounds, were each run as steps, as bytecode and in Node. A `WeakRef` to every object showed which had been freed.
 Steps and bytecode never differed, in an answer or in what they freed. Node showed two more faults in QuickJS's compiler, either of which could have hurt a game, and `edits.js` corrects both:
 
 - After a `continue` in `for (let i = 0; …)`, the closures of that turn shared `i` with the next turn.
