@@ -5,7 +5,7 @@ use std::fmt::Debug;
 const MAX_EXAMPLES: usize = 10;
 
 /// How many answers were wrong, and what was wrong with the first few.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Findings {
     pub(crate) count: u64,
     pub(crate) examples: Vec<String>,

@@ -8,8 +8,31 @@ use hdrhistogram::Histogram;
 const MISS_MICROS: u64 = 1_000_000_000;
 
 /// Waits, to three significant figures.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub(crate) struct Latencies(Histogram<u64>);
+
+/// Each wait that has occurred, in microseconds, and how often.
+type Counts = Vec<(u64, u64)>;
+
+impl From<Latencies> for Counts {
+    fn from(waits: Latencies) -> Self {
+        let recorded = waits.0.iter_recorded();
+        recorded
+            .map(|it| (it.value_iterated_to(), it.count_at_value()))
+            .collect()
+    }
+}
+
+impl From<Counts> for Latencies {
+    fn from(counts: Counts) -> Self {
+        let mut waits = Self::default();
+        for (micros, count) in counts {
+            waits.0.saturating_record_n(micros, count);
+        }
+        waits
+    }
+}
 
 impl Default for Latencies {
     fn default() -> Self {

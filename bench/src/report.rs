@@ -101,7 +101,11 @@ impl Report {
     }
 
     pub(crate) fn trouble(&mut self, what: String) {
-        *self.troubles.entry(what).or_default() += 1;
+        self.add_troubles(what, 1);
+    }
+
+    pub(crate) fn add_troubles(&mut self, what: String, count: u64) {
+        *self.troubles.entry(what).or_default() += count;
     }
 
     pub(crate) fn is_right(&self) -> bool {

@@ -169,15 +169,17 @@ impl History {
     }
 
     /// Why calls were refused and nodes were lost, the warm-up included.
+    pub(crate) fn troubles(&self) -> impl Iterator<Item = String> {
+        let refusals = self.notes.deeds.iter().filter_map(|it| match &it.verdict {
+            Verdict::Refused(error) => Some(format!("a call was refused: {error}")),
+            _ => None,
+        });
+        let loss = |it: &Disconnection| format!("a player lost their node: {}", it.reason);
+        refusals.chain(self.notes.disconnections.iter().map(loss))
+    }
+
     pub(crate) fn report_troubles(&self, report: &mut Report) {
-        for deed in &self.notes.deeds {
-            if let Verdict::Refused(error) = &deed.verdict {
-                report.trouble(format!("a call was refused: {error}"));
-            }
-        }
-        for Disconnection { reason, .. } in &self.notes.disconnections {
-            report.trouble(format!("a player lost their node: {reason}"));
-        }
+        self.troubles().for_each(|it| report.trouble(it));
     }
 
     /// The longest gap between two replies from one node.

@@ -31,6 +31,7 @@ use crate::clock::Window;
 use crate::meter::{Costs, GeneratorUsage, Meter};
 use crate::owner::Owner;
 use crate::venue::Venue;
+pub(crate) use audit::Travellers;
 pub(crate) use dials::{Burst, USUAL_PACE};
 pub(crate) use figures::{History, Replies};
 pub(crate) use generator::{ARRIVAL_GAP, Plan as GeneratorPlan, serve};
@@ -72,6 +73,7 @@ pub(crate) struct Game {
 /// A game that the players have left, and that has yet to be checked.
 pub(crate) struct Ending {
     notes: Notes,
+    travellers: Travellers,
     entry: Duration,
     clock_error: Duration,
     size: Size,
@@ -183,6 +185,7 @@ impl Game {
     pub(crate) fn end(self) -> Result<Ending> {
         std::thread::sleep(COOL_DOWN);
         Ok(Ending {
+            travellers: Travellers::default(),
             entry: self.entry,
             clock_error: self.generator.clock_error()?,
             notes: Notes::merge(self.generator.finish()?),
@@ -199,6 +202,10 @@ impl Ending {
         self
     }
 
+    pub(crate) fn with_travellers(self, travellers: Travellers) -> Self {
+        Self { travellers, ..self }
+    }
+
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
         self.check_moving(venue, || None)
     }
@@ -212,7 +219,7 @@ impl Ending {
         venue.announce(format_args!("Checking {} actions", self.notes.deeds.len()));
         let mut replay = Model::replay(&self.notes);
         let (map, deeds) = (&Map::of(self.size), &self.notes.deeds);
-        let losses = audit::check(venue, map, deeds, &mut replay, locate)?;
+        let losses = audit::check(venue, map, deeds, &self.travellers, &mut replay, locate)?;
         Ok(History {
             size: self.size,
             seed: self.seed,

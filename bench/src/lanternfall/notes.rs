@@ -232,6 +232,11 @@ impl Deed {
         has_looped && self.is_gather() && self.sent <= blight.end && blight.start <= self.settled
     }
 
+    /// When it was due, and how long its player then waited for the outcome.
+    pub(crate) fn wait(&self) -> (Moment, std::time::Duration) {
+        (self.due, self.settled.since(self.due))
+    }
+
     pub(crate) fn is_due_in(&self, window: &Window) -> bool {
         window.contains(&self.due)
     }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use reprise_harness::{Cluster, wait_for};
+use anyhow::{Context, Result, anyhow};
+use reprise_harness::{Cluster, Response, wait_for};
 use reprise_types::membership::MAX_SEATS;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value as Json;
 
 use crate::venue::Venue;
 
@@ -16,17 +17,30 @@ use crate::venue::Venue;
 pub(super) const SETTLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Listing every world is work for a node, so it is not asked to all the time.
 const READING_GAP: Duration = Duration::from_millis(250);
+/// A node that takes longer to say anything is passed over.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Atlas {
     /// Each node's URL, by its name.
     urls: BTreeMap<String, String>,
     worlds: Vec<World>,
+    nodes_down: usize,
+}
+
+/// What the directory did during some work.
+#[derive(Default)]
+pub(super) struct Moves {
+    /// The nodes that worlds were given: in all, and the most that any one was.
+    pub(super) total: usize,
+    pub(super) most: usize,
+    pub(super) most_nodes_down: usize,
 }
 
 #[derive(Deserialize)]
 struct Node {
     name: String,
     url: String,
+    up: bool,
 }
 
 #[derive(Deserialize)]
@@ -37,10 +51,11 @@ struct World {
 }
 
 impl Atlas {
-    /// Asks the first node that will say.
+    /// Asks any node that will say.
     pub(super) fn read(cluster: &Cluster) -> Result<Self> {
         let nodes: Vec<Node> = list(cluster, "nodes")?;
         Ok(Self {
+            nodes_down: nodes.iter().filter(|it| !it.up).count(),
             urls: nodes.into_iter().map(|it| (it.name, it.url)).collect(),
             worlds: list(cluster, "worlds")?,
         })
@@ -58,34 +73,41 @@ impl Atlas {
         holds: impl Fn(&Self) -> bool,
     ) -> Result<Self> {
         wait_for(what, SETTLE_TIMEOUT, || {
+            let began = Instant::now();
             let atlas = Self::read(cluster).ok().filter(&holds);
             if atlas.is_none() {
-                std::thread::sleep(READING_GAP);
+                std::thread::sleep(READING_GAP.max(began.elapsed() * 4));
             }
             atlas
         })
     }
 
-    /// Does some work, and also returns the most nodes that any one world was given meanwhile.
+    /// Does some work, and watches the directory meanwhile.
     pub(super) fn count_moves<T>(
         cluster: &Cluster,
         work: impl FnOnce() -> Result<T>,
-    ) -> Result<(T, usize)> {
+    ) -> Result<(T, Moves)> {
         let (working, ended) = mpsc::channel::<()>();
         let watch = move || {
             let mut homes = BTreeMap::<String, (Vec<String>, usize)>::new();
-            let mut is_last = false;
+            let (mut is_last, mut all) = (false, Moves::default());
             loop {
-                for world in Self::read(cluster).into_iter().flat_map(|it| it.worlds) {
+                let (began, atlas) = (Instant::now(), Self::read(cluster).ok());
+                let nodes_down = atlas.as_ref().map_or(0, |it| it.nodes_down);
+                all.most_nodes_down = all.most_nodes_down.max(nodes_down);
+                for world in atlas.into_iter().flat_map(|it| it.worlds) {
                     let nodes = [world.voters, world.joining].concat();
                     let (known, moves) = homes.entry(world.name).or_insert((nodes.clone(), 0));
-                    *moves += nodes.iter().filter(|it| !known.contains(it)).count();
+                    let added = nodes.iter().filter(|it| !known.contains(it)).count();
+                    *moves += added;
+                    (all.total, all.most) = (all.total + added, all.most.max(*moves));
                     *known = nodes;
                 }
                 if is_last {
-                    return homes.values().map(|it| it.1).max().unwrap_or(0);
+                    return all;
                 }
-                is_last = ended.recv_timeout(READING_GAP * 4) != Err(RecvTimeoutError::Timeout);
+                let gap = READING_GAP.max(began.elapsed() * 4).min(PROBE_TIMEOUT) * 4;
+                is_last = ended.recv_timeout(gap) != Err(RecvTimeoutError::Timeout);
             }
         };
         std::thread::scope(|scope| {
@@ -93,6 +115,10 @@ impl Atlas {
             drop(working);
             Ok((result?, watcher.join().expect("the watcher does not panic")))
         })
+    }
+
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
+        self.worlds.iter().map(|it| it.name.as_str())
     }
 
     pub(super) fn urls(&self) -> Vec<String> {
@@ -128,12 +154,58 @@ impl Atlas {
 }
 
 fn list<T: DeserializeOwned>(cluster: &Cluster, what: &str) -> Result<Vec<T>> {
-    let ask = |node| {
-        cluster
-            .http(node, "GET", what, &cluster.token, &[])?
-            .success()
-    };
-    let answer = (0..cluster.urls.len()).find_map(|node| ask(node).ok());
-    let mut answer = answer.with_context(|| format!("no node will list the {what}"))?;
+    let mut answer = ask(cluster, "GET", what, &[])?.success()?;
     Ok(serde_json::from_value(answer[what].take())?)
+}
+
+/// The URLs of those of a world's voters that answer, if two do. It lists no other world.
+pub(super) fn present_voters(cluster: &Cluster, world: &str) -> Option<Vec<String>> {
+    let answer = ask(cluster, "GET", &format!("worlds/{world}/copies"), &[]).ok()?;
+    let voters = answer.body["copies"]
+        .as_array()?
+        .iter()
+        .filter(|it| it["votes"] == true);
+    let mut urls = Vec::from_iter(voters.filter_map(|it| Some(it["url"].as_str()?.to_owned())));
+    urls.retain(|it| {
+        cluster
+            .at(vec![it.clone()])
+            .answers_within(0, PROBE_TIMEOUT)
+    });
+    Some(urls).filter(|it| it.len() >= 2)
+}
+
+/// Makes a request as the owner until it has a final answer. It must be safe to repeat.
+pub(super) fn insist(cluster: &Cluster, method: &str, path: &str, body: &[u8]) -> Result<Json> {
+    let mut last = String::new();
+    let answer = wait_for(path, SETTLE_TIMEOUT, || {
+        let pause = |error: &anyhow::Error| {
+            last = format!("{error:#}");
+            std::thread::sleep(READING_GAP);
+        };
+        ask(cluster, method, path, body).inspect_err(pause).ok()
+    });
+    answer
+        .context(last)?
+        .success()
+        .with_context(|| path.to_owned())
+}
+
+/// Tries each node once, beginning anywhere, until one gives a final answer.
+fn ask(cluster: &Cluster, method: &str, path: &str, body: &[u8]) -> Result<Response> {
+    let (count, mut problem) = (cluster.urls.len(), anyhow!("no node answers"));
+    let nodes = (0..count)
+        .cycle()
+        .skip(rand::random_range(0..count))
+        .take(count);
+    for node in nodes.filter(|&it| cluster.answers_within(it, PROBE_TIMEOUT)) {
+        match cluster.http(node, method, path, &cluster.token, body) {
+            Ok(Response {
+                status: 307 | 429 | 500..,
+                body,
+            }) => problem = anyhow!("{body}"),
+            Ok(response) => return Ok(response),
+            Err(error) => problem = error,
+        }
+    }
+    Err(problem)
 }

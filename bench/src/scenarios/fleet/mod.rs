@@ -98,7 +98,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let row_bytes = sum_of_metric(&nodes, "purpose=\"rows\"")?;
 
     let patience = Duration::from_secs(plan.await_loss);
-    let (loss, most_moves) =
+    let (loss, moves) =
         Atlas::count_moves(&nodes, || loss::suffer(&mut venue, &busy, &idle, patience))?;
 
     let histories = check(&busy, games, &venue)?;
@@ -110,7 +110,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         healthy,
         usage,
         loss,
-        most_moves,
+        most_moves: moves.most,
         row_bytes,
         nodes: nodes.urls.len(),
     };
