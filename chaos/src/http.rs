@@ -105,6 +105,26 @@ impl Http {
         self.send(self.request_to(method, node, path), body)
     }
 
+    /// The status and the body as they came, for a client that judges them itself.
+    pub(crate) fn exchange(
+        &self,
+        method: &str,
+        node: usize,
+        path: &str,
+        key: Option<u64>,
+        body: &str,
+    ) -> Result<(u16, String)> {
+        let mut request = self.request_to(method, node, path);
+        if let Some(key) = key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let mut response = self.agent.run(request.body(body)?)?;
+        Ok((
+            response.status().as_u16(),
+            response.body_mut().read_to_string()?,
+        ))
+    }
+
     pub(crate) fn get(&self, node: usize, path: &str) -> Response {
         self.send(self.request("GET", node, path), ())
     }

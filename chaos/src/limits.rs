@@ -10,3 +10,5 @@ pub(crate) const PROGRESS: Duration = Duration::from_secs(10);
 pub(crate) const RECOVERY: Duration = Duration::from_secs(30);
 /// An absent voter keeps its seats for at least this long.
 pub(crate) const SEATS_KEPT: Duration = Duration::from_secs(2);
+/// A match is kept for at least this long.
+pub(crate) const MATCH_EXPIRY: Duration = Duration::from_secs(8);

@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
-use clients::{Caravans, Load, Tools};
+use clients::{Caravans, Load, Parties, Tools};
 use faults::{Keeper, Links, Nemesis, Network, Nodes, SABOTAGE};
 use http::Target;
 use record::{CARAVANS_FILE, FAULTS_FILE, Log, Recorder, now};
@@ -89,6 +89,9 @@ struct Run {
     /// Instead, play in one name while its worlds are deleted, restored, rewound, lost and upgraded
     #[arg(long, conflicts_with_all = ["operator", "machines", "fleet", "rate"])]
     lives: bool,
+    /// Meanwhile, make matches, and let idle worlds sleep
+    #[arg(long, conflicts_with = "lives")]
+    matches: bool,
     /// Cut links with a proxy, even where nftables could
     #[arg(long)]
     proxy: bool,
@@ -166,6 +169,7 @@ fn run(mut run: Run) -> Result<bool> {
         (run.node_arguments).extend(["--archive", &archive].map(String::from));
         (run.node_arguments).extend(FREQUENT_ARCHIVING.map(String::from));
     }
+    (run.node_arguments).extend(run.matches.then(|| Parties::NODE_ARGUMENT.to_owned()));
     let tools = (run.operator).then(|| Tools::gather(binary.clone(), archive.clone()));
     let keeper = run.lives.then(|| Keeper::new(binary.clone(), archive));
     let (tools, keeper) = (tools.transpose()?, keeper.transpose()?);
@@ -198,6 +202,10 @@ fn run(mut run: Run) -> Result<bool> {
     let caravans = shop
         .map(|it| Caravans::start(&nodes.target, it))
         .transpose()?;
+    let parties = run
+        .matches
+        .then(|| Parties::start(&nodes.target, &folder))
+        .transpose()?;
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
     nemesis.keeper = keeper;
     nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
@@ -205,6 +213,7 @@ fn run(mut run: Run) -> Result<bool> {
     if let Some(caravans) = caravans {
         caravans.finish(Recorder::create(&folder.join(CARAVANS_FILE))?, now());
     }
+    parties.map_or(Ok(()), Parties::finish)?;
     nemesis.finish()?;
 
     let has_held = judge(&folder)?;

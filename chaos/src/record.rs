@@ -19,6 +19,7 @@ use crate::watch::Watch;
 
 pub(crate) const FAULTS_FILE: &str = "faults";
 pub(crate) const CARAVANS_FILE: &str = "caravans";
+pub(crate) const MATCHES_FOLDER: &str = "matches";
 
 /// The folder of a world's clients' files.
 pub(crate) fn world_folder(number: usize) -> String {
@@ -126,6 +127,18 @@ pub(crate) enum Note {
         was_let_in: bool,
     },
     Census(Census),
+    MatchStay(MatchStay),
+}
+
+/// One party's stay in a match of a bank, in which it moves one coin, and repeats that call when it comes back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MatchStay {
+    pub name: String,
+    pub asked: Time,
+    /// The coins that had been moved in the template when the match was asked for, and the most when it was announced.
+    pub template_coins: (u64, u64),
+    /// When each visit ended, and unless the match was unknown, its coins and the position of the call.
+    pub visits: [(Time, Option<(u64, u64)>); 2],
 }
 
 /// What the worlds that traded hold at the end, and what their shop was sent.

@@ -23,6 +23,11 @@ fn a_fleet_fails_while_its_copies_move() {
 }
 
 #[test]
+fn matches_are_made_and_sleep_through_the_faults() {
+    assert_every_promise_is_kept(&["--seconds=20", "--seed=3", "--rate=300", "--matches"]);
+}
+
+#[test]
 fn an_operator_works_through_the_faults() {
     assert_every_promise_is_kept(&["--seconds=20", "--seed=2", "--rate=300", "--operator"]);
 }

@@ -9,6 +9,7 @@ mod copies;
 mod frontier;
 mod history;
 mod ledger;
+mod matches;
 mod model;
 mod report;
 mod restores;
@@ -23,7 +24,9 @@ use anyhow::{Context, Result, ensure};
 
 use crate::ledger::LEDGER;
 use crate::limits::RECOVERY;
-use crate::record::{CARAVANS_FILE, FAULTS_FILE, Line, Log, Note, Time, world_folder};
+use crate::record::{
+    CARAVANS_FILE, FAULTS_FILE, Line, Log, MATCHES_FOLDER, Note, Time, world_folder,
+};
 use client::World;
 use copies::Copies;
 use frontier::Frontier;
@@ -45,6 +48,11 @@ pub(crate) fn check(folder: &Path) -> Result<Report> {
 
     if folder.join(CARAVANS_FILE).exists() {
         check_faults(&Log::read(&folder.join(CARAVANS_FILE))?, &mut report);
+    }
+    if folder.join(MATCHES_FOLDER).exists() {
+        for file in list(&folder.join(MATCHES_FOLDER), "")? {
+            check_faults(&Log::read(&file)?, &mut report);
+        }
     }
     let worlds = list(folder, "world-")?;
     ensure!(!worlds.is_empty(), "{} holds no worlds", folder.display());
@@ -124,6 +132,7 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
         }
         Note::Archived { is_whole } => report.expect(Check::Restores, *is_whole, story),
         Note::Census(census) => caravans::check(census, report),
+        Note::MatchStay(stay) => matches::check(stay, report),
         Note::Upgraded { .. } => report.count("editions published", 1),
         Note::Episode(_) => report.count("episodes of faults", 1),
         _ => {}

@@ -65,6 +65,10 @@ checks! {
     Restores = "restores-exact",
     /// Each crate that worlds send to each other ends in exactly one, and each HTTP call has one key and one outcome.
     MessagesOnce = "messages-once",
+    /// A match can be entered from when it is announced until it may have expired, and has its template's rows as of its making.
+    Matches = "matches-whole",
+    /// A world that has slept has its rows and its receipts.
+    Sleep = "sleep-loses-nothing",
     /// No node accepts a token that has been revoked.
     Revocations = "revoked-stays-revoked",
     /// A call is read as it was meant, whatever an upgrade has done to its parameters.

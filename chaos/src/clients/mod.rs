@@ -9,6 +9,7 @@ mod caravans;
 mod failed_timers;
 mod inspector;
 mod ledger;
+mod matches;
 mod operator;
 mod raw;
 mod raw_view;
@@ -36,6 +37,7 @@ use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
 pub(crate) use caravans::Caravans;
+pub(crate) use matches::Parties;
 pub(crate) use operator::Tools;
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.
