@@ -43,17 +43,28 @@ pub(super) fn pack_name(world: WorldId, pack: PackId) -> String {
 
 /// Every world's snapshots, the oldest first.
 pub fn list(folder: &dyn Folder) -> Result<BTreeMap<WorldId, Vec<LogIndex>>> {
+    Ok(snapshots_among(&folder.list().map_err(at(FOLDER))?))
+}
+
+/// One world's, in a time that does not depend on the other worlds.
+pub fn list_of(folder: &dyn Folder, world: WorldId) -> Result<Vec<LogIndex>> {
+    let names = folder
+        .list_prefixed(&file_prefix(world))
+        .map_err(at(FOLDER))?;
+    Ok(snapshots_among(&names).remove(&world).unwrap_or_default())
+}
+
+fn snapshots_among(names: &[String]) -> BTreeMap<WorldId, Vec<LogIndex>> {
     let parse = |name: &String| {
         let numbers = name.strip_prefix("snapshot-")?.strip_suffix(MANIFEST)?;
         let (world, index) = numbers.trim_end_matches(PROVEN).split_once('-')?;
         Some((WorldId(world.parse().ok()?), LogIndex(index.parse().ok()?)))
     };
-    let names = folder.list().map_err(at(FOLDER))?;
     let mut worlds = BTreeMap::<_, Vec<_>>::new();
     for (world, index) in names.iter().filter_map(parse).collect::<BTreeSet<_>>() {
         worlds.entry(world).or_default().push(index);
     }
-    Ok(worlds)
+    worlds
 }
 
 /// The worlds that have any snapshot file, even of a snapshot that is not whole.
@@ -76,10 +87,8 @@ pub fn worlds_with_files(folder: &dyn Folder) -> Result<BTreeSet<WorldId>> {
 /// A pack stays for as long as any manifest on the disk names it. An entry may be snapshotted twice,
 /// so the manifest under a kept snapshot's name need not be the one that the caller has in mind.
 pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> Result<()> {
-    let names = folder.list().map_err(at(FOLDER))?.into_iter();
-    let mut unused: BTreeSet<_> = names
-        .filter(|it| it.starts_with(&file_prefix(world)))
-        .collect();
+    let names = folder.list_prefixed(&file_prefix(world));
+    let mut unused = BTreeSet::from_iter(names.map_err(at(FOLDER))?);
     for snapshot in kept {
         // Under any of its names, since its proof may be being recorded.
         let stem = stem(world, snapshot.label().index);

@@ -41,7 +41,7 @@ use reprise_world::{Checksums, Hashes};
 use serde::{Deserialize, Serialize};
 
 pub use self::error::SnapshotError;
-pub use self::files::{file_prefix, list, remove_unused, worlds_with_files};
+pub use self::files::{file_prefix, list, list_of, remove_unused, worlds_with_files};
 pub(crate) use self::files::{is_manifest, stem};
 pub use self::limits::SnapshotOptions;
 pub use self::load::{Check, Load, ShardJob, ShardRead};

@@ -21,6 +21,12 @@ pub trait Folder: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// The files' names, in any order.
     fn list(&self) -> io::Result<Vec<String>>;
+    /// Those that begin with `prefix`. A file that another process has added since the last full listing may be missing.
+    fn list_prefixed(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = self.list()?;
+        names.retain(|it| it.starts_with(prefix));
+        Ok(names)
+    }
     /// Renames a file in one step, in place of any that has the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file. Whoever still has it open may find it cut short.

@@ -228,7 +228,8 @@ impl Restore {
         match &mut self.step {
             Step::Waiting(until) if context.has_come(*until) => {
                 let (folder, world) = (context.folder(), context.world);
-                let list = move || Stock::of(&*folder, world);
+                let is_retry = self.is_retry;
+                let list = move || Stock::of(&*folder, world, is_retry);
                 self.step = Step::Listing(context.spawn("find a snapshot", list));
             }
             Step::Waiting(_) => {}
@@ -412,9 +413,13 @@ impl Restore {
 }
 
 impl Stock {
-    fn of(folder: &dyn Folder, world: WorldId) -> Result<Self, SnapshotError> {
+    fn of(folder: &dyn Folder, world: WorldId, is_retry: bool) -> Result<Self, SnapshotError> {
         let mut stock = Self::default();
-        let indexes = snapshot::list(folder)?.remove(&world).unwrap_or_default();
+        // An operator may have put files back for a copy that has found none.
+        let indexes = match is_retry {
+            true => snapshot::list(folder)?.remove(&world).unwrap_or_default(),
+            false => snapshot::list_of(folder, world)?,
+        };
         for index in indexes.into_iter().rev() {
             match Snapshot::open(folder, world, index) {
                 Ok(snapshot) => stock.snapshots.push(snapshot),

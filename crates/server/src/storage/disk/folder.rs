@@ -1,15 +1,18 @@
 //! A node's data folder, which only one process may have.
 
+use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use parking_lot::{Mutex, MutexGuard};
 use reprise_os::fs::{FileExt, OpenOptionsExt, announce_reader, open_folder, sync_folder};
 use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
 
 const PID_FILE: &str = "pid";
+const SNAPSHOT_PREFIX: &str = "snapshot-";
 
 /// The process that is running a node in this data folder, if any is.
 pub fn holder(data: &Path) -> io::Result<Option<u32>> {
@@ -33,6 +36,9 @@ pub(crate) struct DataFolder {
     handle: fs::File,
     /// There is none if the folder is only for reading.
     shredder: Option<Shredder>,
+    /// Every snapshot file that has been listed or made, and not removed. Reading the folder to wake or save one world
+    /// would take time for all of them.
+    snapshot_names: Mutex<BTreeSet<String>>,
 }
 
 impl DataFolder {
@@ -45,11 +51,13 @@ impl DataFolder {
         // Only `holder` needs this, so a full disk must not stop the node here.
         _ = fs::write(path.join(PID_FILE), std::process::id().to_string());
 
-        Ok(Self {
+        let folder = Self {
             path: path.to_owned(),
             handle,
             shredder: Some(Shredder::start(path)?),
-        })
+            snapshot_names: Mutex::default(),
+        };
+        folder.list().map(|_| folder)
     }
 
     /// For a folder that no node is using. None can start on it while this is open.
@@ -65,7 +73,14 @@ impl DataFolder {
             path: path.to_owned(),
             handle: open_folder(path)?,
             shredder: None,
+            snapshot_names: Mutex::default(),
         })
+    }
+
+    /// The log's files are left out, so that its thread never waits for a job.
+    fn index_for(&self, name: &str) -> Option<MutexGuard<'_, BTreeSet<String>>> {
+        name.starts_with(SNAPSHOT_PREFIX)
+            .then(|| self.snapshot_names.lock())
     }
 
     fn open_with(&self, name: &str, afresh: bool) -> io::Result<Box<dyn File>> {
@@ -110,6 +125,8 @@ impl Folder for DataFolder {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.index_for(name)
+            .map(|mut it| it.insert(name.to_owned()));
         self.open_with(name, true)
     }
 
@@ -120,17 +137,47 @@ impl Folder for DataFolder {
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
         let entries = fs::read_dir(&self.path)?;
-        entries.map(|entry| entry.map(name)).collect()
+        let names: Vec<_> = entries
+            .map(|entry| entry.map(name))
+            .collect::<io::Result<_>>()?;
+        for name in &names {
+            self.index_for(name).map(|mut it| it.insert(name.clone()));
+        }
+        Ok(names)
+    }
+
+    fn list_prefixed(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let Some(index) = self.index_for(prefix).filter(|_| self.shredder.is_some()) else {
+            return Ok(self
+                .list()?
+                .into_iter()
+                .filter(|it| it.starts_with(prefix))
+                .collect());
+        };
+        let names = index
+            .range(prefix.to_owned()..)
+            .take_while(|it| it.starts_with(prefix));
+        let may_exist = |name: &&String| self.path.join(name).try_exists().unwrap_or(true);
+        Ok(names.filter(may_exist).cloned().collect())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        // The lock keeps a listing from missing the file under both names.
+        let index = self.index_for(to).or_else(|| self.index_for(from));
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        if let Some(mut index) = index {
+            index.remove(from);
+            index.insert(to.to_owned());
+        }
+        Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
         let held = OpenOptions::new().write(true).open(&path);
+        let index = self.index_for(name);
         fs::remove_file(&path)?;
+        index.map(|mut it| it.remove(name));
         if let (Ok(file), Some(shredder)) = (held, &self.shredder) {
             shredder.feed(file);
         }
@@ -180,6 +227,25 @@ mod tests {
     use super::super::shredder::shred;
     use super::*;
     use crate::limits::SHRED_BYTES;
+
+    #[test]
+    fn a_listing_by_prefix_follows_what_is_done_to_the_files() {
+        let path = tempfile::tempdir().unwrap();
+        fs::write(path.path().join("snapshot-1-old"), "").unwrap();
+        let folder = DataFolder::lock(path.path()).unwrap();
+        for name in ["1-draft", "1-removed", "1-vanished", "10-other"] {
+            folder.create(&format!("snapshot-{name}")).unwrap();
+        }
+
+        folder.rename("snapshot-1-draft", "snapshot-1-new").unwrap();
+        folder.remove("snapshot-1-removed").unwrap();
+        fs::remove_file(path.path().join("snapshot-1-vanished")).unwrap();
+
+        assert_eq!(
+            folder.list_prefixed("snapshot-1-").unwrap(),
+            ["snapshot-1-new", "snapshot-1-old"]
+        );
+    }
 
     #[test]
     fn a_file_that_is_being_read_behind_a_nodes_back_is_not_cut_short() {
