@@ -72,7 +72,7 @@ impl Host for ApiHost<'_> {
     }
 
     fn known_route(&self, world: WorldId) -> Option<&dyn Route> {
-        Some(self.routes.by_world.get(&world)?)
+        Some(&**self.routes.by_world.get(&world)?)
     }
 
     fn directory_lag(&mut self) -> Option<Error> {

@@ -16,8 +16,9 @@ impl Gateway {
             let is_narrower = earlier.is_none_or(|all| all.iter().any(|it| !testers.contains(it)));
             is_narrower.then_some((world, testers))
         };
-        for (world, testers) in Vec::from_iter(self.routes.by_world.keys().filter_map(newly_closed))
-        {
+        let mut changed = directory::changed_worlds(before.tables(), self.directory.tables());
+        changed.retain(|it| self.routes.by_world.contains_key(it));
+        for (world, testers) in Vec::from_iter(changed.iter().filter_map(newly_closed)) {
             let error = ErrorCode::Unavailable.because("this world has been closed to players");
             let may_stay = |it: Identity| it.is_owner() || testers.binary_search(&it).is_ok();
             self.close_all(world, &error, |it| !it.identity().is_some_and(may_stay));

@@ -477,6 +477,7 @@ impl Gateway {
     }
 
     pub(super) fn detach(&mut self, world: WorldId, ticket: Ticket, detach: Proposal) {
+        self.routes.parting.insert(world);
         let route = self.routes.get(world);
         route.proposals.push(detach.clone());
         route.partings.insert(

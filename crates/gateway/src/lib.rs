@@ -94,7 +94,9 @@ pub struct Gateway {
 
 #[derive(Default)]
 struct WorldRoutes {
-    by_world: BTreeMap<WorldId, WorldRoute>,
+    by_world: BTreeMap<WorldId, Box<WorldRoute>>,
+    /// Those that may have partings.
+    parting: BTreeSet<WorldId>,
     /// Those that may have proposals.
     visited: Vec<WorldId>,
     /// Those that the directory does not list, or has changed since they were last swept.
@@ -370,7 +372,7 @@ impl WorldRoutes {
         self.by_world.entry(world).or_insert_with(|| {
             self.may_have_deleted = true;
             self.unswept.insert(world);
-            WorldRoute::default()
+            Box::default()
         })
     }
 }

@@ -2,8 +2,8 @@
 
 use reprise_types::{ErrorCode, WorldId};
 
-use super::Gateway;
 use super::connection::{Stage, too_slow};
+use super::{Gateway, WorldRoutes};
 
 /// How many sweeps there are in one retry interval.
 const SWEEPS_PER_RETRY: u32 = 2;
@@ -105,9 +105,16 @@ impl Gateway {
     }
 
     fn sweep_partings(&mut self) -> bool {
-        let routes = self.routes.by_world.iter();
-        let parting = routes.filter(|(_, it)| !it.partings.is_empty() && it.has_primary());
-        let worlds: Vec<_> = parting.map(|(&world, _)| world).collect();
+        let WorldRoutes {
+            by_world, parting, ..
+        } = &mut self.routes;
+        parting.retain(|it| by_world.get(it).is_some_and(|it| !it.partings.is_empty()));
+        let worlds = Vec::from_iter(
+            parting
+                .iter()
+                .copied()
+                .filter(|it| by_world[it].has_primary()),
+        );
 
         for &world in &worlds {
             let route = self.routes.get(world);
