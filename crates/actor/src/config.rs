@@ -179,6 +179,8 @@ pub struct Tuning {
     pub drop_absent_after: Duration,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
+    /// How many sleeping copies a node looks at for each report to the fleet controller.
+    pub sleepers_per_report: usize,
     /// How long a world is left where it is after it was made or moved, unless it needs repair or its node is drained.
     pub settling_time: Duration,
     /// How long a world is idle before its rows leave memory, if they ever do.
@@ -241,6 +243,7 @@ impl Default for Tuning {
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),
+            sleepers_per_report: 128,
             moves_per_node: 4,
             sleep_after: Some(Duration::from_secs(300)),
             settling_time: Duration::from_secs(120),

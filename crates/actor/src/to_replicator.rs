@@ -146,6 +146,8 @@ pub struct Progress {
     pub effort: Effort,
     /// How much of its quota the world has used.
     pub bytes: u64,
+    /// The memory that its module declares.
+    pub declared_memory_bytes: u64,
     /// What an upgrade holds beside that.
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,

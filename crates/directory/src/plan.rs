@@ -166,6 +166,10 @@ impl Planner<'_> {
 
         let mut is_waiting = false;
         for (placement, from) in cases {
+            let mut nodes = self.placer.nodes.keys();
+            if is_waiting && !nodes.any(|&it| self.has_room(it) && self.is_open(it)) {
+                break;
+            }
             if let Some(to) = self.refuge(placement, from) {
                 is_waiting = true;
                 if self.has_room(to) {

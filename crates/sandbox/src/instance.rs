@@ -90,6 +90,11 @@ pub struct Instance {
 }
 
 impl Instance {
+    /// What it is an instance of.
+    pub fn module(&self) -> &Module {
+        &self.module
+    }
+
     /// Costs nothing until the first call.
     pub fn new(module: &Arc<Module>) -> Result<Self, HostFault> {
         Ok(Self {

@@ -192,6 +192,11 @@ impl World {
         self.game.declarations()
     }
 
+    /// The memory that its module declares for itself, beside the rows.
+    pub fn declared_memory_bytes(&self) -> u64 {
+        self.game.declared_memory_bytes().unwrap_or(0) as u64
+    }
+
     /// How the latest upgrade stands, if there has been one.
     pub fn upgrade(&self) -> Option<&Arc<Standing>> {
         self.game.upgrades.standing()

@@ -75,6 +75,7 @@ impl Running {
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
             effort: self.effort,
             bytes: self.world.room().used_bytes,
+            declared_memory_bytes: self.world.declared_memory_bytes(),
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
             partial_index_reserve: self.world.tables().partial_index_reserve(),

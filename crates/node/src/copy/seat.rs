@@ -93,6 +93,10 @@ impl WorldCopy {
         self.archiver.on_access(is_closed)
     }
 
+    pub(crate) fn declared_memory_bytes(&self) -> u64 {
+        self.delivery.progress().declared_memory_bytes
+    }
+
     pub(crate) fn receipt_bytes(&self) -> u64 {
         self.delivery.progress().receipt_bytes
     }

@@ -151,6 +151,11 @@ impl WorldCopy {
         }
     }
 
+    /// Whether it is asleep and would serve. Nothing about it then changes until it is given a turn.
+    pub(crate) fn sleeps_soundly(&self) -> bool {
+        self.sleep.is_asleep() && self.service.takes_clients()
+    }
+
     /// The world's position, if this copy is asleep and has been awake.
     pub(crate) fn asleep_at(&self) -> Option<Position> {
         self.sleep.position.filter(|_| self.sleep.is_asleep())

@@ -6,7 +6,7 @@ use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId, Position, Sequence, SessionId, WorldId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     pub machine: Machine,
     pub peer_address: Option<String>,
@@ -14,6 +14,11 @@ pub(crate) struct NodeReport {
     pub overhead_bytes: u64,
     /// The worlds that it leads, and serves or would with a new voter.
     pub reigns: Vec<(WorldId, Weight)>,
+    /// Those of them that are asleep. While nothing happens to one, it is named only once in `rounds_per_pass`.
+    pub asleep: Vec<WorldId>,
+    pub rounds_per_pass: u32,
+    /// The worlds that it has named as asleep, and no longer leads or serves.
+    pub ended: Vec<WorldId>,
     /// The copies that do not serve, and have come no further since the last report.
     pub stalls: Vec<(WorldId, Stall)>,
 }

@@ -54,6 +54,8 @@ pub struct Replicator {
     recovered: Option<Recovered>,
     founding: Bootstrap,
     copies: BTreeMap<WorldId, Box<WorldCopy>>,
+    /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
+    active: BTreeSet<WorldId>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
@@ -271,6 +273,7 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),
+            active: BTreeSet::new(),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
@@ -409,6 +412,7 @@ impl Replicator {
             Box::new(WorldCopy::new(log, lifecycle, &mut context)),
         );
         self.placement.untold.insert(world);
+        self.active.insert(world);
         self.partners.on_changed(world);
         self.woken.insert(world);
         self.host.are_links_stale = true;

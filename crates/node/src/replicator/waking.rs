@@ -85,6 +85,9 @@ impl Replicator {
         act: impl FnOnce(&mut WorldCopy, &mut Context<'_>) -> T,
     ) -> Option<T> {
         let copy = self.copies.get_mut(&world)?;
+        if copy.sleeps_soundly() {
+            self.active.insert(world);
+        }
         let before = (copy.is_held(), copy.configuration().at);
         let mut context = Context {
             world,

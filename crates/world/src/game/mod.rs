@@ -230,6 +230,15 @@ impl Game {
         }
     }
 
+    pub(crate) fn declared_memory_bytes(&self) -> Option<usize> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => {
+                live.instance.module().declared_memory_bytes()
+            }
+        }
+    }
+
     /// That of the module's schema, as it was read.
     pub(crate) fn schema_hash(&self) -> Option<[u8; 32]> {
         match &self.rules {

@@ -29,6 +29,30 @@ fn static_data_costs_a_call_nothing_and_declared_memory_is_within_a_tokens_quota
 }
 
 #[test]
+fn no_world_is_placed_in_memory_that_modules_have_declared() {
+    let stage = Stage::start("almanac", &["almanac"], &["--memory-mb=400"]);
+    let (module, mut made) = (bundled_module("almanac").unwrap(), 0);
+
+    // Each declares 96 MiB, and has no rows.
+    wait_until("a world to be refused", || {
+        made = (made + 1).min(8);
+        let answer = ask(
+            &stage,
+            &stage.token,
+            &format!("POST worlds/w{made}/publish"),
+            &module,
+        );
+        if made == 8 && answer.status == 200 {
+            _ = stage.http_with_nonce(0, "DELETE", "worlds/w8", &stage.token, b"");
+        }
+        answer
+            .body
+            .to_string()
+            .contains("no memory for another world")
+    });
+}
+
+#[test]
 fn the_last_of_256_columns_is_written_queried_and_watched_like_the_first() {
     let stage = Stage::with("almanac");
     let write = |sql: &str| {

@@ -6,34 +6,45 @@ use std::collections::BTreeMap;
 use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment};
 
+use crate::copy::WorldCopy;
 use crate::host::Fullness;
 use crate::limits::{
     COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
-    MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE,
+    MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
 };
 use crate::peers::reports::Memory;
 use crate::replicator::Replicator;
 
 impl Replicator {
+    /// The others are asleep, and have no rows in memory.
+    fn active_copies(&self) -> impl Iterator<Item = &WorldCopy> {
+        self.active
+            .iter()
+            .filter_map(|it| Some(&**self.copies.get(it)?))
+    }
+
     /// What its copies take beside their rows. For small worlds that is most of what they take.
     fn overhead_bytes(&self) -> u64 {
-        let uses = self.copies.values().map(|it| it.memory_use());
+        let uses = self.active_copies().map(|it| it.memory_use());
         // A log that is longer is about to be trimmed, or is a large world's, which has room set aside for it.
         let usual_log = self.host.process.config.tuning.snapshot_log_bytes;
         uses.map(|it| it.fixed + it.log.min(usual_log)).sum::<u64>()
+            + self.copies.len().saturating_sub(self.active.len()) as u64 * SLEEPING_COPY_BYTES
             + self.host.process.changes.bytes()
     }
 
-    /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
+    /// What they take that the directory's weights leave out: that, rows too few to have been weighed, and the memory
+    /// that their modules declare. A module may never touch that, so it guides placement and caps no world.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
         let tables = self.host.directory.tables();
         let rows = self
-            .copies
+            .active
             .iter()
-            .filter(|it| it.1.used_bytes() > 0)
+            .filter_map(|it| self.copies.get_key_value(it))
+            .filter(|it| it.1.used_bytes() + it.1.declared_memory_bytes() > 0)
             .map(|(&world, copy)| {
                 let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-                directory::unweighed_bytes(copy.used_bytes(), listed)
+                directory::unweighed_bytes(copy.used_bytes(), listed) + copy.declared_memory_bytes()
             });
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
@@ -41,19 +52,19 @@ impl Replicator {
     pub(crate) fn measure_fullness(&mut self, now: Moment) {
         let config = &self.host.process.config;
         if now >= self.host.fullness.measure_at {
-            let rows: u64 = self.copies.values().map(|copy| copy.used_bytes()).sum();
+            let rows: u64 = self.active_copies().map(|copy| copy.used_bytes()).sum();
             let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
-            let receipts = self.copies.values().map(|copy| copy.receipt_bytes()).sum();
+            let receipts = self.active_copies().map(|copy| copy.receipt_bytes()).sum();
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
-            let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
+            let staged = self.active_copies().flat_map(|copy| copy.staged_bytes());
             let crowding = crowding(staged.copied(), config.machine.memory_bytes);
-            let heavy = self.copies.values().filter(|copy| copy.is_heavy()).count();
+            let heavy = self.active_copies().filter(|copy| copy.is_heavy()).count();
             self.host.process.metrics.heavy_copies.set(heavy as u64);
             (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
-            let largest = self.copies.values().map(|copy| copy.used_bytes()).max();
+            let largest = self.active_copies().map(|copy| copy.used_bytes()).max();
             let free_bytes = free_bytes.min(self.disk_room.for_growth(largest.unwrap_or(0)));
             self.host.fullness = Fullness {
                 memory: Some(Memory {
@@ -62,7 +73,7 @@ impl Replicator {
                 }),
                 measure_at: now
                     + config.tuning.peer_retry
-                        * (1 + self.copies.len() / COPIES_MEASURED_PER_RETRY) as u32,
+                        * (1 + self.active.len() / COPIES_MEASURED_PER_RETRY) as u32,
             };
         }
     }

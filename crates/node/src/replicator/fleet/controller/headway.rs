@@ -160,6 +160,7 @@ mod tests {
             },
             at: second(at),
             since: second(since),
+            rounds: 1,
         };
         reign.has_served_for(GRACE + allowance(stall, &reign), second(0))
     }

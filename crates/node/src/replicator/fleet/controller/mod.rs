@@ -17,6 +17,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use self::headway::{Laggards, Stalls};
+use self::node_report::Reporter;
 use crate::host::Host;
 use crate::limits::{
     NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
@@ -27,8 +28,7 @@ use crate::replicator::Replicator;
 
 #[derive(Default)]
 pub(crate) struct FleetController {
-    /// Whom this node last sent its report, and when the next is due.
-    node_report: (Option<NodeId>, Moment),
+    reporter: Reporter,
     laggards: Laggards,
     /// While it knows of no fleet controller, when to see whether it needs one.
     seek_at: Moment,
@@ -42,6 +42,7 @@ struct ControllerState {
     machines: BTreeMap<NodeId, Machine>,
     overheads: BTreeMap<NodeId, u64>,
     peer_addresses: BTreeMap<NodeId, String>,
+    reported_at: BTreeMap<NodeId, Moment>,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
     /// When each world was last seen to be moving, if that was not long ago.
@@ -62,17 +63,19 @@ struct Reign {
     at: Moment,
     /// Since when the world has been heard from without a break.
     since: Moment,
+    /// In how many rounds it is named again.
+    rounds: u32,
 }
 
 impl Reign {
     fn is_current(&self, tuning: &Tuning, now: Moment) -> bool {
-        now < self.at + tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS
+        now < self.at + tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS * self.rounds
     }
 }
 
 impl FleetController {
     pub(crate) fn deadline(&self) -> Option<Moment> {
-        let node_report = self.node_report.0.map(|_| self.node_report.1);
+        let node_report = self.reporter.controller.map(|_| self.reporter.due);
         let state = self.state.as_ref().map(|it| it.look_at.min(it.plan_at));
         node_report.into_iter().chain(state).min()
     }
@@ -117,9 +120,23 @@ impl FleetController {
                 },
                 at: now,
                 since: last.map_or(now, |it| it.since),
+                rounds: match node_report.asleep.binary_search(&world) {
+                    Ok(_) => node_report.rounds_per_pass,
+                    Err(_) => 1,
+                },
             };
             state.worlds.insert(world, reign);
         }
+        for world in node_report.ended {
+            if state
+                .worlds
+                .get(&world)
+                .is_some_and(|it| it.observed.primary == from)
+            {
+                state.worlds.remove(&world);
+            }
+        }
+        state.reported_at.insert(from, now);
         state.stalls.on_node_report(from, node_report.stalls, now);
     }
 }
@@ -259,7 +276,11 @@ impl ControllerState {
         if has_plan || self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
             return;
         }
-        self.worlds.retain(|_, it| it.is_current(tuning, now));
+        let life = tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS;
+        self.reported_at.retain(|_, at| now < *at + life);
+        self.worlds.retain(|_, it| {
+            it.is_current(tuning, now) && self.reported_at.contains_key(&it.observed.primary)
+        });
 
         let (directory, survey) = (host.directory.clone(), self.survey(host, now));
         let (plan, promise) = Pending::new(WorldId::DIRECTORY);
@@ -283,7 +304,10 @@ impl ControllerState {
             .retain(|_, at| now < *at + tuning.settling_time);
         let is_resting = now < self.balance_at;
         if !is_resting {
-            self.balance_at = now + tuning.survey_interval;
+            // Balancing weighs every world against every node, so a larger fleet does it less often.
+            let rounds = self.worlds.len().div_ceil(PROMPTLY_PLANNED_WORLDS).max(1);
+            let rounds = if self.moved_at.is_empty() { rounds } else { 1 };
+            self.balance_at = now + tuning.survey_interval * rounds as u32;
         }
         let mut survey = Survey {
             young: self.young(tuning, now),
@@ -349,6 +373,7 @@ mod tests {
             },
             at: since,
             since,
+            rounds: 1,
         };
         let later = Moment(0) + tuning.settling_time;
         state.worlds.insert(WorldId(1), heard(Moment(0)));

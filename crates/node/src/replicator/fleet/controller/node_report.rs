@@ -1,12 +1,26 @@
-//! What each node tells the fleet controller: one message a round, however many worlds it has.
+//! What each node tells the fleet controller: one message a round, which does not grow with its sleeping copies.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use reprise_actor::Effect;
 use reprise_directory as directory;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use crate::peers::message::Body;
 use crate::peers::reports::NodeReport;
 use crate::replicator::Replicator;
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    /// Whom this node last sent its report, and when the next is due.
+    pub(super) controller: Option<NodeId>,
+    pub(super) due: Moment,
+    /// The worlds that the controller takes this node to lead in their sleep.
+    asleep: BTreeSet<WorldId>,
+    /// Where the pass over all copies has got to. It makes up for reports that were lost.
+    passed: WorldId,
+}
 
 impl Replicator {
     pub(super) fn send_node_report(
@@ -15,40 +29,64 @@ impl Replicator {
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
-        let (told, due) = &mut self.controller.node_report;
-        let is_due = std::mem::replace(told, controller) != controller || now >= *due;
-        let Some(controller) = controller.filter(|_| is_due) else {
+        let reporter = &mut self.controller.reporter;
+        let is_new = std::mem::replace(&mut reporter.controller, controller) != controller;
+        let Some(controller) = controller.filter(|_| is_new || now >= reporter.due) else {
             return;
         };
-        *due = now + self.host.process.config.tuning.survey_interval;
+        reporter.due = now + self.host.process.config.tuning.survey_interval;
+        if is_new {
+            self.active.extend(self.copies.keys());
+        }
         self.relieve_laggards(now);
 
-        let overhead_bytes = self.unweighed_bytes();
-        let config = &self.host.process.config;
-        let copies = self.copies.iter_mut();
-        let stalls = copies.filter_map(|(&world, copy)| Some((world, copy.stall()?)));
-        let stalls = stalls.collect();
-        let (copies, tables) = (self.copies.iter_mut(), self.host.directory.tables());
-        let reigns = copies.filter_map(|(&world, copy)| {
-            let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-            let weight = copy.weigh(listed, &self.host.peers, now)?;
-            (copy.primary() == Some(config.node)).then_some((world, weight))
-        });
-        let node_report = NodeReport {
-            reigns: reigns.collect(),
-            stalls,
-            overhead_bytes,
+        let report = self.node_report(now);
+        match controller == self.host.process.config.node {
+            true => (self.controller).on_node_report(controller, report, &self.host, now),
+            false => (self.host.peers).send(controller, Body::NodeReport(report), effects),
+        }
+    }
+
+    fn node_report(&mut self, now: Moment) -> NodeReport {
+        let (config, tables) = (&self.host.process.config, self.host.directory.tables());
+        let share = config.tuning.sleepers_per_report;
+        let mut report = NodeReport {
             machine: config.machine.clone(),
             peer_address: config.peer_address.clone(),
+            overhead_bytes: self.unweighed_bytes(),
+            rounds_per_pass: self.copies.len().div_ceil(share) as u32,
+            ..NodeReport::default()
         };
-        match controller == config.node {
-            true => self
-                .controller
-                .on_node_report(controller, node_report, &self.host, now),
-            false => self
-                .host
-                .peers
-                .send(controller, Body::NodeReport(node_report), effects),
+        let reporter = &mut self.controller.reporter;
+        let rest = self
+            .copies
+            .range((Bound::Excluded(reporter.passed), Bound::Unbounded));
+        for (&world, _) in rest.chain(&self.copies).take(share) {
+            self.active.insert(world);
+            reporter.passed = world;
         }
+
+        self.active.retain(|&world| {
+            let was_told = reporter.asleep.remove(&world);
+            let Some(copy) = self.copies.get_mut(&world) else {
+                report.ended.extend(was_told.then_some(world));
+                return false;
+            };
+            report.stalls.extend(copy.stall().map(|it| (world, it)));
+            let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
+            let weight = copy.weigh(listed, &self.host.peers, now);
+            match weight.filter(|_| copy.primary() == Some(config.node)) {
+                Some(weight) => {
+                    report.reigns.push((world, weight));
+                    if copy.sleeps_soundly() {
+                        report.asleep.push(world);
+                        reporter.asleep.insert(world);
+                    }
+                }
+                None => report.ended.extend(was_told.then_some(world)),
+            }
+            !copy.sleeps_soundly()
+        });
+        report
     }
 }
