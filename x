@@ -369,7 +369,7 @@ nightly_chaos() {
     prepare_npm
     build --bin reprise-chaos
     "$target/release/reprise" build tests/modules/witness/typescript --out "$witness"
-    for kind in "" --fleet --operator --machines --lives "--module=$witness"; do
+    for kind in "" --fleet --operator --machines --lives --matches "--module=$witness"; do
         "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
     done
     return $status
