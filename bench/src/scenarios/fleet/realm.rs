@@ -20,7 +20,13 @@ impl Realm {
 
     /// Lays out its map, and loads the players who are away.
     pub(super) fn build(&self, fleet: &Venue) -> Result<()> {
-        Game::build(&self.venue(fleet), self.size(), self.seed).with_context(|| self.name.clone())
+        self.build_with(fleet, self.size().gigabytes)
+    }
+
+    /// The same, with this much state however many players it has.
+    pub(super) fn build_with(&self, fleet: &Venue, gigabytes: f64) -> Result<()> {
+        let size = Size { gigabytes, ..self.size() };
+        Game::build(&self.venue(fleet), size, self.seed).with_context(|| self.name.clone())
     }
 
     pub(super) fn admit(&self, fleet: &Venue) -> Result<Game> {

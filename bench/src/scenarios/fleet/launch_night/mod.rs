@@ -36,7 +36,8 @@ const MATCH_EXPIRY_S: u32 = 10;
 /// The busy world's 5,000 players have weather every 50 ms, so one player has it this often.
 const WEATHER_FOR_ONE: Duration = Duration::from_secs(250);
 
-/// The shape of the night. `--players` is all who play at once, and `--seconds` its length.
+/// The shape of the night. `--players` is all who play at once, `--seconds` its length, and `--gb` what a
+/// match starts with besides its map.
 #[derive(clap::Args)]
 pub(crate) struct Plan {
     /// How many lasting worlds. Three in ten have players [default: 1,000, and more with more players]
@@ -136,7 +137,8 @@ impl Plan {
         eprintln!("Making {} worlds", realms.len());
         each(&realms, WORLDS_AT_ONCE, |it| build(fleet, it, module))?;
         if self.number == 0 {
-            build(fleet, &template, module)?;
+            fleet.cluster.publish(&template.name, module)?;
+            template.build_with(fleet, options.gb.unwrap_or(0.0))?;
             matches::make_template(fleet, &template.name, MATCH_EXPIRY_S)?;
         }
         let crossings_per_s =
