@@ -46,12 +46,16 @@ impl Group {
             self.leadership.transfers.next_at = host.wake_after(self.settings.retry);
             return;
         };
+        let lag = host
+            .lag(successor.node)
+            .min(self.settings.transfer_timeout * 4);
         self.raft.transfer_leader(successor.id());
         self.leadership.transfers.count += 1;
         self.leadership.transfers.present = Some(Transfer {
             successor,
             is_told: false,
-            give_up_at: host.wake_after(self.settings.transfer_timeout),
+            // Entries logged after giving up would make the successor lose an election that it has already begun.
+            give_up_at: host.wake_after(self.settings.transfer_timeout + lag),
         });
     }
 
