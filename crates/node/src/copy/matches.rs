@@ -154,6 +154,11 @@ impl WorldCopy {
             self.matches.filling = (self.group.epoch(), Filling::NotBegun);
             self.matches.empty_since = None;
         }
+        // The first primary is sure to need the template, which can be on its way while the world begins.
+        let is_first = self.group.is_primary() && self.group.commit() == LogIndex(0);
+        if is_first && matches!(self.matches.filling.1, Filling::NotBegun) {
+            self.matches.ask(template, context);
+        }
         if self.group.is_primary() && self.service.takes_clients() {
             if self.is_serving()
                 && !self.delivery.progress().is_published
