@@ -181,6 +181,8 @@ pub struct Tuning {
     pub moves_per_node: usize,
     /// How many sleeping copies a node looks at for each report to the fleet controller.
     pub sleepers_per_report: usize,
+    /// How many copies are reviewed before the node sends its pings and reads its links again.
+    pub reviews_per_poll: usize,
     /// How long a world is left where it is after it was made or moved, unless it needs repair or its node is drained.
     pub settling_time: Duration,
     /// How long a world is idle before its rows leave memory, if they ever do.
@@ -244,6 +246,7 @@ impl Default for Tuning {
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),
             sleepers_per_report: 128,
+            reviews_per_poll: 64,
             moves_per_node: 4,
             sleep_after: Some(Duration::from_secs(300)),
             settling_time: Duration::from_secs(120),

@@ -79,6 +79,10 @@ pub struct Replicator {
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
     woken: BTreeSet<WorldId>,
+    /// Those take turns from this one on, so that none is passed over for ever.
+    next_review: WorldId,
+    /// Set while some are left from the last poll.
+    turns_due_at: Option<Moment>,
     /// The same, after routine events. It may have repeats, and worlds whose copies have gone.
     routine: Vec<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -202,6 +206,7 @@ impl Actor for Replicator {
     fn deadline(&self) -> Option<Moment> {
         [
             self.alarms.next(),
+            self.turns_due_at,
             self.host.peers.deadline(),
             self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
@@ -277,6 +282,8 @@ impl Replicator {
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
+            next_review: WorldId::DIRECTORY,
+            turns_due_at: None,
             routine: Vec::new(),
             writing: BTreeSet::new(),
             alarms: Alarms::default(),

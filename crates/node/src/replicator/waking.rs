@@ -1,11 +1,39 @@
 //! Telling copies of events, and giving a turn to each that has been woken.
 
-use reprise_actor::{Effect, Now, ToReplicator};
+use reprise_actor::{Effect, Now, ToReplicator, Tuning};
 use reprise_types::WorldId;
 
 use super::Replicator;
 use crate::copy::WorldCopy;
 use crate::host::context::Context;
+
+/// What is left of the work that one round of turns may do.
+struct Share {
+    reviews: usize,
+    /// Catching a peer up costs time for each byte.
+    bytes: usize,
+    /// How many of the poll's effects have been counted.
+    counted: usize,
+}
+
+impl Share {
+    fn new(tuning: &Tuning, effects: &[Effect]) -> Self {
+        Self {
+            reviews: tuning.reviews_per_poll,
+            bytes: tuning.message_bytes * 2,
+            counted: effects.len(),
+        }
+    }
+
+    fn has_sent_enough(&mut self, effects: &[Effect]) -> bool {
+        for effect in &effects[std::mem::replace(&mut self.counted, effects.len())..] {
+            if let Effect::SendPeer(_, bytes) = effect {
+                self.bytes = self.bytes.saturating_sub(bytes.len());
+            }
+        }
+        self.bytes == 0
+    }
+}
 
 impl Replicator {
     pub(crate) fn wake_all(&mut self) {
@@ -34,14 +62,21 @@ impl Replicator {
         }
     }
 
+    /// A peer that comes or goes wakes every copy. Those beyond the poll's share are left for the next, or the node
+    /// would fall silent for so long that its other peers took it for gone.
     pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let mut share = Share::new(&self.host.process.config.tuning, effects);
         self.routine.sort_unstable();
         self.routine.dedup();
         while let Some(world) = self.routine.pop() {
-            if world == WorldId::DIRECTORY {
+            if !self.copies.contains_key(&world) {
+                continue;
+            }
+            if world == WorldId::DIRECTORY || share.has_sent_enough(effects) {
                 self.woken.insert(world);
-            } else if !self.woken.contains(&world) && self.copies.contains_key(&world) {
-                self.give_turn(world, true, now, effects);
+            } else {
+                let is_routine = !self.woken.remove(&world);
+                self.give_turn(world, is_routine, now, effects);
             }
         }
         loop {
@@ -55,8 +90,22 @@ impl Replicator {
             while let Some((world, message)) = self.host.local_messages.pop() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
-            let Some(world) = self.woken.pop_first() else {
-                return;
+            let world = if self.woken.remove(&WorldId::DIRECTORY) {
+                WorldId::DIRECTORY
+            } else if share.reviews > 0
+                && !share.has_sent_enough(effects)
+                && let Some(&next) = self
+                    .woken
+                    .range(self.next_review..)
+                    .chain(&self.woken)
+                    .next()
+            {
+                share.reviews -= 1;
+                self.woken.remove(&next);
+                self.next_review = WorldId(next.0.wrapping_add(1));
+                next
+            } else {
+                return self.turns_due_at = self.woken.first().map(|_| now.steady);
             };
             self.give_turn(world, false, now, effects);
             self.obey_directory(now, effects);
