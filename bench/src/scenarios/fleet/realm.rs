@@ -25,7 +25,10 @@ impl Realm {
 
     /// The same, with this much state however many players it has.
     pub(super) fn build_with(&self, fleet: &Venue, gigabytes: f64) -> Result<()> {
-        let size = Size { gigabytes, ..self.size() };
+        let size = Size {
+            gigabytes,
+            ..self.size()
+        };
         Game::build(&self.venue(fleet), size, self.seed).with_context(|| self.name.clone())
     }
 

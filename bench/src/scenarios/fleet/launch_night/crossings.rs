@@ -167,7 +167,8 @@ impl<'a> Traveller<'a> {
         runtime.block_on(async {
             let connect =
                 |end: &End<'a>| Client::connect(fleet.guest().token(&self.token), end.world);
-            let both = futures_util::future::try_join(connect(&self.ends[0]), connect(&self.ends[1]));
+            let both =
+                futures_util::future::try_join(connect(&self.ends[0]), connect(&self.ends[1]));
             let (from, to) = match both.await {
                 Err(error) if error.code.is_transient() => return Ok(None),
                 both => both?,

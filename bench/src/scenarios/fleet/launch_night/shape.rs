@@ -45,11 +45,12 @@ impl Shape {
 
     /// One generator's worlds, each with its rank and its players. All get about as many players, and idle worlds.
     pub(super) fn share(&self, number: usize, of: usize) -> Vec<(usize, u32)> {
-        let mut loads = vec![0; of];
+        let mut loads = vec![(0, 0); of];
         let is_ours = |&(rank, players): &(usize, u32)| {
             let lightest = (0..of).min_by_key(|&it| loads[it]);
             let taker = lightest.filter(|_| players > 0).unwrap_or(rank % of);
-            loads[taker] += players;
+            // Each first gets two worlds, between which its players can cross.
+            loads[taker] = (2.min(loads[taker].0 + 1), loads[taker].1 + players);
             taker == number
         };
         (1..)
