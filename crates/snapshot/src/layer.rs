@@ -40,11 +40,13 @@ fn emit<'a>(
     let (top, below) =
         (layers.split_last_mut()).ok_or(Malformed("a base refers to a layer below"))?;
     let is_past = |key| high.is_some_and(|high| key > high);
+    // An empty slice points at no page, and some processors then take 100 ns over a `memcmp`.
+    let is_early = |key| !low.is_empty() && key < low;
     while !top.rest().is_empty() {
         let mut next = *top;
         match read_span(&mut next, sink)? {
             Span::Written { key, .. } | Span::Unchanged { first: key, .. } if is_past(key) => break,
-            Span::Written { key, .. } | Span::Unchanged { last: key, .. } if key < low => {}
+            Span::Written { key, .. } | Span::Unchanged { last: key, .. } if is_early(key) => {}
             Span::Written { entry, .. } => sink.accept(entry)?,
             Span::Unchanged { first, last } if is_past(last) => {
                 return emit(below, first.max(low), high, sink);
