@@ -10,7 +10,7 @@ use reprise_actor::{Ticket, ToExecutor};
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{BootId, LogIndex, Moment, wire};
+use reprise_types::{BootId, Epoch, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
 use crate::host::context::Context;
@@ -32,6 +32,8 @@ pub(crate) struct Reads {
     granted: VecDeque<(LogIndex, Reader)>,
     round: u64,
     asking: Retry,
+    /// The epoch of the last committed entry, when a reader last waited.
+    committed_in: Option<Epoch>,
     /// When the last round began, unless it has been answered.
     unanswered_since: Option<Moment>,
     catch_up: CatchUpState,
@@ -131,10 +133,16 @@ impl Reads {
     }
 
     pub(crate) fn ask(&mut self, group: &mut Group, context: &mut Context<'_>) {
-        if self.waiting.is_empty()
-            || group.primary().is_none()
-            || !self.asking.fire(context.tuning().peer_retry, context)
-        {
+        if self.waiting.is_empty() || group.primary().is_none() {
+            return;
+        }
+        // Raft drops every question until the primary has committed an entry of its own.
+        let epoch = group.log().at(group.commit()).map(|it| it.epoch);
+        if std::mem::replace(&mut self.committed_in, epoch) != epoch {
+            self.asking.reset();
+            self.unanswered_since = None;
+        }
+        if !self.asking.fire(context.tuning().peer_retry, context) {
             return;
         }
         if (self.unanswered_since).is_some_and(|since| context.now() < since + group.lag(context)) {
