@@ -5,7 +5,9 @@ use witness::{Deed, Ending, Plan};
 
 use crate::check::model::Model;
 use crate::check::{Report, check_faults, check_world};
-use crate::record::{Answer, Census, Line, Log, Note, Read, Restored, Role, Status, Time, View};
+use crate::record::{
+    Answer, Census, Line, Log, MatchStay, Note, Read, Restored, Role, Status, Time, View,
+};
 use crate::watch::Watch;
 
 pub(super) const ADA: Identity = Identity(77);
@@ -206,6 +208,12 @@ impl Story {
             crates: vec![0],
             delivered: 1,
             ..Census::default()
+        }));
+        self.note(Note::MatchStay(MatchStay {
+            name: "lobby--0".into(),
+            asked: 0,
+            template_coins: (1, 1),
+            visits: [(1, Some((1, 9))), (2, Some((2, 9)))],
         }));
     }
 
