@@ -348,7 +348,8 @@ impl Bot for Player {
     }
 
     fn naps(&self) -> bool {
-        self.commons.check_one_in > 1
+        // A small world's thread is seldom busy, and a nap would only wake it once more.
+        self.commons.check_one_in > 1 && self.commons.map.size.players >= 200
     }
 
     fn observe(&mut self, event: Event, core: &mut Core, notes: &mut Notes, now: Moment) {
