@@ -173,6 +173,8 @@ pub(crate) const MAX_REBUILDS: u32 = 16;
 pub(crate) const NODE_REPORT_LIFE_ROUNDS: u32 = 3;
 /// For how many a node must have been within its reach before it is asked to lead more worlds.
 pub(crate) const STEADY_ROUNDS: u32 = 10;
+/// That wait starts again while more of its copies than this are catching up.
+pub(crate) const MAX_COPIES_BEHIND: usize = 8;
 /// How many plans it may draw in one, while the directory keeps changing.
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
 /// It draws those early plans only in a fleet of up to this many worlds, or while copies are moving.

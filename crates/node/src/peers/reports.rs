@@ -17,6 +17,8 @@ pub(crate) struct NodeReport {
     /// Those of them that are asleep. While nothing happens to one, it is named only once in `rounds_per_pass`.
     pub asleep: Vec<WorldId>,
     pub rounds_per_pass: u32,
+    /// Whether it has lately been short of time, or many of its copies are still catching up.
+    pub is_struggling: bool,
     /// The worlds that it has named as asleep, and no longer leads or serves.
     pub ended: Vec<WorldId>,
     /// The copies that do not serve, and have come no further since the last report.

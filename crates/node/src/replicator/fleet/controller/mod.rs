@@ -43,6 +43,10 @@ struct ControllerState {
     overheads: BTreeMap<NodeId, u64>,
     peer_addresses: BTreeMap<NodeId, String>,
     reported_at: BTreeMap<NodeId, Moment>,
+    /// When each node last said that it was struggling.
+    struggled_at: BTreeMap<NodeId, Moment>,
+    /// When leads may next be handed over.
+    hand_over_at: Moment,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
     /// When each world was last seen to be moving, if that was not long ago.
@@ -137,6 +141,9 @@ impl FleetController {
             }
         }
         state.reported_at.insert(from, now);
+        state
+            .struggled_at
+            .extend(node_report.is_struggling.then_some((from, now)));
         state.stalls.on_node_report(from, node_report.stalls, now);
     }
 }
@@ -328,12 +335,21 @@ impl ControllerState {
                 survey.absent.insert(id);
                 (survey.lost).extend((now >= since + tuning.repair_grace).then_some(id));
             } else {
-                let since = host.peers.up_since(id).max(self.since);
-                let is_steady = now >= since + tuning.survey_interval * STEADY_ROUNDS;
+                let is_steady = self.may_take_leads(id, host.peers.up_since(id), tuning, now);
                 survey.steady.extend(is_steady.then_some(id));
             }
         }
+        if now >= self.hand_over_at {
+            self.hand_over_at = now + tuning.survey_interval;
+        }
         survey
+    }
+
+    /// Leads bring players. A node gets a few in each round, and so can say that it is struggling before it has many.
+    fn may_take_leads(&self, node: NodeId, up_since: Moment, tuning: &Tuning, now: Moment) -> bool {
+        let struggled_at = self.struggled_at.get(&node).copied().unwrap_or(self.since);
+        now >= self.hand_over_at
+            && now >= up_since.max(struggled_at) + tuning.survey_interval * STEADY_ROUNDS
     }
 }
 
@@ -362,6 +378,16 @@ fn founder(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_has_lately_struggled_is_given_no_lead() {
+        let (mut state, tuning) = (ControllerState::default(), Tuning::default());
+        let at = |rounds| Moment(0) + tuning.survey_interval * rounds;
+        state.struggled_at.insert(NodeId(1), at(50));
+        let may = |node, rounds| state.may_take_leads(NodeId(node), at(0), &tuning, at(rounds));
+
+        assert_eq!([may(2, 55), may(1, 55), may(1, 60)], [true, false, true]);
+    }
 
     #[test]
     fn a_break_in_its_reports_does_not_make_a_world_young_again() {

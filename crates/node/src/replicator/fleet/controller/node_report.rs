@@ -7,6 +7,7 @@ use reprise_actor::Effect;
 use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use crate::limits::MAX_COPIES_BEHIND;
 use crate::peers::message::Body;
 use crate::peers::reports::NodeReport;
 use crate::replicator::Replicator;
@@ -66,12 +67,14 @@ impl Replicator {
             reporter.passed = world;
         }
 
+        let mut behind = 0;
         self.active.retain(|&world| {
             let was_told = reporter.asleep.remove(&world);
             let Some(copy) = self.copies.get_mut(&world) else {
                 report.ended.extend(was_told.then_some(world));
                 return false;
             };
+            behind += usize::from(copy.is_catching_up());
             report.stalls.extend(copy.stall().map(|it| (world, it)));
             let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
             let weight = copy.weigh(listed, &self.host.peers, now);
@@ -87,6 +90,7 @@ impl Replicator {
             }
             !copy.sleeps_soundly()
         });
+        report.is_struggling = behind > MAX_COPIES_BEHIND || !self.host.stutter.is_steady(now);
         report
     }
 }
