@@ -74,7 +74,9 @@ impl Model {
         // An offer that is missing at nearly its full age points at the world's clock, and not at the view.
         let expected = Vec::from_iter(expected);
         let missing = expected.iter().filter(|it| !found.contains(it));
-        let youngest = missing.map(|it| sample.at.since(self.offers[&it.0].sent)).min();
+        let youngest = missing
+            .map(|it| sample.at.since(self.offers[&it.0].sent))
+            .min();
         same_rows("listing", found.clone(), expected).map_err(|problem| match youngest {
             Some(age) => format!("{problem}; the youngest that is missing is {age:?} old"),
             None => problem,

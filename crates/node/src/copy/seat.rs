@@ -180,10 +180,9 @@ impl WorldCopy {
         }
     }
 
-    /// Whether its world has a primary, and this copy is meant to serve and does not yet.
+    /// Whether it is meant to serve, and does not yet.
     pub(crate) fn is_catching_up(&self) -> bool {
         !self.service.takes_clients()
-            && self.primary().is_some()
             && self.lifecycle.explain().is_none()
             && self.state_manager.stopped().is_none()
             && !self.fence.has_ended()

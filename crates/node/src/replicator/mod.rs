@@ -172,7 +172,7 @@ impl Actor for Replicator {
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady),
+            is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
             is_batching: self.host.activity.is_batching(),
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,

@@ -84,6 +84,11 @@ impl FleetController {
         node_report.into_iter().chain(state).min()
     }
 
+    /// Whether nearly all of this node's copies served at its last report. Until then no busy peer gives way to it.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.reporter.has_caught_up
+    }
+
     /// A move may have ended, and so made room for the next.
     pub(crate) fn on_listed(&mut self, now: Moment, host: &Host) {
         if let Some(state) = &mut self.state {

@@ -17,6 +17,7 @@ pub(super) struct Reporter {
     /// Whom this node last sent its report, and when the next is due.
     pub(super) controller: Option<NodeId>,
     pub(super) due: Moment,
+    pub(super) has_caught_up: bool,
     /// The worlds that the controller takes this node to lead in their sleep.
     asleep: BTreeSet<WorldId>,
     /// Where the pass over all copies has got to. It makes up for reports that were lost.
@@ -90,7 +91,8 @@ impl Replicator {
             }
             !copy.sleeps_soundly()
         });
-        report.is_struggling = behind > MAX_COPIES_BEHIND || !self.host.stutter.is_steady(now);
+        reporter.has_caught_up = behind <= MAX_COPIES_BEHIND;
+        report.is_struggling = !reporter.has_caught_up || !self.host.stutter.is_steady(now);
         report
     }
 }
