@@ -62,8 +62,6 @@ impl SystemInputs {
         let is_prompt =
             self.prompt_rounds
                 .is_due(group, progress, intake.has_inputs(), context.now());
-        let is_prompt = is_prompt
-            || intake.has_inputs() && self.is_directory_round_due(group, progress, context);
         let round =
             (is_prompt || self.is_round_due(group, progress, context)).then_some(Check::Round);
         let checks = round
@@ -108,24 +106,6 @@ impl SystemInputs {
         {
             context.send(primary, Message::StandingWait(wait));
         }
-    }
-
-    /// Nodes act on the directory only after a round, so one goes with the inputs themselves unless another is open.
-    fn is_directory_round_due(
-        &mut self,
-        group: &Group,
-        progress: &Progress,
-        context: &Context<'_>,
-    ) -> bool {
-        let is_due = context.world == WorldId::DIRECTORY
-            && group.is_primary()
-            && progress.index == group.last_index()
-            && progress.checks.agreed == Some(progress.position)
-            && progress.checks.agreed >= self.round_at;
-        if is_due {
-            self.round_at = Some(Position(progress.position.0 + 1));
-        }
-        is_due
     }
 
     /// The primary starts a round whenever the world has moved. So does a copy that has only just
