@@ -20,7 +20,23 @@ In a large one, a flipped bit can now be read before the audit comes round to it
 
 On three nodes and an overloaded machine, a match cost 43 ms of processor time with up to 400 worlds and 41 ms with up to 800. A creation took 35 to 87 ms there, which was mostly that load.
 In a small `launch-night`, all eight players of a match were in after 162 ms (p99 184), against a target of 100. The changes were not measured one by one, nor at 20,000 worlds.
-The controller's plan and each node's report still read all their worlds once a second.
+
+## What still grew
+
+| What | Now |
+|---|---|
+| Each gateway looked up every world's access at each change of the directory, and read every route at each sweep | Only the worlds that changed, or have a parting |
+| Waking, saving and deleting a world listed the whole data folder | An index of names in memory |
+| A node's report, and its measure of memory, read every copy | The copies that have had a turn, and 128 sleeping ones a round |
+| The plan weighed every world against every node each second | Once for each 1,000 worlds while nothing moves. It still reads every placement, on one node |
+| A scrape has three series for each sleeping copy, and `/v1/ready` reads every copy | Unchanged. The alarms need those series |
+
+With 6,000 worlds on six nodes, a creation then took 24 ms (p99 29), against 38 at 4,000 on half the cores. The target is 20 at 20,000, which was not run. These changes were not measured one by one.
+
+A match took 75 ms, and its log showed 35 ms in which nothing happened: Raft drops a read until the primary's first commit, and the copy waited for its retry. Without that wait, and with the template asked for at the election, a match takes 40 ms.
+[Putting the directory's round in the entry of its inputs](matches-eager-round.patch) should have saved a commit, but a creation took 26 ms with it, so it was taken back. Under [a launch night's load](launch-night.md), entering a match still takes over 200 ms.
+
+The memory that a module declares now counts in its node's overhead. It guides placement and caps no world, since the module may never touch it.
 
 ## What a second reading found
 

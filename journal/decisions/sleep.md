@@ -11,7 +11,7 @@ Each copy sleeps by itself once it has a proven snapshot, and waking is the load
 | Its executor, view actors and Raft's windows too | 102 |
 
 That misses the target. We had guessed that the actors' queues were most of it, and they were a fifth at most. The rest has not been profiled.
-A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still lists the data folder, which takes longer with more worlds.
+A query woke such a world in 19 to 36 ms, on an overloaded machine.
 
 ## What went wrong
 
@@ -25,6 +25,14 @@ A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still
 
 One run of `idle-fleet --worlds 4000 --kb 50 --large 1 --gb 0.1`, on 16 shared cores: 115 KB a copy, and 0.28 cores in all. A small world woke in 32 ms (p99 47), and the large one at 5.5 s a GB, with rows of 12 bytes.
 A creation took 38 ms (p99 52), and a match 89 (p99 112). Only the small worlds' waking meets its target.
+
+## At 6,000 worlds
+
+On 32 shared cores a copy took 89 KB, and 86 once the gateways' routes were boxed. A heap profile of 200 sleeping copies found about 35 KB each that was live and grew with them:
+10 in the gateways' routes, 10 in the `WorldCopy` itself, 3 in its log's blocks, and the rest in pieces of a kilobyte or less. So most of the miss is probably partly used pages. Building a sleeper's parts afresh, together, has not been tried.
+
+Half of a load's time was one `memcmp`: each key was compared with an empty lower bound, whose pointer leads to no page. Skipping it took waking from 4.8 to 2.5 s a GB, with three copies of 12-byte rows loading on one machine. The target is 1.
+A small world wakes in 14 ms (p99 23).
 
 ## An accepted loss in a world that had slept
 

@@ -1,0 +1,45 @@
+# The launch night, and what broke first
+
+The target at half load is no wait over 2 s, and a p99 of 50 ms, through the loss of a zone, a reboot and the zone's return. **It is missed.** No action was lost or doubled in any run, and no operator was needed.
+
+## The scenario
+
+| Question | Choice |
+|---|---|
+| How do generators share a night? | Each takes whole worlds, and saves histograms that add up. Sending every note to one checker would be 500,000 actions a second at the target |
+| How do they keep time? | A fixed timetable, whose start they agree on through the cluster's own directory. Faults can then be dealt from outside by the calendar |
+| Who crosses? | Extra clients with a purse in two worlds. A playing bot's arrival has no position that a client can see, so the model could not place it. They carry no items, whose ids the model predicts |
+| What does a match start with? | Its map. The first run gave it 1.6 MB too, which the definition does not. `--gb 0.0016` brings that back |
+
+## Half load: 5,850 players, 1,000 worlds, six nodes of four cores
+
+Run 3 had a quiet machine and newer work on failover merged in. The others shared their machine with builds, and were too short for repairs to begin. Each is a single run.
+
+| Run | Length | Calm cores | Calm p99 | Longest wait: zone lost | Reboot | Zone returns | Misses |
+|---|---|---|---|---|---|---|---|
+| 1. As it was | 60 s | 12.9 | 89 ms | 1.5 s | 13.5 s | (overlapped) | 50,623 |
+| 2. With [less work for each world](matches.md#what-still-grew) | 80 s | 14.2 | 108 ms | 2.8 s | 11.6 s | 9.5 s | 67,986 |
+| 3. With the first three changes below | 240 s | 17.1 | 94 ms | 1.4 s | 4.8 s | 15.1 s | 60,727 |
+| 4. And the fourth | 80 s | 12.8 | 47 ms | 0.8 s | 6.7 s | 2.8 s | 3,507 |
+| 5. And the fifth | 80 s | 12.8 | 57 ms | 2.6 s | 6.5 s | 0.6 s | 2,012 |
+
+1. **A poll's work is bounded.** In run 2 a node fell silent for 0.5 s as a peer returned, and its other peers took it for gone. We took the cause to be one poll for all its copies, without a profile. Run 3 lost no link that way.
+2. **A hand-over waits for its link's lag.** In run 1, one world of two voters went through six epochs in 5 s. By reading, its primary gave up after 160 ms and logged more, so its successor deposed it and then lost.
+3. **A read is repeated once the new primary has committed.** Each election had waited out a retry of 40 ms. These three were not measured apart under load.
+4. **Leads go only to nodes that have caught up,** a few in each round. In run 3 there were over 100 elections a second for the whole minute after the return. The bots of small worlds also stopped napping, which saved the generator one core in six.
+5. **A busy node does not give way to one that is catching up.** Elections in the first seconds of the return fell from about 790 to 140.
+
+In run 3 no world moved twice. There were 514 moves in the faults, nearly all repairs, and three before them, in the rollout.
+
+## What is left
+
+- **The reboot.** With a zone gone, half the worlds need the rebooted node. In run 5 it took 1.9 s to stop and read some 450 MB of log, 0.4 s to make its copies, and 0.5 to 2.5 s to elect and seat 610 of them while all replayed. The rest is presumably the clients' back-off.
+  Reading that log at memory's speed and five flushes would take under 0.3 s. Putting off the replay until the seats are back is the next thing to try. No real machine reboots in 2 s.
+- **The cost of an action.** Two zones have 16 cores, and calm takes 13 to 17, so no p99 of 50 ms is possible in the faults. A quarter of the pace takes three quarters of the cores. The profile is flat: no function has 3%.
+- **Full size** did not get its players in within 30 s on the quiet machine: clients kept finding nodes silent. At half load the generator already filled its eight cores there.
+- **Twenty wrong views in run 3.** The four that were printed each lacked an offer whose 10 s should not have passed, and had the right locations. No other run had any.
+  By reading, a peer's calendar reads late by its ping's delay, a new primary's clock starts as far behind as its executor and steps only to the earliest calendar, and so it steps forward later. That is not confirmed. The check now prints the offer's age.
+
+## Separate machines
+
+The question for them: does the cost of an action stay flat as the cluster grows, and does play survive a real zone's loss? The scripts have been tried only with nine nodes, three generators and 150 players on one machine.
