@@ -74,11 +74,12 @@ impl Calendars {
 }
 
 impl WorldClock {
-    /// A replica's clock is set by each entry that it executes.
+    /// A replica's clock is set by each entry that it executes. It may execute them late, so an entry sets it back
+    /// by no more than the primary's clock can have lost.
     pub(crate) fn follow(&mut self, executed: Timestamp, now: Moment) {
         if executed > self.executed {
             *self = Self {
-                last: Guarded::new(Some((executed, now))),
+                last: Guarded::new(Some((executed.max(self.slewed(executed, now)), now))),
                 executed,
                 behind_since: None,
             };
@@ -180,6 +181,15 @@ mod tests {
             }
             ahead
         }
+    }
+
+    #[test]
+    fn a_replica_that_has_executed_late_does_not_lead_with_a_late_clock() {
+        let mut primary = Primary::new();
+        primary.now = primary.now + SECOND * 2;
+        primary.clock.follow(START + SECOND, primary.now);
+
+        assert_eq!(primary.run(1, &[0, 0, -1]), -50);
     }
 
     #[test]

@@ -5,26 +5,49 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 
 use super::Peers;
 use crate::limits::MAX_UNRECEIPTED_MESSAGES;
 
-/// The pings that the peer has not said that it has had, by sequence. One that was lost goes with the next.
 #[derive(Default)]
-pub(super) struct Lag(VecDeque<(u64, Moment)>);
+pub(super) struct Lag {
+    /// The pings that the peer has not said that it has had, by sequence. One that was lost goes with the next.
+    pings: VecDeque<(u64, Moment)>,
+    /// When we sent the last that it has had. Its own latest ping was sent after that.
+    received_sent_at: Option<Moment>,
+}
 
 impl Lag {
     pub(super) fn on_ping(&mut self, sequence: u64, is_up: bool, now: Moment) {
         match is_up {
-            true if self.0.len() >= MAX_UNRECEIPTED_MESSAGES => {}
-            true => self.0.push_back((sequence, now)),
-            false => self.0.clear(),
+            true if self.pings.len() >= MAX_UNRECEIPTED_MESSAGES => {}
+            true => self.pings.push_back((sequence, now)),
+            false => *self = Self::default(),
         }
     }
 
     pub(super) fn on_received(&mut self, sequence: u64) {
-        while self.0.pop_front_if(|it| it.0 <= sequence).is_some() {}
+        while let Some((_, sent_at)) = self.pings.pop_front_if(|it| it.0 <= sequence) {
+            self.received_sent_at = Some(sent_at);
+        }
+    }
+
+    /// What the peer's calendar reads now, given its ping's `reading` and what its earlier pings led us to expect.
+    ///
+    /// A delayed ping must not pass for a slow calendar. Worlds would fall behind, and then step forward, which fires
+    /// their timers early. So a calendar has gone back only if the round trip is too short to explain the difference.
+    pub(super) fn undelayed(
+        &self,
+        reading: Timestamp,
+        expected: Option<Timestamp>,
+        now: Moment,
+    ) -> Timestamp {
+        let longest_delay = now.since(self.received_sent_at.unwrap_or(now));
+        let possible = reading..=reading + longest_delay;
+        expected
+            .filter(|it| possible.contains(it))
+            .unwrap_or(reading)
     }
 }
 
@@ -32,7 +55,7 @@ impl Peers {
     /// How much longer than usual to wait for a peer's answer: two round trips, or nothing if the link is near or down.
     pub(crate) fn lag(&self, peer: NodeId, world: WorldId, now: Moment) -> Duration {
         let link = self.links.get(&peer).filter(|it| it.down_since.is_none());
-        let ping = link.and_then(|link| link.lag.0.front()).map(|it| it.1);
+        let ping = link.and_then(|link| link.lag.pings.front()).map(|it| it.1);
         let chunked = link.and_then(|link| link.chunked_messages.waiting_since(world));
         let oldest = ping.into_iter().chain(chunked).min();
         // A ping waits for the peer's next, and that may be late.
@@ -46,12 +69,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_late_ping_does_not_set_a_calendar_back_but_a_prompt_one_does() {
+        let (mut lag, expected) = (Lag::default(), Some(Timestamp(9000)));
+        lag.on_ping(1, true, Moment(0));
+        lag.on_ping(2, true, Moment(490));
+        let read = |lag: &Lag, reading| lag.undelayed(Timestamp(reading), expected, Moment(500)).0;
+
+        lag.on_received(1);
+        assert_eq!(
+            [8600, 8400, 9100].map(|it| read(&lag, it)),
+            [9000, 8400, 9100]
+        );
+
+        lag.on_received(2);
+        assert_eq!(read(&lag, 8600), 8600);
+    }
+
+    #[test]
     fn a_peer_that_owns_up_to_no_ping_takes_only_so_much_memory() {
         let mut lag = Lag::default();
         (1..100_000).for_each(|it| lag.on_ping(it, true, Moment(it as i64)));
         lag.on_received(0);
 
-        assert_eq!(lag.0.len(), MAX_UNRECEIPTED_MESSAGES);
-        assert_eq!(lag.0.front(), Some(&(1, Moment(1))));
+        assert_eq!(lag.pings.len(), MAX_UNRECEIPTED_MESSAGES);
+        assert_eq!(lag.pings.front(), Some(&(1, Moment(1))));
     }
 }

@@ -199,12 +199,13 @@ impl Peers {
             Body::Ping(ref ping) => {
                 is_news |= link.health.is_disk_full != ping.health.is_disk_full;
                 (link.echo, link.life) = (ping.challenge, Some(ping.life));
-                link.clock = Some((ping.clock, now));
                 link.health = ping.health;
                 link.crowding.clone_from(&ping.crowding);
                 let grace = self.process.config.tuning.input_retry;
                 link.in_flight.on_received(ping.received, grace, now);
                 link.lag.on_received(ping.received);
+                let expected = link.clock.map(|(reading, at)| reading + now.since(at));
+                link.clock = Some((link.lag.undelayed(ping.clock, expected, now), now));
                 link.chunked_messages.on_received(ping.received, now);
                 link.failing_since =
                     (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
