@@ -31,8 +31,9 @@ pub(super) struct Matches {
     filling: (Epoch, Filling),
     /// How often it has asked for the template. Each time it asks another voter.
     attempts: u32,
-    /// Since when no client has been connected or sent anything, as far as this primary knows.
-    empty_since: Option<Moment>,
+    /// Since when no client has been connected or sent anything, as far as this primary knows, and whether that
+    /// has been found to be long enough.
+    empty_since: Option<(Moment, bool)>,
     /// The matches that are waiting for this world's rows, each with its primary and when that gives up.
     loans: BTreeMap<WorldId, (NodeId, Moment, Pending<Steps>)>,
 }
@@ -213,8 +214,16 @@ impl WorldCopy {
         // One that cannot be filled goes too, once no request can still be waiting for it.
         let is_unfilled = self.is_serving() && !progress.is_published;
         let grace = context.tuning().request_timeout * u32::from(is_unfilled);
-        let since = *self.matches.empty_since.get_or_insert(context.now());
-        if !context.has_come(since + after + grace) {
+        let (since, is_due) = self
+            .matches
+            .empty_since
+            .get_or_insert((context.now(), false));
+        // An alarm that rings this late shows that the machine was frozen, and then no player could have come.
+        if !*is_due && context.now() > *since + after + grace + context.tuning().node_lost {
+            *since = context.now();
+        }
+        *is_due = context.has_come(*since + after + grace);
+        if !*is_due {
             return;
         }
         // Only a state that has run the whole log can tell that there is no player and nothing to deliver.
