@@ -5,6 +5,7 @@
 
 mod calls;
 mod channel;
+pub(crate) mod relay;
 mod shares;
 mod witnesses;
 
@@ -138,6 +139,9 @@ fn post((node, world): (NodeId, WorldId), mail: Mail, context: &mut Context<'_>)
         let event = ReplicatorEvent::Local(world, ToReplicator::Outside(mail));
         return context.effects.push(Effect::Replicator(event));
     }
+    if let (Mail::Input(input), false) = (&mail, context.host.peers.is_up(node)) {
+        return relay::send((node, world), input, context);
+    }
     let body = Body::World(world, Message::Outside(mail));
     context.host.peers.send(node, body, context.effects);
 }
@@ -157,10 +161,16 @@ pub fn parcel_posted(effect: &Effect) -> Option<Parcel> {
         Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Outside(mail))) => {
             parcel_in(mail)
         }
-        Effect::SendPeer(_, message) => match wire::decode::<Envelope>(message).ok()?.body {
-            Body::World(_, Message::Outside(mail)) => parcel_in(&mail),
-            _ => None,
-        },
+        Effect::SendPeer(_, message) => {
+            let envelope = wire::decode::<Envelope>(message).ok()?;
+            match envelope.body {
+                Body::World(_, Message::Outside(mail)) => parcel_in(&mail),
+                Body::World(_, Message::Relayed { from, input, .. }) if from == envelope.from => {
+                    parcel_in(&Mail::Input(input))
+                }
+                _ => None,
+            }
+        }
         _ => None,
     }
 }

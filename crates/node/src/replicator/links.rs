@@ -8,6 +8,7 @@ use reprise_types::{Moment, NodeId, WorldId, wire};
 
 use crate::host::Host;
 use crate::limits::LEAST_TURNS_PER_CALL;
+use crate::outside::relay;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
 
@@ -18,6 +19,24 @@ pub(crate) struct Calls {
     retiree: Option<NodeId>,
     turns: usize,
     next_at: Moment,
+}
+
+/// Where else to dial a peer. Two nodes that have both moved cannot tell which of each other's addresses is the newest.
+fn alternatives(
+    node: NodeId,
+    told: Option<String>,
+    host: &Host,
+) -> impl Iterator<Item = (NodeId, String)> {
+    let config = &host.process.config;
+    let listed = directory::node(host.directory.tables(), node).map(|it| it.peer);
+    let contact = config.contacts.iter().rfind(|it| it.id == node);
+    let peers = listed
+        .into_iter()
+        .chain(told)
+        .chain(contact.map(|it| it.peer.clone()));
+    peers
+        .filter(|_| config.peer_address.is_some())
+        .map(move |it| (node, it))
 }
 
 impl Replicator {
@@ -61,8 +80,10 @@ impl Replicator {
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
 
         // Founders always want each other, so it is enough that the later dials the earlier. That
-        // ends when the directory first moves, since a founder may then be retired unawares.
-        let has_moved = config.founders.iter().any(|it| !voters.names(it.id));
+        // ends when the directory first moves, since a founder may then be retired unawares. It also
+        // ends for a founder with a new address, which the others have not been given.
+        let has_moved =
+            config.peer_address.is_some() || config.founders.iter().any(|it| !voters.names(it.id));
         let is_left = |node| {
             !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
         };
@@ -89,11 +110,22 @@ impl Replicator {
             let folder = self.host.process.folder.clone();
             (self.address_file).save(others.filter_map(address).collect(), folder, effects);
         }
-        let addresses: Vec<_> = linked.filter_map(address).collect();
+        let others = |it| alternatives(it, self.told_addresses.get(&it).cloned(), &self.host);
+        let addresses = linked.flat_map(|it| address(it).into_iter().chain(others(it)));
+        let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
             effects.push(Effect::Dial(addresses));
         }
+    }
+
+    /// A voter that is out of reach of a node that has moved may have moved too, and then neither can dial the other.
+    pub(super) fn needs_addresses(&self) -> bool {
+        let config = &self.host.process.config;
+        let is_away = |it| it != config.node && !self.host.peers.is_up(it);
+        self.lacks_addresses
+            || config.peer_address.is_some()
+                && self.directory_copy().configuration().nodes().any(is_away)
     }
 
     /// A retired node may know of no one who is left, so the directory's voters call one after another.
@@ -134,7 +166,7 @@ impl Replicator {
             }
         }
         let Host { peers, random, .. } = &mut self.host;
-        let links = peers.linked().len();
+        let (links, was_up) = (peers.linked().len(), peers.is_up(envelope.from));
         let arrival = peers.receive(envelope, random, now.steady);
         self.host.are_links_stale |= self.host.peers.linked().len() != links;
         let Some(arrival) = arrival else {
@@ -149,6 +181,9 @@ impl Replicator {
             }
         }
         if arrival.is_new_process {
+            if was_up {
+                self.report_link(from, false, effects);
+            }
             self.forget_peer(from);
         }
         if arrival.is_news {
@@ -162,7 +197,13 @@ impl Replicator {
             }
         }
         match arrival.body.filter(|_| !self.host.has_rival) {
-            Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
+            Some(Body::World(world, message)) => {
+                if let Some((from, message)) =
+                    relay::unwrap((from, world), message, &mut self.host, effects)
+                {
+                    self.deliver(from, world, message, now, effects);
+                }
+            }
             Some(Body::AwaitStart(world)) => self.on_start_awaited(world, from, now, effects),
             Some(Body::Started(world)) => self.on_started(world, effects),
             Some(Body::NodeReport(node_report)) => {
@@ -170,8 +211,10 @@ impl Replicator {
                     .on_node_report(from, node_report, &self.host, now.steady)
             }
             Some(Body::Addresses(addresses)) => {
-                self.told_addresses.extend(addresses);
-                self.host.are_links_stale = true;
+                for (node, address) in addresses {
+                    let earlier = self.told_addresses.insert(node, address.clone());
+                    self.host.are_links_stale |= earlier != Some(address);
+                }
             }
             Some(Body::Ping(ping)) => {
                 self.review_claim(from, &ping, effects);
@@ -188,7 +231,10 @@ impl Replicator {
         let (directory, config) = (&self.host.directory, &self.host.process.config);
         let voters = self.directory_copy().configuration().nodes();
         let members = voters.filter_map(|node| directory.member(node, config));
-        let addresses = Body::Addresses(members.map(|it| (it.id, it.peer)).collect());
+        // A founder's own `--member` says nothing of a move.
+        let listed = |node| directory::node(directory.tables(), node).map(|it| it.peer);
+        let addresses = members.map(|it| (it.id, listed(it.id).unwrap_or(it.peer)));
+        let addresses = Body::Addresses(addresses.collect());
         self.host.peers.send(peer, addresses, effects);
     }
 
@@ -234,12 +280,26 @@ impl Replicator {
         self.wake_all();
     }
 
+    pub(super) fn prune_links(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        for peer in self.host.peers.prune(now) {
+            self.report_link(peer, false, effects);
+            self.forget_peer(peer);
+            self.host.are_links_stale = true;
+        }
+    }
+
+    fn report_link(&self, peer: NodeId, up: bool, effects: &mut Vec<Effect>) {
+        let matters = up || self.host.peers.is_wanted(peer);
+        let peer = self.host.directory.name(peer, &self.host.process.config);
+        effects.push(Effect::Report(match matters {
+            true => Report::Link { peer, up },
+            false => Report::Unlinked { peer },
+        }));
+    }
+
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
-            if up || self.host.peers.is_wanted(peer) {
-                let peer = self.host.directory.name(peer, &self.host.process.config);
-                effects.push(Effect::Report(Report::Link { peer, up }));
-            }
+            self.report_link(peer, up, effects);
             self.controller.on_link_changed(now.steady);
             self.wake_all();
         }
