@@ -1,8 +1,8 @@
 //! A copy as the rest of the fleet sees it: who it takes the voters to be, what it costs, and what
 //! it is fit to take on.
 
-use reprise_actor::DirectorySnapshot;
 use reprise_actor::metrics::MemoryUse;
+use reprise_actor::{DirectorySnapshot, Tuning};
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
@@ -181,8 +181,8 @@ impl WorldCopy {
     }
 
     /// Whether it is meant to serve, and does not yet.
-    pub(crate) fn is_catching_up(&self) -> bool {
-        !self.service.takes_clients()
+    pub(crate) fn is_catching_up(&self, tuning: &Tuning, now: Moment) -> bool {
+        self.service.may_serve_soon(tuning.node_lost, now)
             && self.lifecycle.explain().is_none()
             && self.state_manager.stopped().is_none()
             && !self.fence.has_ended()

@@ -200,6 +200,11 @@ impl Service {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 
+    /// Whether it takes no clients, though its world has had a primary within `patience`.
+    pub(crate) fn may_serve_soon(&self, patience: Duration, now: Moment) -> bool {
+        !self.takes_clients() && (self.leaderless_since).is_none_or(|since| now < since + patience)
+    }
+
     /// Whether it has stopped because no majority agrees on a hash.
     pub(crate) fn is_disputed(&self) -> bool {
         self.is_stopped
@@ -368,5 +373,21 @@ fn trouble(
         _ => {
             (role == Role::Recovering).then(|| "this copy is catching up with its peers".to_owned())
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_whose_world_has_long_had_no_primary_is_not_catching_up() {
+        let service = Service {
+            leaderless_since: Some(Moment(0)),
+            ..Service::default()
+        };
+        let may_serve_soon = |now| service.may_serve_soon(Duration::from_micros(10), Moment(now));
+
+        assert_eq!([9, 10].map(may_serve_soon), [true, false]);
     }
 }

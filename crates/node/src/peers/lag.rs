@@ -10,6 +10,9 @@ use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 use super::Peers;
 use crate::limits::MAX_UNRECEIPTED_MESSAGES;
 
+/// A link that is down for less than this may only be crowded, and then its next ping is late.
+const LONGEST_QUEUE: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct Lag {
     /// The pings that the peer has not said that it has had, by sequence. One that was lost goes with the next.
@@ -23,7 +26,10 @@ impl Lag {
         match is_up {
             true if self.pings.len() >= MAX_UNRECEIPTED_MESSAGES => {}
             true => self.pings.push_back((sequence, now)),
-            false => *self = Self::default(),
+            false => {
+                self.pings.clear();
+                (self.received_sent_at).take_if(|at| now.since(*at) > LONGEST_QUEUE);
+            }
         }
     }
 
@@ -83,6 +89,21 @@ mod tests {
 
         lag.on_received(2);
         assert_eq!(read(&lag, 8600), 8600);
+    }
+
+    #[test]
+    fn nor_does_one_that_is_so_late_that_its_link_has_gone_down() {
+        let mut lag = Lag::default();
+        let read = |lag: &Lag, now| lag.undelayed(Timestamp(8600), Some(Timestamp(9000)), now).0;
+        lag.on_ping(1, true, Moment(0));
+        lag.on_received(1);
+
+        lag.on_ping(2, false, Moment(490));
+        assert_eq!(read(&lag, Moment(500)), 9000);
+
+        let later = Moment(500) + LONGEST_QUEUE;
+        lag.on_ping(3, false, later);
+        assert_eq!(read(&lag, later), 8600);
     }
 
     #[test]

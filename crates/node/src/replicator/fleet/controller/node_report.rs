@@ -75,7 +75,7 @@ impl Replicator {
                 report.ended.extend(was_told.then_some(world));
                 return false;
             };
-            behind += usize::from(copy.is_catching_up());
+            behind += usize::from(copy.is_catching_up(&config.tuning, now));
             report.stalls.extend(copy.stall().map(|it| (world, it)));
             let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
             let weight = copy.weigh(listed, &self.host.peers, now);
