@@ -30,10 +30,27 @@ pub(super) struct Atlas {
 /// What the directory did during some work.
 #[derive(Default)]
 pub(super) struct Moves {
-    /// The nodes that worlds were given: in all, and the most that any one was.
-    pub(super) total: usize,
-    pub(super) most: usize,
+    /// How many nodes each world was given.
+    by_world: BTreeMap<String, usize>,
     pub(super) most_nodes_down: usize,
+}
+
+impl Moves {
+    pub(super) fn total(&self) -> usize {
+        self.by_world.values().sum()
+    }
+
+    /// The most that any one world made in all these periods together.
+    pub(super) fn most(periods: &[&Self]) -> usize {
+        let total = |world| {
+            periods
+                .iter()
+                .filter_map(|it| it.by_world.get::<String>(world))
+                .sum()
+        };
+        let worlds = periods.iter().flat_map(|it| it.by_world.keys());
+        worlds.map(total).max().unwrap_or(0)
+    }
 }
 
 #[derive(Deserialize)]
@@ -89,7 +106,7 @@ impl Atlas {
     ) -> Result<(T, Moves)> {
         let (working, ended) = mpsc::channel::<()>();
         let watch = move || {
-            let mut homes = BTreeMap::<String, (Vec<String>, usize)>::new();
+            let mut homes = BTreeMap::<String, Vec<String>>::new();
             let (mut is_last, mut all) = (false, Moves::default());
             loop {
                 let (began, atlas) = (Instant::now(), Self::read(cluster).ok());
@@ -97,10 +114,9 @@ impl Atlas {
                 all.most_nodes_down = all.most_nodes_down.max(nodes_down);
                 for world in atlas.into_iter().flat_map(|it| it.worlds) {
                     let nodes = [world.voters, world.joining].concat();
-                    let (known, moves) = homes.entry(world.name).or_insert((nodes.clone(), 0));
-                    let added = nodes.iter().filter(|it| !known.contains(it)).count();
-                    *moves += added;
-                    (all.total, all.most) = (all.total + added, all.most.max(*moves));
+                    let known = homes.entry(world.name.clone()).or_insert(nodes.clone());
+                    *all.by_world.entry(world.name).or_default() +=
+                        nodes.iter().filter(|it| !known.contains(it)).count();
                     *known = nodes;
                 }
                 if is_last {
@@ -208,4 +224,18 @@ fn ask(cluster: &Cluster, method: &str, path: &str, body: &[u8]) -> Result<Respo
         }
     }
     Err(problem)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_world_that_moves_once_in_each_period_has_moved_twice() {
+        let [calm, faults] = [["a", "b"], ["b", "c"]].map(|worlds| Moves {
+            by_world: worlds.map(|it| (it.to_owned(), 1)).into(),
+            most_nodes_down: 0,
+        });
+        assert_eq!((calm.total(), Moves::most(&[&calm, &faults])), (2, 2));
+    }
 }

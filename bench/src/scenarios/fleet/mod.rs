@@ -110,7 +110,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         healthy,
         usage,
         loss,
-        most_moves: moves.most,
+        most_moves: atlas::Moves::most(&[&moves]),
         row_bytes,
         nodes: nodes.urls.len(),
     };

@@ -103,6 +103,7 @@ impl<'a> Ferry<'a> {
         });
         tally.add("crossings", 1.0);
         tally.add("crossings_missed", landed_at.is_none().into());
+        tally.add("misses", landed_at.is_none().into());
         tally.time("crossing", due, landed_at, times);
         tally
     }

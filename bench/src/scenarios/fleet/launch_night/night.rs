@@ -185,6 +185,7 @@ impl Night<'_> {
         tally.time("match_entry", due, entered_at, &self.times);
         tally.add("matches", 1.0);
         tally.add("matches_missed", entered.is_err().into());
+        tally.add("misses", entered.is_err().into());
         match entered {
             Ok((game, name)) => {
                 let end = self.times.matches.end.min(due + self.match_length);

@@ -9,7 +9,7 @@ use super::tally::Tally;
 use super::timetable::{Timetable, calendar, sleep_until};
 use super::{NODES, ZONES};
 use crate::clock;
-use crate::scenarios::fleet::atlas::Atlas;
+use crate::scenarios::fleet::atlas::{Atlas, Moves};
 use crate::scenarios::fleet::sum_of_metric;
 
 const REBOOT_AFTER: Duration = Duration::from_secs(10);
@@ -42,9 +42,12 @@ pub(super) fn oversee(
         sleep_until(times.faults.end);
         Ok(())
     })?;
-    tally.add("moves_before_faults", calm.total as f64);
-    tally.add("moves", faults.total as f64);
-    tally.raise("most_moves_of_a_world", faults.most.max(calm.most) as f64);
+    tally.add("moves_before_faults", calm.total() as f64);
+    tally.add("moves", faults.total() as f64);
+    tally.raise(
+        "most_moves_of_a_world",
+        Moves::most(&[&calm, &faults]) as f64,
+    );
     tally.raise("most_nodes_down", faults.most_nodes_down as f64);
     tally.add("operator_commands", 0.0);
     Ok(tally)

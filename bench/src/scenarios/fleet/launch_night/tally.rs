@@ -30,7 +30,10 @@ const LAYOUT: [(&str, &[(&str, &str)]); 4] = [
             ("generators", ""),
             ("players", "at once"),
             ("worlds", "that last"),
-            ("misses", "refused, or unanswered after 5 s"),
+            (
+                "misses",
+                "calls refused or unanswered after 5 s, and matches and crossings missed",
+            ),
             ("lost", ""),
             ("duplicated", ""),
             (
