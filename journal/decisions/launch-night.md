@@ -29,7 +29,7 @@ Run 3 had a quiet machine and newer work on failover merged in. The others share
 4. **Leads go only to nodes that have caught up,** a few in each round. In run 3 there were over 100 elections a second for the whole minute after the return. The bots of small worlds also stopped napping, which saved the generator one core in six.
 5. **A busy node does not give way to one that is catching up.** Elections in the first seconds of the return fell from about 790 to 140.
 
-In run 3 no world moved twice. There were 514 moves in the faults, nearly all repairs, and three before them, in the rollout.
+In run 3 no world moved twice in the faults. There were 514 moves in the faults, nearly all repairs, and three before them, in the rollout.
 
 ## What is left
 
@@ -38,7 +38,12 @@ In run 3 no world moved twice. There were 514 moves in the faults, nearly all re
 - **The cost of an action.** Two zones have 16 cores, and calm takes 13 to 17, so no p99 of 50 ms is possible in the faults. A quarter of the pace takes three quarters of the cores. The profile is flat: no function has 3%.
 - **Full size** did not get its players in within 30 s on the quiet machine: clients kept finding nodes silent. At half load the generator already filled its eight cores there.
 - **Twenty wrong views in run 3.** The four that were printed each lacked an offer whose 10 s should not have passed, and had the right locations. No other run had any.
-  By reading, a peer's calendar reads late by its ping's delay, a new primary's clock starts as far behind as its executor and steps only to the earliest calendar, and so it steps forward later. That is not confirmed. The check now prints the offer's age.
+  By reading, a peer's calendar reads late by its ping's delay, a new primary's clock starts as far behind as its executor and steps only to the earliest calendar, and so it steps forward later. [Both are now mended](world-time.md#delays-that-passed-for-slow-clocks), but the cause is not confirmed. The check now prints the offer's age.
+
+## What a second reading found
+
+- A match that was not entered, or a crossing that was refused, was no miss. Moves were counted apart before and during the faults, so a world that moved once in each had moved once. Both are now counted, and the figures above are from before that.
+- A node that held nine copies of worlds with no quorum counted as catching up for as long as those waited, and so was never handed a lead. Such copies no longer count.
 
 ## Separate machines
 

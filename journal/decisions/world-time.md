@@ -51,11 +51,13 @@ last receipts of an idle world need one more tick, and last twenty minutes.
 
 ## Delays that passed for slow clocks
 
-One overloaded run of `launch-night`, with a hundred elections a second, had views that lacked an offer whose ten seconds had not passed. Reading found two ways for a timer to fire that early,
+One overloaded run of [`launch-night`](launch-night.md#what-is-left), with a hundred elections a second, had views that lacked an offer whose ten seconds had not passed. Reading found two ways for a timer to fire that early,
 on machines whose calendars are all right. In both, a world's time falls behind, a timer is set, and the time then steps forward.
 
 - A peer's calendar was taken to read what its last ping said, however long that had waited in a queue. A reading is now believed to have gone back only if the link's round trip cannot explain that.
 - A replica's clock was set to each entry's time as it ran it, so it took the lead as far behind as its executor was. It now goes back no faster than a primary's can.
+
+A second reading found that the first mend forgot the round trip as soon as the link went down, which is just what a very late ping causes. It is now kept for ten seconds.
 
 Each has a unit test. That these caused those views is inferred: the same views had the right avatars, which last longer than offers, and the run was not repeated.
 
