@@ -6,6 +6,7 @@
 
 mod caller;
 mod caravans;
+mod club;
 mod failed_timers;
 mod inspector;
 mod ledger;
@@ -37,6 +38,7 @@ use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
 pub(crate) use caravans::Caravans;
+pub(crate) use club::Issuer;
 pub(crate) use matches::Parties;
 pub(crate) use operator::Tools;
 
