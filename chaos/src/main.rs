@@ -152,16 +152,7 @@ fn run(mut run: Run) -> Result<bool> {
     let beside = own_folder()?;
     let is_own_binary = run.binary.is_none();
     let binary = run.binary.unwrap_or_else(|| beside.join("reprise"));
-    // Beside the program, since a temporary folder may not be on a disk.
-    let scratch = || {
-        tempfile::Builder::new()
-            .prefix("chaos-")
-            .tempdir_in(&beside)
-    };
-    let folder = match &run.out {
-        Some(folder) => folder.clone(),
-        None => scratch()?.keep(),
-    };
+    let folder = run.out.clone().map_or_else(new_folder, Ok)?;
     let (work, module) = (&run.work, run.work.module()?);
     let recorder = begin_record(&folder)?;
     let archive = folder.join("archive").display().to_string();
@@ -238,6 +229,11 @@ fn record(target: &Target, archive: Option<String>, folder: &Path, work: &Work) 
     println!("The load is on, in {}.", load.worlds.join(", "));
     std::thread::sleep(Duration::from_secs(work.seconds));
     load.finish(now())
+}
+
+/// Beside the program, since a temporary folder may not be on a disk.
+fn new_folder() -> Result<PathBuf> {
+    Ok(tempfile::TempDir::with_prefix_in("chaos-", own_folder()?)?.keep())
 }
 
 fn own_folder() -> Result<PathBuf> {
