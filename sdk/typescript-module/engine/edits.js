@@ -36,11 +36,13 @@ function replaceBody(source, name, body) {
 
 const CALL_OPCODES = `
         CASE(OP_call0): CASE(OP_call1): CASE(OP_call2): CASE(OP_call3):
+            if (b->steps) { pc--; goto hand_over; }
             call_argc = opcode - OP_call0;
             opcode = OP_call;
             goto call;
         CASE(OP_call): CASE(OP_tail_call): CASE(OP_call_constructor):
         CASE(OP_call_method): CASE(OP_tail_call_method):
+            if (b->steps && opcode != OP_call_constructor) { pc--; goto hand_over; }
             call_argc = get_u16(pc);
             pc += 2;
         call:
@@ -48,6 +50,39 @@ const CALL_OPCODES = `
             /* leaves */
             activation->call_argc = call_argc;
             goto leave;
+`;
+
+// The frame learns where a jump lands, so that a loop which is stopped can be named.
+const JUMP_OPCODES = `
+        CASE(OP_goto): pc += get_i32(pc); goto landed;
+        CASE(OP_goto16): pc += get_i16(pc); goto landed;
+        CASE(OP_goto8): pc += get_i8(pc);
+        landed:
+            sf->cur_pc = pc + 1;
+            if (b->steps) goto hand_over;
+            BREAK;
+`;
+
+const SPREAD_OF_STRING = `
+    if (JS_IsString(source)) {
+        val = JS_ToObject(ctx, source);
+        ret = JS_IsException(val) ? -1 : JS_CopyDataProperties(ctx, target, val, excluded, setprop);
+        JS_FreeValue(ctx, val);
+        return ret;
+    }
+`;
+
+const LEAVE_SCOPES = `
+    for (int scope = first_scope; scope < s->cur_func->scope_count; scope++)
+        close_scopes(s, scope, scope - 1);
+`;
+
+const RUN_STEPS = `
+    if (b->steps && !throws) {
+        opcode = run_steps(b, sf, var_refs, &pc, &sp, &ret_val);
+        if (likely(opcode == RAN_TO_RETURN)) goto done;
+        throws = opcode == RAN_TO_THROW;
+    }
 `;
 
 const LEAF_CALL = `
@@ -83,12 +118,14 @@ function splitInterpreter(source) {
 
   let loop = source.slice(loopStart, loopEnd);
   loop = replaceUpTo(loop, "        CASE(OP_call0):", "        CASE(OP_array_from):", CALL_OPCODES);
+  loop = replaceUpTo(loop, "        CASE(OP_goto):", "        CASE(OP_if_true):", JUMP_OPCODES);
   const parameters = /(?<![\w>.])(caller_ctx|func_obj|this_obj|new_target|argc|argv)\b/g;
   loop = loop.replace(parameters, "activation->$1");
   loop = replace(loop, "= p->u.func.home", "= JS_VALUE_GET_OBJ(sf->cur_func)->u.func.home");
 
   return `${source.slice(0, start)}
 #include "interpreter.c"
+#include "step_runner.c"
 ${macros}
 static no_inline int run_bytecode(Activation *activation) {
     JSStackFrame *sf = activation->frame;
@@ -103,6 +140,8 @@ static no_inline int run_bytecode(Activation *activation) {
     if (activation->throws) goto exception;
 ${loop}
     opcode = RAN_TO_THROW; goto leave;
+ hand_over:
+    opcode = RAN_TO_HANDOVER; goto leave;
  done_generator:
     opcode = RAN_TO_YIELD; activation->result = ret_val; goto leave;
  done:
@@ -113,6 +152,7 @@ ${loop}
 #undef stack_buf
 }
 ${entry} restart:;
+    /* steps */
     Activation activation;
     activation.caller_ctx = caller_ctx; activation.func_obj = func_obj;
     activation.this_obj = this_obj; activation.new_target = new_target;
@@ -122,6 +162,7 @@ ${entry} restart:;
     sp = activation.sp; pc = activation.pc; ret_val = activation.result;
     if (opcode == RAN_TO_RETURN) goto done;
     if (opcode == RAN_TO_YIELD) goto done_generator;
+    if (opcode == RAN_TO_HANDOVER) { throws = false; goto restart; }
 ${source.slice(loopEnd)}`;
 }
 
@@ -151,7 +192,70 @@ export const EDITS = {
       "                print_position(&dbuf, b->filename, line_num1, col_num1);\n",
     ),
 
-  interpreter: splitInterpreter,
+  // QuickJS notes the lines only of what can throw, but any loop can run out of budget.
+  statements(source) {
+    const start = "    /* specific label handling */";
+    return replace(source, start, `    emit_source_loc(s);\n${start}`);
+  },
+
+  // Where QuickJS departs from the standard. `tests/tests/language.test.ts` shows each.
+  corrections(source) {
+    // Of a negative bigint and a negative number, the one of the greater size is the lesser.
+    const compared = replaceUpTo(
+      source,
+      "            if (f < e)\n",
+      "        } else {",
+      "return (f < e) == a_sign ? 1 : -1;\n",
+    );
+    // Spreading a string into an object gives its characters.
+    const test = "    if (JS_VALUE_GET_TAG(source) != JS_TAG_OBJECT)\n        return 0;";
+    const spread = replace(compared, test, SPREAD_OF_STRING + test);
+    // To a typed array, "NaN" is an index and not a name.
+    const infinity = "        if (!is_num(c)) {\n            if (!(c =='I'";
+    return replace(spread, infinity, infinity.replace("(c))", "(c) && c != 'N')"));
+  },
+
+  // Each turn of a `for` has its own variables. QuickJS's `continue` jumps past the place that sees to it.
+  turns(source) {
+    const body = "            pos_body = s->cur_func->byte_code.size;\n";
+    const labelled = replace(source, body, `break_entry.label_cont = new_label(s);\n${body}`);
+    const end = "            /* close the closures before the next iteration */\n";
+    return replace(labelled, end, `emit_label(s, break_entry.label_cont);\n${end}`);
+  },
+
+  // An exception leaves the blocks within a `try` too. Otherwise the closures that were made there would
+  // share their variables with the next run of those blocks.
+  unwinding(source) {
+    const start = "            int label_catch, label_catch2, label_finally, label_end;\n";
+    const end = "            emit_label(s, label_finally);\n";
+    const from = find(source, start);
+    const statement = source.slice(from, find(source, end, from));
+    const edited = statement.replace(/emit_label\(s, label_catch2?\);/g, `$&${LEAVE_SCOPES}`);
+    return replace(source, statement, `int first_scope = s->cur_func->scope_count;\n${edited}`);
+  },
+
+  // A function has its steps, and the place among them of the step for each instruction.
+  interpreter: (source) =>
+    replace(
+      splitInterpreter(source),
+      "} JSFunctionBytecode;",
+      "struct Step *steps; uint16_t *step_places; } JSFunctionBytecode;",
+    ),
+
+  steps: (source) => replace(source, "/* steps */", RUN_STEPS),
+
+  references(source) {
+    const count = "#define JS_REF_COUNT(p) (js_rc(p)->ref_count)\n";
+    const bodies = {
+      js_dup: "if (JS_VALUE_HAS_REF_COUNT(v)) retain(JS_VALUE_GET_PTR(v)); return v;",
+      js_dup_shape: "retain(sh); return sh;",
+      js_free_shape: "if (unlikely(release(sh))) js_free_shape0(rt, sh);",
+    };
+    let edited = replace(source, count, `${count}#include "references.c"\n`);
+    for (const [name, body] of Object.entries(bodies)) edited = replaceBody(edited, name, body);
+    const free = " {\n            js_free_value_rt(rt, v);";
+    return replace(edited, `if (--JS_REF_COUNT(p) <= 0)${free}`, `if (release(p))${free}`);
+  },
 
   leaves: (source) => replace(source, "/* leaves */", LEAF_CALL),
 
