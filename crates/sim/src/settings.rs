@@ -257,7 +257,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         snapshots: draw_snapshot_options(dice),
         snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
-        quota_bytes: usual.quota_bytes,
         max_queue_wait: dice.millis(1..=1000),
         probation: dice.millis(1..=5000),
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
@@ -279,7 +278,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // So short that copies sleep between two actions.
         sleep_after: Some(ping_interval * (message_bytes % 4) as u32 / 2)
             .filter(|it| !it.is_zero()),
-        drop_absent_after: usual.drop_absent_after,
         ..draw_spreading(dice)
     }
 }
