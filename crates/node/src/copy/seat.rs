@@ -1,8 +1,8 @@
 //! A copy as the rest of the fleet sees it: who it takes the voters to be, what it costs, and what
 //! it is fit to take on.
 
-use reprise_actor::DirectorySnapshot;
 use reprise_actor::metrics::MemoryUse;
+use reprise_actor::{DirectorySnapshot, Tuning};
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
@@ -93,6 +93,10 @@ impl WorldCopy {
         self.archiver.on_access(is_closed)
     }
 
+    pub(crate) fn declared_memory_bytes(&self) -> u64 {
+        self.delivery.progress().declared_memory_bytes
+    }
+
     pub(crate) fn receipt_bytes(&self) -> u64 {
         self.delivery.progress().receipt_bytes
     }
@@ -174,6 +178,14 @@ impl WorldCopy {
             (_, Rebuild::AwaitsPeers) => None,
             (_, Rebuild::Steps(_)) => (!has_moved).then_some(Stall::Busy),
         }
+    }
+
+    /// Whether it is meant to serve, and does not yet.
+    pub(crate) fn is_catching_up(&self, tuning: &Tuning, now: Moment) -> bool {
+        self.service.may_serve_soon(tuning.node_lost, now)
+            && self.lifecycle.explain().is_none()
+            && self.state_manager.stopped().is_none()
+            && !self.fence.has_ended()
     }
 
     pub(crate) fn nominate(&mut self) {
