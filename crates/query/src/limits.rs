@@ -57,6 +57,13 @@ pub(crate) const MAX_LEVELS: u128 = 128;
 pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
+/// An index that gives the order is tried for one row in this many of those that a narrower index has.
+pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
+/// The narrower one's entries that are counted at first, and its rows that are sorted at first...
+pub(crate) const FIRST_COUNTED_ENTRIES: usize = 256;
+pub(crate) const FIRST_SORTED_ROWS: usize = 32;
+/// ...and how many times as many are taken whenever those were too few.
+pub(crate) const GROWTH_FACTOR: usize = 4;
 
 /// Comparisons, in all, in one table's live queries that have to be tried on every change.
 pub const MAX_UNINDEXED_COMPARISONS: usize = 128;

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
 use reprise_types::{Error, probe};
+use rustc_hash::FxHashMap;
 
 use super::audit::check;
 use super::form::Tallies;
@@ -37,7 +38,7 @@ pub(super) struct Derived {
     unbound: BTreeSet<FeedId>,
     pub(super) triggers: Triggers,
     /// The running totals of those that have some, from the first batch that touched their rows.
-    tallies: BTreeMap<FeedId, Tallies>,
+    tallies: FxHashMap<FeedId, Tallies>,
     /// Those whose operations in this batch are not those of their plain feeds.
     replayed: BTreeSet<FeedId>,
     /// The rows that they may still read in this batch, beyond what each has to itself.
@@ -65,7 +66,7 @@ impl Derived {
             bound: BTreeMap::new(),
             unbound: BTreeSet::new(),
             triggers: Triggers::new(hasher),
-            tallies: BTreeMap::new(),
+            tallies: FxHashMap::default(),
             replayed: BTreeSet::new(),
             shared_rows: 0,
             rows_read: 0,

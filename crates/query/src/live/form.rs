@@ -11,7 +11,7 @@ use reprise_types::{Error, Index, Reader, Table, TableKind, Type, Visibility};
 use super::audit::{check, seal_of};
 use super::query::OUTPUT;
 use crate::once::{Selected, Tally, Total};
-use crate::plan::{Column, Filter, RowRef, Scope, Selection};
+use crate::plan::{Column, RowRef, Scope, Selection};
 use crate::sql::{Item, Select};
 use crate::{Budget, bad_query};
 
@@ -154,32 +154,42 @@ impl Form {
         tables: &Tables,
         budget: &mut Budget,
     ) -> Result<Tallies, Error> {
-        if selection.filter == Filter::ALWAYS && self.totals.iter().all(|it| *it == Total::Rows) {
-            let count = Tally::of_rows(tables.len(selection.table));
-            return Ok(Tallies::new(vec![count; self.totals.len()]));
+        if self.totals.iter().all(|it| *it == Total::Rows)
+            && let Some(count) = selection.count(tables, budget)
+        {
+            return Ok(Tallies::new(vec![Tally::of_rows(count?); self.totals.len()]));
         }
         let mut tallies = Tallies::new(vec![Tally::default(); self.totals.len()]);
-        for row in selection.read(tables, budget)? {
-            self.replace(&mut tallies, None, Some(row));
-        }
+        let rows = selection.read(tables, budget)?;
+        self.replace(&mut tallies, rows.into_iter().map(|it| [None, Some(it)]));
         Ok(tallies)
     }
 
-    /// Counts a row as it is now, in place of how it was.
-    pub(super) fn replace(
+    /// The columns that its totals read, as in the mask of a patch.
+    pub(super) fn totalled_columns(&self) -> u64 {
+        let bit = |total: &Total| match total {
+            Total::Count(column) | Total::Sum(column) => 1 << column.place,
+            _ => 0,
+        };
+        self.totals.iter().fold(0, |mask, total| mask | bit(total))
+    }
+
+    /// Counts each row as it is after a change, in place of how it was before.
+    pub(super) fn replace<'a>(
         &self,
         tallies: &mut Tallies,
-        before: Option<RowRef<'_>>,
-        after: Option<RowRef<'_>>,
+        changes: impl Iterator<Item = [Option<RowRef<'a>>; 2]>,
     ) {
-        for (tally, &total) in tallies.0.iter_mut().zip(&self.totals) {
-            let share = |row: Option<RowRef<'_>>, change: &mut dyn FnMut(&Tally<'_>)| {
-                let mut share = Tally::default();
-                row.into_iter().for_each(|row| share.add(total, &[row]));
-                change(&share);
-            };
-            share(after, &mut |share| tally.absorb(share));
-            share(before, &mut |share| tally.subtract(share));
+        for [before, after] in changes {
+            for (tally, &total) in tallies.0.iter_mut().zip(&self.totals) {
+                let share = |row: Option<RowRef<'a>>| {
+                    let mut share = Tally::default();
+                    row.into_iter().for_each(|row| share.add(total, &[row]));
+                    share
+                };
+                tally.absorb(&share(after));
+                tally.subtract(&share(before));
+            }
         }
         tallies.1 = seal_of(&tallies.0);
     }

@@ -296,10 +296,10 @@ impl OpenFeeds {
     }
 }
 
-/// What is not a number lies outside every box.
+/// What is not a number lies outside every box, and a very large number only in those that have no upper bound.
 fn coordinate(row: RowRef<'_>, place: u16) -> u128 {
     match row.datum(place) {
-        Datum::Number(number) => number,
+        Datum::Number(number) => number.min(u64::MAX.into()),
         _ => u128::MAX,
     }
 }

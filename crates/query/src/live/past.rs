@@ -98,11 +98,7 @@ impl Past {
         }
         let operations = outbox.deal(1).operations;
         budget.spend_bytes(operations.len())?;
-        Ok(match query.form() {
-            Some(form) => form.project(tables.schema().table(query.table()), &operations),
-            None => operations,
-        }
-        .into())
+        Ok(query.project(operations.into()))
     }
 
     fn resume_plain(

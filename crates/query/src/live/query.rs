@@ -191,6 +191,9 @@ impl LiveQuery {
         if self.is_plain() {
             return self.load_plain(tables, budget);
         }
+        if self.side(OUTPUT).top.is_some() {
+            return Ok(self.project(self.load_first(tables, budget)?));
+        }
         // What could not be done again within a batch is refused now.
         let within_batch = |budget: &mut Budget| {
             let plain = self.resolve(&mut Resolver::new(tables, None), budget)?;
@@ -198,16 +201,17 @@ impl LiveQuery {
             let totals = totals.map(|form| form.load_totals(plain.side(OUTPUT), tables, budget));
             Ok((plain, totals.transpose()?))
         };
-        match (
-            budget.capped(MAX_JOIN_BATCH_ROWS, within_batch)?,
-            self.form(),
-        ) {
-            ((_, Some(totals)), _) => Ok(totals.into()),
-            ((plain, _), None) => plain.load_plain(tables, budget),
-            ((plain, _), Some(form)) => {
-                let rows = plain.load_plain(tables, budget)?;
-                Ok(form.project(self.schema.table(self.table()), &rows).into())
-            }
+        match budget.capped(MAX_JOIN_BATCH_ROWS, within_batch)? {
+            (_, Some(totals)) => Ok(totals.into()),
+            (plain, None) => Ok(self.project(plain.load_plain(tables, budget)?)),
+        }
+    }
+
+    /// Cuts operations on whole rows down to the columns that it names, if it names any.
+    pub(super) fn project(&self, operations: Bytes) -> Bytes {
+        match self.form() {
+            Some(form) => form.project(self.schema.table(self.table()), &operations).into(),
+            None => operations,
         }
     }
 

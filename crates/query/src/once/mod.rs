@@ -52,7 +52,7 @@ impl Query {
                 .iter()
                 .map(|it| (it.id, it.guarded, it.cover.clone()))
                 .collect(),
-            plan: JoinPlan::new(&scope.sources, &filter, &output.order)?,
+            plan: JoinPlan::new(&scope.sources, &filter, &output.order)?.limited(select.limit.unwrap_or(usize::MAX), &scope.sources, &filter, &output.order),
             filter,
             output,
             report: None,
@@ -148,7 +148,8 @@ impl Query {
         let filter = Filter::all(parts.into_conjuncts());
         let source = |(id, guarded, cover)| Source::new(tables.schema(), id, guarded, cover);
         let sources: Vec<_> = self.sources.iter().cloned().map(source).collect();
-        JoinPlan::new(&sources, &filter, &self.output.order)
+        let plan = JoinPlan::new(&sources, &filter, &self.output.order)?;
+        Ok(plan.limited(self.limit, &sources, &filter, &self.output.order))
     }
 
     fn needs_sort(&self, plan: &JoinPlan) -> bool {

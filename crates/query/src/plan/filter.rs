@@ -392,28 +392,32 @@ impl Filter {
         self.comparisons() * self.size() + inner.sum::<usize>()
     }
 
-    /// Two columns, each with its least and its greatest number, if that is all that it asks.
+    /// Two columns, each with its least and its greatest number, if that is all that it asks. A single range is
+    /// given twice. A greatest number of `u64::MAX` stands for no bound.
     pub(crate) fn as_box(&self) -> Option<([u16; 2], [[u64; 2]; 2])> {
         let side = |test: &Self| {
             let Self::In(column, values) = test else {
                 return None;
             };
-            let [[start, end]] = values.spans() else {
-                return None;
-            };
             let number = |cut: &Cut| match cut.datum {
-                Datum::Number(number) => u64::try_from(number).ok(),
+                Datum::Number(number) => u64::try_from(number).ok().filter(|&it| it < u64::MAX),
                 _ => None,
             };
-            let least = number(start)?.checked_add(start.is_after.into())?;
-            let most = number(end)?.checked_sub((!end.is_after).into())?;
-            Some((column.place, [least, most]))
+            let least = |start: &Cut| Some(number(start)? + u64::from(start.is_after));
+            let most = |end: &Cut| number(end)?.checked_sub((!end.is_after).into());
+            let range = match values.spans() {
+                [[start, end]] if *start == Cut::FIRST => [0, most(end)?],
+                [[start, end]] if *end == Cut::LAST => [least(start)?, u64::MAX],
+                [[start, end]] => [least(start)?, most(end)?],
+                _ => return None,
+            };
+            Some((column.place, range))
         };
-        let Self::All(parts) = self else {
-            return None;
+        let (one, other) = match self.conjuncts() {
+            [only] => (side(only)?, side(only)?),
+            [one, other] => (side(one)?, side(other)?),
+            _ => return None,
         };
-        let [one, other] = <&[_; 2]>::try_from(&parts[..]).ok()?;
-        let (one, other) = (side(one)?, side(other)?);
         Some(([one.0, other.0], [one.1, other.1]))
     }
 

@@ -98,6 +98,11 @@ impl<'a> Fit<'a> {
         }
     }
 
+    /// How many of the region's columns it tests.
+    pub(super) fn tested_columns(&self) -> usize {
+        self.sets.len() + usize::from(self.cross.is_some())
+    }
+
     /// Of two ranges that look alike, such as the sides of a thin box, the shorter is read.
     pub(super) fn width(&self) -> u64 {
         self.sets.first().map_or(0, |(_, values)| values.width())

@@ -101,8 +101,14 @@ impl Top {
         Ok(Self { order, limit })
     }
 
-    pub(crate) fn sort(&self, rows: &mut [RowRef<'_>]) {
-        rows.sort_unstable_by(|&left, &right| SortKey::compare(&self.order, &[left], &[right]));
+    /// Leaves only the first `count` rows, in order.
+    pub(crate) fn keep_first(&self, count: usize, rows: &mut Vec<RowRef<'_>>) {
+        let compare = |&left: &RowRef<'_>, &right: &RowRef<'_>| SortKey::compare(&self.order, &[left], &[right]);
+        if count < rows.len() {
+            rows.select_nth_unstable_by(count, compare);
+            rows.truncate(count);
+        }
+        rows.sort_unstable_by(compare);
     }
 
     /// Holds for `last`, and for the rows that come before it.

@@ -82,6 +82,11 @@ impl<'a> Resolver<'a> {
         })
     }
 
+    /// The rows of a selection that has a limit.
+    pub(crate) fn limited_rows(&mut self, selection: &Selection, budget: &mut Budget) -> Result<Vec<RowRef<'a>>, Error> {
+        Ok(self.read(selection, ColumnSet::default(), budget)?.rows.clone())
+    }
+
     /// Resolves only the subqueries that are inside others.
     pub(crate) fn inner(
         &mut self,
@@ -212,8 +217,7 @@ impl<'a> Resolver<'a> {
 
             let mut rows = self.undone(&read, rows, budget)?;
             if rows.len() > top.limit {
-                top.sort(&mut rows);
-                rows.truncate(top.limit);
+                top.keep_first(top.limit, &mut rows);
                 return Ok((through(rows[top.limit - 1]), rows));
             }
             if rows.len() == top.limit || !has_more {

@@ -64,7 +64,7 @@ impl Selection {
 
     pub(crate) fn access(&self, schema: &Schema, side: usize, order: &[SortKey]) -> Access {
         let source = Source::new(schema, self.table, self.guarded, self.cover.clone());
-        Access::plan(&source, side, &self.filter, order)
+        Access::plan(&source, side, &self.filter, order).for_first_rows(&source, &self.filter, order)
     }
 
     /// The rows that pass the filter.
@@ -75,6 +75,15 @@ impl Selection {
     ) -> Result<Vec<RowRef<'a>>, Error> {
         let access = self.access(tables.schema(), 0, &[]);
         self.read_up_to(usize::MAX, &access, tables, budget)
+    }
+
+    /// How many those are, if that can be told without reading them.
+    pub(crate) fn count(&self, tables: &Tables, budget: &mut Budget) -> Option<Result<u64, Error>> {
+        if self.filter == Filter::ALWAYS {
+            return Some(Ok(tables.len(self.table)));
+        }
+        let count = self.access(tables.schema(), 0, &[]).count(&self.filter, tables, budget)?;
+        Some(count.map(|it| it as u64))
     }
 
     /// The first `count` of them, in order.
@@ -90,8 +99,7 @@ impl Selection {
             return self.read_up_to(count, &access, tables, budget);
         }
         let mut rows = self.read_up_to(usize::MAX, &access, tables, budget)?;
-        top.sort(&mut rows);
-        rows.truncate(count);
+        top.keep_first(count, &mut rows);
         Ok(rows)
     }
 

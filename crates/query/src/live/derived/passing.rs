@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use reprise_store::Tables;
-use reprise_types::IndexId;
+use reprise_types::TableId;
 use reprise_types::protocol::delta::{self, Operation};
 use rustc_hash::FxHashMap;
 
 use crate::limits::{JOIN_ROWS_PER_OPERATION, TOTAL_CHARGE};
-use crate::live::form::Form;
+use crate::live::form::{Form, Tallies};
 use crate::live::query::OUTPUT;
 use crate::live::step::NetSteps;
 use crate::live::{FeedChanges, FeedId, Feeds};
@@ -27,10 +27,11 @@ impl Feeds {
         net: &NetSteps<'_>,
     ) {
         let replayed = std::mem::take(&mut self.derived.replayed);
-        let mut earlier = BTreeMap::new();
+        let (mut earlier, mut audience) = (BTreeMap::new(), Vec::new());
         for (source, range) in std::mem::take(&mut changes.feeds) {
             let is_owed = |id: &FeedId| *id == source || !replayed.contains(id);
-            for id in Vec::from_iter(self.audience(source).filter(is_owed)) {
+            audience.extend(self.audience(source).filter(is_owed));
+            for id in audience.drain(..) {
                 if !self.open.is_wanted(id) {
                     continue;
                 }
@@ -71,61 +72,58 @@ impl Feeds {
         tables: &Tables,
         earlier: &Earlier<'_>,
     ) -> Option<Vec<u8>> {
-        let query = self.query(id);
-        let form = query.form().expect("it has a form");
-        let own = match form.is_totals() {
-            true => self.update_totals(id, form, operations, tables, earlier)?,
-            false => form.project(tables.schema().table(query.table()), operations),
+        let query = &self.open.get(id).query;
+        let (form, table) = (query.form().expect("it has a form"), query.table());
+        let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
+        let own = match (form.is_totals(), self.derived.tallies.get_mut(&id)) {
+            (false, _) => form.project(tables.schema().table(table), operations),
+            (true, Some(tallies)) => update_totals(form, tallies, operations, (tables, table), earlier)?,
+            (true, None) => self.begin_totals(id, tables)?,
         };
         let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
-        let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
         (self.open).charge(id, (taken - given) * adding_up.max(JOIN_ROWS_PER_OPERATION));
         self.open.charge_updates(id, given);
         Some(own)
     }
 
-    fn update_totals(
-        &mut self,
-        id: FeedId,
-        form: &Form,
-        operations: &[u8],
-        tables: &Tables,
-        earlier: &Earlier<'_>,
-    ) -> Option<Vec<u8>> {
-        let plain = self.query(self.derived.bound[&id].plain);
-        let Some(tallies) = self.derived.tallies.get_mut(&id) else {
-            let add_up =
-                |_: &mut Self, budget: &mut _| form.add_up(plain.side(OUTPUT), tables, budget);
-            let tallies = self.work_for(&[id], add_up)?;
-            return form
-                .put(self.derived.tallies.entry(id).or_insert(tallies))
-                .ok();
-        };
-
-        let (old, table) = (form.put(tallies), tables.schema().table(plain.table()));
-        let mut put_key = Vec::new();
-        for operation in delta::operations(operations) {
-            let (key, was_held, is_held) = match operation.expect("it was just written") {
-                Operation::Put(row) => {
-                    put_key.clear();
-                    table.write_key(&mut put_key, IndexId::PRIMARY, row);
-                    (&put_key[..], false, true)
-                }
-                Operation::Patch { key, .. } => (key, true, true),
-                Operation::Remove(key) => (key, true, false),
-                Operation::Event(_) => unreachable!("events have no totals"),
-            };
-            let after = tables.get(plain.table(), key);
-            let before = earlier.get(key).copied().unwrap_or(after);
-            let [before, after] = [(before, was_held), (after, is_held)]
-                .map(|(row, is_held)| row.filter(|_| is_held).map(|it| RowRef::new(table, it)));
-            form.replace(tallies, before, after);
-        }
-        let new = form.put(tallies).ok()?;
-        Some(if old.as_ref() == Ok(&new) {
-            Vec::new()
-        } else {
-            new
-        })
+    /// Adds up a feed's rows as they are after the first batch that touched them.
+    fn begin_totals(&mut self, id: FeedId, tables: &Tables) -> Option<Vec<u8>> {
+        let (query, plain) = (self.query(id), self.query(self.derived.bound[&id].plain));
+        let form = query.form().expect("it has a form");
+        let add_up = |_: &mut Self, budget: &mut _| form.add_up(plain.side(OUTPUT), tables, budget);
+        let tallies = self.work_for(&[id], add_up)?;
+        form.put(self.derived.tallies.entry(id).or_insert(tallies)).ok()
     }
+}
+
+/// Returns a `Put` of the totals if they have changed, and `None` if a sum no longer fits.
+fn update_totals(
+    form: &Form,
+    tallies: &mut Tallies,
+    operations: &[u8],
+    (tables, table): (&Tables, TableId),
+    earlier: &Earlier<'_>,
+) -> Option<Vec<u8>> {
+    let totalled = form.totalled_columns();
+    let before = |key: &[u8]| earlier.get(key).copied().unwrap_or_else(|| tables.get(table, key));
+    let change = |operation: Result<_, _>| {
+        let rows = match operation.expect("it was just written") {
+            Operation::Put(row) => [None, Some(row)],
+            Operation::Patch { mask, .. } if mask & totalled == 0 => return None,
+            Operation::Patch { key, .. } => [before(key), tables.get(table, key)],
+            // A row that is only counted is not looked at.
+            Operation::Remove(key) if totalled == 0 => [Some(key), None],
+            Operation::Remove(key) => [before(key), None],
+            Operation::Event(_) => unreachable!("events have no totals"),
+        };
+        Some(rows.map(|row| row.map(|it| RowRef::new(tables.schema().table(table), it))))
+    };
+    let mut changes = delta::operations(operations).filter_map(change).peekable();
+    if changes.peek().is_none() {
+        return Some(Vec::new());
+    }
+    let old = form.put(tallies);
+    form.replace(tallies, changes);
+    let new = form.put(tallies).ok()?;
+    Some(if old.as_ref() == Ok(&new) { Vec::new() } else { new })
 }

@@ -1,4 +1,4 @@
-//! Reading the rows of a plain live query.
+//! Reading the rows of a live query.
 
 use std::collections::BTreeSet;
 
@@ -8,17 +8,30 @@ use reprise_types::{Bytes, Error};
 
 use super::{Link, LiveQuery, OUTPUT, PARTNER};
 use crate::Budget;
-use crate::plan::{Access, Datum, Hidden, RowRef, Toll};
+use crate::limits::MAX_JOIN_BATCH_ROWS;
+use crate::plan::{Access, Datum, Hidden, Resolver, RowRef, Toll};
+
+fn put(row: RowRef<'_>, operations: &mut Vec<u8>, budget: &mut Budget) -> Result<(), Error> {
+    let start = operations.len();
+    Operation::Put(row.bytes).write(operations);
+    budget.spend_bytes(operations.len() - start)
+}
 
 impl LiveQuery {
+    /// The whole rows of a query that has a limit.
+    pub(super) fn load_first(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
+        let read = |budget: &mut Budget| Resolver::new(tables, None).limited_rows(self.side(OUTPUT), budget);
+        let mut operations = Vec::new();
+        for row in budget.capped(MAX_JOIN_BATCH_ROWS, read)? {
+            put(row, &mut operations, budget)?;
+        }
+        Ok(operations.into())
+    }
+
     pub(super) fn load_plain(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
         let mut operations = Vec::new();
         if !self.is_on_events() {
-            self.read_result(tables, budget, |row, budget| {
-                let start = operations.len();
-                Operation::Put(row.bytes).write(&mut operations);
-                budget.spend_bytes(operations.len() - start)
-            })?;
+            self.read_result(tables, budget, |row, budget| put(row, &mut operations, budget))?;
         }
         Ok(operations.into())
     }

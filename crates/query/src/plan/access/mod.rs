@@ -1,6 +1,8 @@
 //! Choosing the index ranges that hold a table's matching rows, and reading them.
 
+mod counting;
 mod detours;
+mod first_rows;
 
 use std::cmp::Reverse;
 
@@ -8,6 +10,7 @@ use reprise_store::{Direction, Entries, KeyRange, Tables};
 use reprise_types::{Error, IndexId, Table, TableId};
 
 use self::detours::{Excepted, Rest};
+use self::first_rows::Fallback;
 use super::cross::Cross;
 use super::fit::Fit;
 use super::secrecy::Passed;
@@ -31,6 +34,7 @@ pub(crate) struct Access {
     /// These list the hidden rows that those may lead to.
     exceptions: Vec<Scan>,
     rest: Option<Box<Rest>>,
+    fallback: Option<Box<Fallback>>,
     /// Ranges that are paid for, and not read.
     padding: usize,
     /// Set if the rule alone chose the scans, since no index could keep to the rows that pass it.
@@ -52,6 +56,8 @@ struct Scan {
     is_all_visible: bool,
     /// Whether it reads the copy of the index that has only the rows that pass the index predicate.
     is_partial: bool,
+    /// Whether every row that it reads is in its region.
+    is_exact: bool,
 }
 
 impl From<Error> for Halt {
@@ -71,6 +77,18 @@ impl Halt {
 }
 
 impl Scan {
+    fn new(fit: &Fit<'_>, region: &Region) -> Self {
+        Self {
+            region: region.to_filter(),
+            index: fit.index,
+            ranges: fit.ranges(),
+            cross: fit.cross.clone(),
+            is_all_visible: fit.is_all_visible,
+            is_partial: fit.is_partial,
+            is_exact: fit.tested_columns() == region.columns().count(),
+        }
+    }
+
     fn entries<'a, 'r>(
         &self,
         tables: &'a Tables,
@@ -169,21 +187,14 @@ impl Access {
         };
         let fits: Vec<_> = regions.iter().map(best_fit).collect::<Option<_>>()?;
 
-        let scan = |(fit, region): (&Fit<'_>, &Region)| Scan {
-            region: region.to_filter(),
-            index: fit.index,
-            ranges: fit.ranges(),
-            cross: fit.cross.clone(),
-            is_all_visible: fit.is_all_visible,
-            is_partial: fit.is_partial,
-        };
         let merit = fits.iter().map(|fit| fit.merit).min();
         Some(Self {
             rule: Filter::ALWAYS,
             table: source.id,
-            scans: fits.iter().zip(regions).map(scan).collect(),
+            scans: fits.iter().zip(regions).map(|(fit, region)| Scan::new(fit, region)).collect(),
             exceptions: Vec::new(),
             rest: None,
+            fallback: None,
             padding: 0,
             has_hidden_rows: false,
             order: fits.first().and_then(|fit| fit.order),
@@ -225,6 +236,10 @@ impl Access {
         let rest = self.rest.iter().flat_map(|it| &it.access.scans);
         let scans = self.exceptions.iter().chain(rest).chain(&self.scans);
         let ways = Vec::from_iter(scans.map(way)).join(", then ");
+        if let Some(fallback) = &self.fallback {
+            let narrow = fallback.narrow.describe(table);
+            return format!("{ways}, or {narrow} if few of those match");
+        }
         match (self.reads_nothing(), self.has_hidden_rows) {
             (true, _) => "nothing, since no row can match".to_owned(),
             (false, true) => ways + ", since no index starts with all that its rule tests",
@@ -240,9 +255,10 @@ impl Access {
         visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
     ) -> Result<(), E> {
         budget.spend_rows(self.padding)?;
-        match &self.rest {
-            Some(rest) => self.merge(rest, tables, budget, visit),
-            None => self.read_scans(tables, budget, visit),
+        match (&self.rest, &self.fallback) {
+            (Some(rest), _) => self.merge(rest, tables, budget, visit),
+            (_, Some(fallback)) => self.read_or_fall_back(fallback, tables, budget, visit),
+            _ => self.read_scans(tables, budget, visit),
         }
     }
 
