@@ -105,10 +105,9 @@ pub struct Tuning {
     pub node_write_gap: Duration,
     /// The longest that it waits.
     pub write_delay: Duration,
-    /// The nominal work of matching and sending that a world's watchers may cause in a second, on one
-    /// node, before the costliest are paced.
+    /// The work that a world's watchers may cause one thread in a second, before the costliest move to another.
     pub prompt_view_work: Duration,
-    /// The least time between two rounds of updates for those who are.
+    /// The least time between two rounds of updates for watchers who are paced.
     pub round_gap: Duration,
     /// The rows that a read may take on an actor's thread before it moves to another.
     pub inline_rows: usize,
@@ -207,7 +206,7 @@ impl Default for Tuning {
             write_gap: Duration::from_micros(22),
             node_write_gap: Duration::from_micros(12),
             write_delay: Duration::from_millis(40),
-            prompt_view_work: Duration::from_millis(120),
+            prompt_view_work: Duration::from_millis(500),
             round_gap: Duration::from_millis(40),
             inline_rows: 2000,
             planning_work: 32 << 10,

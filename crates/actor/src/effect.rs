@@ -109,6 +109,8 @@ pub struct Job {
     pub vital_to: Option<WorldId>,
     /// Whether it waits on the archive, which may hang. Other jobs must not queue behind it.
     pub is_remote: bool,
+    /// Whether replies wait for it, so that it must not queue behind other kinds of job.
+    pub is_urgent: bool,
     /// Whose module it compiles. Publishers take turns, and other jobs must not queue behind them.
     pub publisher: Option<Identity>,
     /// For whom it reads. Readers take turns too.
@@ -122,6 +124,7 @@ impl Job {
             name,
             vital_to: None,
             is_remote: false,
+            is_urgent: false,
             publisher: None,
             reader: None,
             work: Box::new(work),
@@ -149,6 +152,20 @@ impl Effect {
         Self::Run(Job {
             vital_to: Some(world),
             ..Job::new(name, || vec![work()])
+        })
+    }
+
+    /// A vital job that is [urgent](Job::is_urgent) too.
+    pub fn urgent_job(
+        world: WorldId,
+        name: &'static str,
+        work: impl FnOnce() -> Effect + Send + 'static,
+    ) -> Self {
+        let job = Job::new(name, || vec![work()]);
+        Self::Run(Job {
+            is_urgent: true,
+            vital_to: Some(world),
+            ..job
         })
     }
 

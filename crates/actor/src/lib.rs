@@ -76,7 +76,8 @@ pub use to_executor::{
     Admit, CatalogVersion, ExecutorEvent, Purpose, State, StateGeneration, ToExecutor,
 };
 pub use to_gateway::{
-    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, Switch, ToGateway, Watching,
+    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, LaneRound, Switch, ToGateway,
+    Watching,
 };
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,

@@ -77,6 +77,11 @@ impl ReadLimiter {
         }
     }
 
+    /// Where the copy keeps its figures.
+    pub fn meter(&self) -> &Arc<CopyMeter> {
+        &self.meter
+    }
+
     /// Lets a read begin, unless the viewer has been reading too much.
     pub fn permit(
         &self,

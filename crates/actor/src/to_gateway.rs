@@ -92,8 +92,8 @@ pub enum ToGateway {
     Switched(Arc<Switch>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
-    /// A paced lane has moved on. Its next round waits for [`RoundWritten`](crate::ToViews::RoundWritten).
-    Round(LaneId, Position, Arc<FeedChanges>),
+    /// A lane has moved on. Its next round waits for [`RoundWritten`](crate::ToViews::RoundWritten).
+    Round(Arc<LaneRound>),
     /// This connection is to take no more changes from its lane, and to release its feeds there.
     LeftLane(Ticket),
     /// A connection's view goes on in another lane.
@@ -186,4 +186,15 @@ pub struct FailedTimersPage {
     pub discarded: u64,
     /// From the oldest on.
     pub timers: Vec<reprise_world::KeptTimer>,
+}
+
+/// What the changes since a lane's last round did to its feeds.
+pub struct LaneRound {
+    pub lane: LaneId,
+    pub position: Position,
+    pub changes: FeedChanges,
+    /// When the first of the changes was handed to the executor.
+    pub waiting_since: Moment,
+    /// Whether there is too little time for sending, so that the lane's watchers are to get fewer updates.
+    pub is_paced: bool,
 }

@@ -96,6 +96,8 @@ pub enum ToViews {
     RoundEnded(LaneId),
     /// A gateway has written out a lane's round, and has time for the next.
     RoundWritten(LaneId, GatewayId),
+    /// A gateway takes longer to pass changes on than the world takes to make them.
+    GatewayFull,
     /// Gives back feeds that a `Watch` opened.
     Release {
         ticket: Ticket,
@@ -124,6 +126,8 @@ pub struct FirstRows {
     pub rows: Vec<Bytes>,
     /// The places, in order, of those whose rows are left out, since the client's hash shows that it has them.
     pub kept: Vec<usize>,
+    /// Whether its queries of events have all those since the position that the client asked to resume from.
+    pub has_events: bool,
 }
 
 /// Why a view's rows were not loaded.

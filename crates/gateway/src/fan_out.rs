@@ -8,7 +8,7 @@ use reprise_query::{FeedChanges, FeedId};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
-use reprise_types::{Answer, ErrorCode, Position, Sequence, WorldId};
+use reprise_types::{Answer, ErrorCode, Moment, Position, Sequence, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
@@ -22,13 +22,8 @@ impl Gateway {
         self.note_delay(world, advance);
         self.note_wait(world);
         self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
-        for slot in self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes) {
-            self.schedule.soon(
-                slot,
-                &mut self.connections[slot].outbox,
-                advance.waiting_since,
-            );
-        }
+        let slots = self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes);
+        self.write_soon(slots, advance.waiting_since);
 
         for notice in &advance.notices {
             let ticket = Ticket(notice.to.ticket);
@@ -37,6 +32,13 @@ impl Gateway {
             {
                 self.on_notice(world, ticket, &notice.body, advance.position);
             }
+        }
+    }
+
+    pub(super) fn write_soon(&mut self, slots: Vec<usize>, waiting_since: Moment) {
+        for slot in slots {
+            self.schedule
+                .soon(slot, &mut self.connections[slot].outbox, waiting_since);
         }
     }
 

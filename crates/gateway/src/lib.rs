@@ -225,9 +225,7 @@ impl Gateway {
             ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
             ToGateway::InvalidateViews => self.on_invalidate_views(world),
             ToGateway::Displaced(lane, feeds) => self.drop_displaced_watchers(world, lane, &feeds),
-            ToGateway::Round(lane, position, changes) => {
-                self.on_round(world, lane, position, &changes)
-            }
+            ToGateway::Round(round) => self.on_round(world, &round),
             ToGateway::LeftLane(ticket) => self.on_left_lane(world, ticket),
             ToGateway::JoinedLane(change) => self.on_joined_lane(world, *change),
             ToGateway::Listed(directory) => self.on_listed(directory),

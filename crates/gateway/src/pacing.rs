@@ -1,13 +1,13 @@
-//! Serving the connections whose views are in a [paced lane](reprise_actor::LaneId).
+//! Serving the connections whose views are followed in a [lane](reprise_actor::LaneId) on another thread.
 //!
 //! Such a view is behind the world, so what its client must not hear before the view shows it is held
-//! back. A round's writes are made a few at a time, after everyone else's. The gateway then rests for as long
-//! as they took before it asks for the next round, so a crowd gets no more than half of its time.
+//! back. Rounds follow each other at once, unless the lane is *paced*. Then a round's writes are made a few at a time,
+//! after everyone else's, and the gateway rests for as long as they took before it asks for the next round. So a crowd
+//! gets no more than half of its time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use reprise_actor::{LaneChange, LaneId, MovedFeed, Ticket, ToViews};
-use reprise_query::FeedChanges;
+use reprise_actor::{LaneChange, LaneId, LaneRound, MovedFeed, Ticket, ToViews};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position, WorldId};
 
@@ -89,20 +89,24 @@ impl Rounds {
 }
 
 impl Gateway {
-    pub(super) fn on_round(
-        &mut self,
-        world: WorldId,
-        lane: LaneId,
-        position: Position,
-        changes: &FeedChanges,
-    ) {
-        self.drop_overrun_watchers(world, lane, changes.overrun());
-        let mut slots = self.share_changes(world, lane, position, changes);
+    pub(super) fn on_round(&mut self, world: WorldId, round: &LaneRound) {
+        let &LaneRound { lane, position, .. } = round;
+        self.drop_overrun_watchers(world, lane, round.changes.overrun());
+        let mut slots = self.share_changes(world, lane, position, &round.changes);
+        if !round.is_paced {
+            self.write_soon(std::mem::take(&mut slots), round.waiting_since);
+        }
 
         let known = self.routes.get(world).lanes.get(lane);
         known.position = position;
         for ticket in std::mem::take(&mut known.holding) {
-            slots.extend(self.release_held(world, ticket));
+            match self.release_held(world, ticket) {
+                Some(slot) if !round.is_paced => self.hurry(slot),
+                slot => slots.extend(slot),
+            }
+        }
+        if !round.is_paced {
+            return self.tell_view_actor(world, ToViews::RoundWritten(lane, self.id));
         }
         let came_at = self.now;
         self.rounds.writing.push_back(Round {

@@ -1,12 +1,14 @@
 //! What a gateway does when passing changes on takes it longer than the world takes to make them.
 //!
 //! Refusing its own players' calls may not help, since the changes come from everyone's. Its mail
-//! would grow for ever, so it closes the connections that are being sent the most.
+//! would grow for ever, so it has those who are sent the most paced. If it falls much further behind all the same, it
+//! closes them.
 
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use reprise_actor::ToViews;
 use reprise_types::probe::reached;
 use reprise_types::{ErrorCode, Moment};
 
@@ -19,7 +21,7 @@ use crate::limits::SHED_DIVISOR;
 #[derive(Default)]
 pub(super) struct Backlog {
     span: Option<RangeInclusive<Moment>>,
-    was_long: bool,
+    last_turn: Duration,
 }
 
 impl Backlog {
@@ -28,23 +30,28 @@ impl Backlog {
         self.span = Some(first..=committed_at);
     }
 
-    /// Ends a turn, and says whether it and the one before were longer than `limit`.
-    fn is_growing(&mut self, limit: Duration) -> bool {
-        let Some(span) = self.span.take() else {
-            return false;
-        };
-        let is_long = span.end().since(*span.start()) > limit;
-        std::mem::replace(&mut self.was_long, is_long) && is_long
+    /// Ends a turn, and returns its length or that of the one before, whichever is less.
+    fn end_turn(&mut self) -> Option<Duration> {
+        let span = self.span.take()?;
+        let length = span.end().since(*span.start());
+        Some(std::mem::replace(&mut self.last_turn, length).min(length))
     }
 }
 
 impl Gateway {
     /// Must come before the turn's writes, while each outbox shows what its connection costs.
     pub(super) fn review_backlogs(&mut self) {
-        let (limit, mut is_swamped) = (timeout(&self.process.config.tuning), false);
+        let (tuning, mut full, mut is_swamped) = (&self.process.config.tuning, Vec::new(), false);
         for world in &self.routes.visited {
             let route = self.routes.by_world.get_mut(world);
-            is_swamped |= route.is_some_and(|it| it.backlog.is_growing(limit));
+            let turn = route
+                .and_then(|it| it.backlog.end_turn())
+                .unwrap_or_default();
+            full.extend((turn > tuning.queue_delay).then_some(*world));
+            is_swamped |= turn > timeout(tuning);
+        }
+        for world in full {
+            self.tell_view_actor(world, ToViews::GatewayFull);
         }
         if is_swamped {
             self.shed();

@@ -191,7 +191,7 @@ fn the_audit_of_a_quiet_world_comes_to_the_last_of_many_feeds() {
 }
 
 #[test]
-fn a_view_that_is_too_costly_to_follow_before_it_is_ready_has_the_same_penalty() {
+fn a_view_that_is_too_costly_to_follow_before_it_is_ready_is_loaded_in_another_lane() {
     for is_resumed in [false, true] {
         let mut rig = Rig::with_tuned_mischief(Tuning {
             inline_rows: 0,
@@ -202,15 +202,14 @@ fn a_view_that_is_too_costly_to_follow_before_it_is_ready_has_the_same_penalty()
         rig.watch("SELECT * FROM note WHERE id = 999", None);
         let from = rig.executor.world().unwrap().position();
 
-        rig.viewer = Identity::guest(7);
+        (rig.viewer, rig.watcher) = (Identity::guest(7), Ticket::new(GatewayId(0), 1, 2));
         rig.ask_to_watch("SELECT * FROM note", 1, is_resumed.then_some(from));
         rig.log([note(200)]);
-        rig.catch_up();
 
-        for (seconds, expected) in [(4, Heard::Throttled), (2, Heard::Watching)] {
-            rig.now.steady = rig.now.steady + Duration::from_secs(seconds);
-            assert_eq!(rig.watch("SELECT * FROM note", None), [expected]);
-        }
+        let heard = rig.catch_up();
+        assert!(heard.contains(&Heard::JoinedLane(LaneId(1), 0)));
+        assert_eq!(rig.ask_for_round(), [Heard::Watching]);
+        assert_eq!(delta::operations(&rig.view[0].1).count(), 2);
     }
 }
 
@@ -263,6 +262,9 @@ struct Rig {
     executed: LogIndex,
     jobs: usize,
     viewer: Identity,
+    /// Of the connection that asks for views.
+    watcher: Ticket,
+    was_paced: bool,
     held: Option<HeldRows>,
     now: Now,
 }
@@ -311,6 +313,8 @@ impl Rig {
             executed: LogIndex(0),
             jobs: 0,
             viewer: Identity::OWNER,
+            watcher: ticket(),
+            was_paced: false,
             held: None,
             now,
         }
@@ -357,7 +361,7 @@ impl Rig {
         let (catalog_version, catalog) = self.catalog.clone().unwrap();
         let plan = |sql: &String| catalog.live(sql, self.viewer).unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
-            ticket: ticket(),
+            ticket: self.watcher,
             catalog_version,
             viewer: self.viewer.into(),
             session: SessionId(1),
@@ -472,6 +476,7 @@ impl Rig {
     fn hear(&mut self, news: ToGateway) {
         match &news {
             ToGateway::Done(_, Done::Watching(Ok(it))) => self.view = it.feeds.to_vec(),
+            ToGateway::Round(it) => self.was_paced = it.is_paced,
             ToGateway::Advanced(it) => self.advance = Some(it.clone()),
             _ => {}
         }
@@ -495,10 +500,14 @@ impl Rig {
             ToGateway::LeftLane(_) => Heard::LeftLane,
             ToGateway::JoinedLane(it) => Heard::JoinedLane(
                 it.lane,
-                delta::operations(&it.feeds.unwrap()[0].operations).count(),
+                it.feeds
+                    .unwrap()
+                    .iter()
+                    .flat_map(|it| delta::operations(&it.operations))
+                    .count(),
             ),
-            ToGateway::Round(.., changes) => Heard::Round(
-                changes
+            ToGateway::Round(it) => Heard::Round(
+                it.changes
                     .iter()
                     .flat_map(|it| delta::operations(it.1))
                     .count(),

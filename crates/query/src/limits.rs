@@ -127,18 +127,10 @@ pub(crate) const MAX_KINSHIP_BYTES: usize = 2 << 10;
 /// Updates that one batch may yield, counting one for each feed that gets it. One row's may pass this, so
 /// it is short of the power of two at which their list would double...
 pub const MAX_BATCH_UPDATES: usize = 16_000_000;
-/// ...and that a second may, while changes wait too long to be followed.
-pub const MAX_UPDATES_WHEN_BEHIND: usize = 8 << 20;
-/// While they wait, each change may on average reach this many queries of one player or address...
-pub(crate) const MODEST_REACH: usize = 1024;
-/// ...or this many for each of its connections...
-pub(crate) const MODEST_REACH_PER_CONNECTION: usize = 16;
-/// ...or a second's changes this many between them.
-pub const LEAST_GREEDY_UPDATES: usize = 256 << 10;
-/// A machine that stalls is no one's fault, so a connection may have this many instead...
-pub(crate) const PASSING_REACH_PER_CONNECTION: usize = 256;
-/// ...until changes have also waited in each of this many seconds before. One stall may fall in two.
-pub(crate) const LASTING_LATE_SECONDS: usize = 2;
+/// ...and that one may on a thread that replies wait for.
+pub const MAX_PROMPT_BATCH_UPDATES: usize = 1 << 20;
+/// Feeds that have a thread to themselves may do this many times the idle work, and read as many times the rows.
+pub(crate) const OWN_THREAD_WORK_FACTOR: usize = 64;
 /// Finding an update counts as one more for each this many comparisons.
 pub(crate) const COMPARISONS_PER_UPDATE: usize = 8;
 /// When a budget runs out, the costliest are given up on until that saves one part in this many...
@@ -203,6 +195,9 @@ pub(crate) const AUDIT_BYTES_PER_WORK: usize = 32;
 /// About how many nanoseconds it takes to find an update, to make a comparison that leads to none...
 pub(crate) const UPDATE_NS: usize = 30;
 pub(crate) const COMPARISON_NS: usize = 3;
+/// ...to read a row through an index, to bind a derived feed afresh...
+pub(crate) const ROW_NS: usize = 200;
+pub(crate) const REBINDING_NS: usize = 10_000;
 /// ...and to copy a feed's operations to one watcher, which counts for less since several gateways share it...
 pub(crate) const COPY_NS: usize = 5;
 /// ...beside the time for their bytes.

@@ -148,11 +148,12 @@ fn start_threads(
             cores.clone(),
         ),
         views: Views::new(
-            node.view_actors,
+            node.view_actors.timed_by(reprise_os::clock::thread_time),
             shared_pool("views", threads(limits::VIEW_THREADS))?,
             cores.clone(),
         ),
         jobs: Jobs::new(job_pool.clone(), job_width),
+        urgent_jobs: jobs("lanes", job_width)?,
         readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
         token_reads: Jobs::new(job_pool, job_width),
         remote_jobs: match settings.config.archiving {

@@ -56,7 +56,7 @@ impl Following {
         effects.extend(place.gateways().map(|gateway| place.tell(gateway, news())));
         Self {
             watches: Watches::new(place.clone(), LaneId::PROMPT, position, seed),
-            lanes: Lanes::new(place.clone(), seed),
+            lanes: Lanes::new(place.clone(), published.read_limiter.meter().clone(), seed),
             queued: None,
             queued_changes: Vec::new(),
             queued_bytes: 0,
@@ -135,7 +135,7 @@ impl Following {
         let Some(mut ran) = self.queued.take() else {
             return;
         };
-        let logs = std::mem::take(&mut self.queued_changes);
+        let (logs, from) = (std::mem::take(&mut self.queued_changes), self.position);
         (self.position, self.queued_bytes) = (ran.position, 0);
         self.feed_audit
             .before_changes(self.watches.feeds(), &self.place.audits, now);
@@ -147,15 +147,14 @@ impl Following {
                 verdict,
             )));
         });
-        let waited = now.since(ran.waiting_since);
-        let changes = tables.map(|tables| self.watches.advance(tables, &logs, waited));
+        let changes = tables.map(|tables| self.watches.advance(tables, &logs));
         let advance = Advance {
             position: ran.position,
             waiting_since: ran.waiting_since,
             changes: changes.unwrap_or_default(),
             notices: std::mem::take(&mut ran.notices),
         };
-        self.hand_out(advance, now, effects);
+        self.hand_out(from, advance, now, effects);
 
         self.lanes
             .on_changes(&logs, ran.waiting_since, &mut self.watches, now);
@@ -171,9 +170,17 @@ impl Following {
         }
     }
 
-    fn hand_out(&mut self, advance: Advance, now: Moment, effects: &mut Vec<Effect>) {
-        for viewer in self.watches.overrun_newcomers(&advance.changes) {
-            effects.extend(self.read_limiter.penalise(viewer, now));
+    /// Those whom it was too costly to take `from` the last position to this one leave first, to be taken there by another lane.
+    fn hand_out(
+        &mut self,
+        from: Position,
+        advance: Advance,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) {
+        if !advance.changes.overrun().is_empty() {
+            let views = self.watches.evict(advance.changes.overrun(), effects);
+            self.lanes.take_evicted(views, from, now, effects);
         }
         (self.place).hand_out(advance, |it| self.watches.is_watched_by(it), effects);
     }
@@ -239,6 +246,7 @@ impl Following {
             }
             ToViews::RoundEnded(lane) => return self.lanes.on_round_ended(lane, effects),
             ToViews::RoundWritten(lane, gateway) => return self.lanes.on_written(lane, gateway),
+            ToViews::GatewayFull => return self.lanes.on_gateway_full(now),
             ToViews::Watch(watch) if watch.catalog_version == self.catalog_version => {
                 if let Some(watch) = self.laps.admit(watch) {
                     self.on_watch(watch, now, effects);
@@ -283,7 +291,7 @@ impl Following {
                 changes,
                 notices: Default::default(),
             };
-            self.hand_out(advance, now, effects);
+            self.hand_out(self.position, advance, now, effects);
         }
     }
 
@@ -321,7 +329,7 @@ impl Following {
         self.watches.tell_of_displaced(effects);
     }
 
-    /// Whether the executor's next news must wait for the paced lanes. A new schema is for all of a
+    /// Whether the executor's next news must wait for the other lanes. A new schema is for all of a
     /// gateway's views at once, so each must first have had all the changes before it.
     pub(super) fn must_defer(&self, news: &FromExecutor) -> bool {
         match news {
@@ -347,19 +355,18 @@ impl Following {
         self.lanes.poll(prompt, is_draining, now, effects);
     }
 
-    /// Hands a step of a paced connection's change of view to its lane, and gives back any other.
+    /// Hands a step of a change of view to its connection's lane, or gives it back if that is the prompt one.
     fn divert(&mut self, request: ToViews) -> Option<ToViews> {
         let (ToViews::Watch(Watch { ticket, .. }) | ToViews::Loaded { ticket, .. }) = request
         else {
             return Some(request);
         };
-        match (self.lanes.requests_of(ticket), request) {
-            // A paced lane keeps no history.
-            (Some(requests), ToViews::Watch(watch)) => requests.push(Request::Watch(Watch {
-                resume_from: None,
-                held: watch.held.filter(|_| watch.resume_from.is_none()),
-                ..watch
-            })),
+        let requests = self.lanes.requests_of(ticket);
+        match (
+            requests.filter(|_| !self.watches.is_interrupted(ticket)),
+            request,
+        ) {
+            (Some(requests), ToViews::Watch(watch)) => requests.push(Request::Watch(watch)),
             (Some(requests), ToViews::Loaded { rows, .. }) => {
                 requests.push(Request::Loaded(ticket, rows))
             }

@@ -22,11 +22,14 @@ mod watches;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, LaneChange, Now,
-    Process, StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
+    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, LaneChange,
+    LaneId, Now, Process, StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId,
+    ViewEvent,
 };
+use reprise_query::{Feeds, WorkLimits};
 use reprise_types::{Moment, WorldId};
 
 use self::audit::AuditAllowance;
@@ -39,8 +42,12 @@ pub struct ViewActors {
     process: Arc<Process>,
     rooms: FeedPools,
     audits: AuditAllowance,
+    thread_clock: Option<ThreadClock>,
     seed: u64,
 }
+
+/// Reads the processor time that the calling thread has had.
+pub type ThreadClock = fn() -> Duration;
 
 /// Serves the views of one world to some of a node's gateways.
 pub struct ViewActor {
@@ -53,7 +60,7 @@ pub struct ViewActor {
     has_ended: bool,
     /// `None` until that state has a module.
     following: Option<Box<Following>>,
-    /// News that waits for the paced lanes. The executor's pings wait with it, which bounds it.
+    /// News that waits for the other lanes. The executor's pings wait with it, which bounds it.
     deferred: VecDeque<FromExecutor>,
 }
 
@@ -65,6 +72,7 @@ struct Place {
     process: Arc<Process>,
     rooms: FeedPools,
     audits: AuditAllowance,
+    thread_clock: Option<ThreadClock>,
 }
 
 impl ViewActors {
@@ -75,7 +83,16 @@ impl ViewActors {
             process,
             rooms,
             audits: AuditAllowance::default(),
+            thread_clock: None,
             seed,
+        }
+    }
+
+    /// Has load measured. Without a clock it is only estimated, which gives the same result on every run.
+    pub fn timed_by(self, clock: ThreadClock) -> Self {
+        Self {
+            thread_clock: Some(clock),
+            ..self
         }
     }
 
@@ -94,6 +111,7 @@ impl ViewActors {
                 process,
                 rooms,
                 audits: self.audits.clone(),
+                thread_clock: self.thread_clock,
             },
             seed: self.seed,
             generation: StateGeneration::default(),
@@ -232,6 +250,15 @@ impl ViewActor {
 }
 
 impl Place {
+    fn new_feeds(&self, lane: LaneId, seed: u64) -> Feeds {
+        let limits = match lane {
+            LaneId::PROMPT => WorkLimits::PROMPT,
+            _ => WorkLimits::OWN_THREAD,
+        };
+        let feeds = Feeds::new(seed, self.process.config.tuning.advance_bytes);
+        feeds.with_memory(self.rooms.clone()).with_limits(limits)
+    }
+
     fn gateways(&self) -> impl Iterator<Item = GatewayId> {
         let config = &self.process.config;
         (config.gateway_ids()).filter(|&gateway| config.view_actor_of(gateway) == self.id)

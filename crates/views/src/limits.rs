@@ -18,8 +18,6 @@ pub(crate) const MODEST_FEED_ROOM_DIVISOR: u64 = 16;
 /// One share may hold one part in this many of what is free in the reserve.
 pub(crate) const RESERVE_SHARE_DIVISOR: usize = 128;
 
-/// Live queries are judged by the work that they have caused for nothing in at most this long.
-pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
 /// The changes of view that are taken before other mail is read, in rows' worth of work...
 pub(crate) const LAP_ROWS: usize = 8000;
 /// ...where none counts as less than this, since it has rows to read too.
@@ -70,23 +68,23 @@ pub(crate) const FEED_AUDIT_WORLDS: isize = 2;
 
 /// What watchers cost is added up over this long before any is moved to another lane.
 pub(crate) const LOAD_WINDOW: Duration = Duration::from_millis(100);
-/// Watchers are taken to be why changes are late if each change costs more than this for them.
-pub(crate) const COSTLY_CHANGE_NS: usize = 2000;
-/// The paced lanes of one view actor, each of which may keep a job's thread busy.
-pub(crate) const MAX_PACED_LANES: u8 = 6;
-/// One divides when its matching comes to this many of `Tuning::prompt_view_work`.
-pub(crate) const LANE_BUDGETS: usize = 2;
+/// Some work for each change is the same however few watch, so dividing it gains nothing. A thread's budget
+/// therefore grows in proportion to the changes beyond this many a second.
+pub(crate) const BUDGETED_CHANGES_PER_S: usize = 100_000;
+/// The lanes of one view actor beside its own, each of which may keep a thread busy.
+pub(crate) const MAX_LANES: u8 = 6;
+/// A watcher who was too costly for one batch stays out of the prompt lane for this long, and lanes are paced
+/// for as long after a gateway was full.
+pub(crate) const LEAST_STAY: Duration = Duration::from_secs(5);
 /// Watchers return to the prompt lane until it uses one part in this many of its budget...
 pub(crate) const RETURN_DIVISOR: usize = 3;
-/// ...and only this many at once, since each costs more there than in a paced lane...
+/// ...and only this many at once, since each may cost more there...
 pub(crate) const MAX_RETURNS_PER_WINDOW: usize = 16;
 /// ...from a lane that is no more than this many changes behind.
 pub(crate) const MAX_RETURN_CHANGES: usize = 24_000;
-/// A view in a paced lane may read this many times `Tuning::inline_rows` before it needs a job of its own.
+/// A view in another lane may read this many times `Tuning::inline_rows` before it needs a job of its own.
 pub(crate) const LANE_ROWS_FACTOR: usize = 16;
 /// The changes that may wait for a lane's next round, before the world waits too.
 pub(crate) const MAX_LANE_BACKLOG_BYTES: usize = 64 << 20;
 /// The changes that have queued for the prompt lane are followed together, up to this many bytes.
 pub(crate) const MAX_MERGED_BYTES: usize = 128 << 10;
-/// Watchers are closed for their updates only once changes have waited this many of `Tuning::peer_timeout`.
-pub(crate) const HOPELESS_TIMEOUTS: u32 = 20;

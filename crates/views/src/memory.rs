@@ -1,5 +1,7 @@
 //! The memory that all of a node's live queries share, whatever their worlds.
 
+use std::sync::Arc;
+
 use reprise_actor::limits::{SHARE_DIVISOR, reading_pool};
 use reprise_limits::MemoryPool;
 use reprise_query::{Lease, Memory, Watcher};
@@ -39,7 +41,7 @@ impl Memory for FeedPools {
     fn take(&self, watcher: Watcher, bytes: usize, is_modest: bool) -> Option<Lease> {
         let take_from = |pool: &MemoryPool| {
             let mut permit = pool.open(watcher.principal);
-            (permit.try_resize(bytes)).then(|| Box::new(permit) as Lease)
+            (permit.try_resize(bytes)).then(|| Arc::new(permit) as Lease)
         };
         let pools = [
             Some(&self.common),

@@ -120,8 +120,17 @@ impl Resumes {
         }
     }
 
-    pub(super) fn running(&self) -> impl Iterator<Item = &Resume> {
-        self.running.values()
+    pub(super) fn take_waiting(&mut self, ticket: Ticket) -> Option<Watch> {
+        let place = self.waiting.iter().position(|it| it.1.ticket == ticket)?;
+        self.waiting.remove(place).map(|(_, watch, _)| watch)
+    }
+
+    pub(super) fn take_running(&mut self, ticket: Ticket) -> Option<Resume> {
+        let resume = self.running.remove(&ticket);
+        if self.running.is_empty() {
+            (self.backlog, self.backlog_bytes) = Default::default();
+        }
+        resume
     }
 
     pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
@@ -135,14 +144,11 @@ impl Resumes {
 
     /// Brings what a job found up to the present.
     pub(super) fn end(&mut self, ticket: Ticket, missed: Missed) -> (Resume, Missed) {
-        let resume = self.running.remove(&ticket).expect("each has one job");
+        let feeds = &self.running[&ticket].feeds;
         let join =
             |(early, feed): (Bytes, _)| Some([&early[..], self.backlog.get(feed)?].concat().into());
-        let missed = missed.and_then(|it| it.into_iter().zip(&resume.feeds).map(join).collect());
-        if self.running.is_empty() {
-            (self.backlog, self.backlog_bytes) = Default::default();
-        }
-        (resume, missed)
+        let missed = missed.and_then(|it| it.into_iter().zip(feeds).map(join).collect());
+        (self.take_running(ticket).expect("each has one job"), missed)
     }
 }
 

@@ -4,6 +4,7 @@
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
 mod adoption;
+mod eviction;
 mod loading;
 mod slices;
 
@@ -12,17 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, FirstRows, GatewayId, LaneId, Missed, Permit, ReadLimiter, Reader, Tallied,
-    Ticket, ToGateway, ToViews, Unloaded, Watch, Watching, is_too_costly,
+    Done, Effect, FirstRows, GatewayId, LaneId, Missed, Permit, Purpose, ReadLimiter, Reader,
+    Tallied, Ticket, ToGateway, ToViews, Unloaded, Watch, Watching,
 };
 use reprise_query::{
-    Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
+    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
 };
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId};
 
-use self::loading::{Loading, join, load};
+use self::loading::{Load, Loading, join};
 use self::slices::{Slices, watcher_of};
 use super::Place;
 use super::laps::{is_slow_to_plan, opening_cost, weight};
@@ -30,9 +31,8 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HOPELESS_TIMEOUTS,
-    IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
-    MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD, ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, LAP_ROWS, LEAST_HISTORY_BYTES,
+    LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RESUMES_PER_LOAD, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -46,13 +46,15 @@ pub(super) struct Watches {
     cost: Tallied,
     /// Where the world stood each time that the history was aged, the oldest first.
     ageing: VecDeque<(Position, Moment)>,
-    /// When the feeds are next forgiven the work that they have caused for nothing.
-    forgive_at: Moment,
+    /// The processor time that its watchers have taken since costs were last cleared.
+    busy: Duration,
     /// How many feeds each gateway holds.
     held: Vec<usize>,
     unindexed: Unindexed,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
+    /// Changes of view that begin again in another lane, once their jobs here have ended.
+    interrupted: BTreeMap<Ticket, Watch>,
     slices: Slices,
     /// A view from this position or before may have come from a copy that was wrong.
     doubted: Option<Position>,
@@ -64,15 +66,16 @@ impl Watches {
     pub(super) fn new(place: Place, lane: LaneId, position: Position, seed: u64) -> Self {
         let config = &place.process.config;
         let mut watches = Self {
-            feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.rooms.clone()),
+            feeds: place.new_feeds(lane, seed),
             history: History::new(History::with_spare_room(MAX_HISTORY_BYTES)),
             cost: place.process.changes.open(),
             ageing: VecDeque::new(),
-            forgive_at: Moment(0),
+            busy: Duration::ZERO,
             held: vec![0; config.gateways.into()],
             unindexed: Unindexed::default(),
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
+            interrupted: BTreeMap::new(),
             slices: Slices::default(),
             doubted: None,
             switched_at: Position(0),
@@ -93,6 +96,7 @@ impl Watches {
             self.release(watch.ticket, &feeds);
         }
         self.stop_opening();
+        self.interrupted.clear();
         self.switched_at = position;
         self.history.clear();
         self.history.record(position, position, &[], []);
@@ -141,33 +145,38 @@ impl Watches {
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
             self.cost.set((bytes + beside) as u64);
         }
-        self.forgive(now);
     }
 
-    pub(super) fn clear_costs(&mut self) {
-        self.feeds.clear_costs();
-    }
-
-    pub(super) fn forgive(&mut self, now: Moment) {
-        if now >= self.forgive_at {
-            self.feeds.forgive();
-            self.forgive_at = now + IDLE_WORK_WINDOW;
+    /// What its watchers have cost since that was last cleared. Matching is measured, if there is a clock.
+    pub(super) fn cost(&self) -> Cost {
+        let nominal = self.feeds.cost();
+        let measured = self
+            .place
+            .thread_clock
+            .map(|_| self.busy.as_nanos() as usize);
+        Cost {
+            matching: measured.unwrap_or(nominal.matching),
+            ..nominal
         }
     }
 
-    pub(super) fn advance(
-        &mut self,
-        tables: &Tables,
-        changes: &[Arc<ChangeLog>],
-        waited: Duration,
-    ) -> FeedChanges {
+    /// Returns the time that was measured.
+    pub(super) fn clear_costs(&mut self) -> Duration {
+        self.feeds.clear_costs();
+        std::mem::take(&mut self.busy)
+    }
+
+    fn timed<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let clock = self.place.thread_clock.unwrap_or(Duration::default);
+        let (began_at, result) = (clock(), work(self));
+        self.busy += clock().saturating_sub(began_at);
+        result
+    }
+
+    pub(super) fn advance(&mut self, tables: &Tables, changes: &[Arc<ChangeLog>]) -> FeedChanges {
         #[cfg(debug_assertions)]
         super::audit::sabotage(&mut self.feeds);
-        let timeout = self.place.process.config.tuning.peer_timeout;
-        self.feeds.set_behind(waited > timeout * HOPELESS_TIMEOUTS);
-        let changes = self
-            .feeds
-            .advance_by(tables, changes.iter().map(Arc::as_ref));
+        let changes = self.timed(|it| it.feeds.advance_by(tables, changes.iter().map(Arc::as_ref)));
         self.keep(changes)
     }
 
@@ -201,11 +210,13 @@ impl Watches {
             return BTreeSet::new();
         }
         let overrun = BTreeSet::from_iter(changes.overrun());
-        let loading = self.loading.values().map(|it| (it.viewer, &it.feeds));
-        let resuming = (self.resumes.running()).map(|it| (it.watch.viewer.identity(), &it.feeds));
+        let loading = self
+            .loading
+            .values()
+            .map(|it| (it.watch.viewer.identity(), &it.feeds));
         let early = self.slices.early.values();
         let early = early.filter(|it| it.first_of_many_lost(&self.feeds).is_some());
-        (loading.chain(resuming))
+        loading
             .filter(|(_, feeds)| feeds.iter().any(|it| overrun.contains(it)))
             .map(|(viewer, _)| viewer)
             .chain(early.map(|it| it.viewer))
@@ -224,7 +235,9 @@ impl Watches {
         let tuning = &self.place.process.config.tuning;
         let permit = read_limiter.permit(watch.viewer, watch.purpose, tuning, now, effects);
         match permit.map(|it| it.sent_to(watch.recipient.clone())) {
-            Ok(permit) => self.watch(watch, permit, reader),
+            // A first view is loaded once, so moving its watcher afterwards would save nothing.
+            Ok(permit) if watch.purpose == Purpose::FirstView => self.watch(watch, permit, reader),
+            Ok(permit) => self.timed(|it| it.watch(watch, permit, reader)),
             Err(error) => Some(watch.ticket.done(reader.world, Done::Watching(Err(error)))),
         }
     }
@@ -245,7 +258,9 @@ impl Watches {
 
     fn begin(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Option<Effect> {
         match watch.resume_from {
-            Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
+            Some(from) if self.lane == LaneId::PROMPT && self.resumes.has_room() => {
+                self.resumes.add(from, watch, permit)
+            }
             _ => return Some(self.load(watch, permit, reader)),
         }
         None
@@ -283,6 +298,9 @@ impl Watches {
         missed: Missed,
         reader: &Reader<'_>,
     ) -> Effect {
+        if let Some(again) = self.begin_again(ticket) {
+            return again;
+        }
         let (
             Resume {
                 watch,
@@ -318,30 +336,17 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Effect {
         let restoring = Restoring::of(&watch);
-        let loading = self.begin_loading(&watch, feeds, &permit, reader);
-        // A view that is being restored is not carried across an upgrade, so its rows have the old shape.
-        let has_this_schema = watch.resume_from.is_none_or(|it| it >= self.switched_at);
-        let held = watch.held.filter(|_| has_this_schema);
-        let (ticket, queries) = (watch.ticket, watch.queries);
+        let (ticket, load) = (watch.ticket, self.plan_load(&watch));
+        let loading = Loading::new(watch, feeds, load.past.is_some());
 
-        let inline = || {
-            load(
-                &queries,
-                held.as_ref(),
-                reader.tables,
-                reader.inline.clone(),
-                &permit,
-            )
-        };
-        if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
-            && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
-        {
+        let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
+        if let Some(rows) = (!is_slow_to_plan(&load.queries)).then(inline).flatten() {
             let rows = rows.map_err(|it| restoring.refusal(it));
             return self.finish(ticket, loading, rows, reader);
         }
         let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
         let job = reader.elsewhere(permit, move |tables, budget, permit| {
-            let rows = load(&queries, held.as_ref(), tables, budget, permit);
+            let rows = load.run(tables, budget, permit);
             place.tell_self(ToViews::Loaded {
                 ticket,
                 catalog_version,
@@ -361,56 +366,22 @@ impl Watches {
         }
     }
 
-    fn begin_loading(
-        &mut self,
-        watch: &Watch,
-        feeds: Vec<FeedId>,
-        permit: &Permit,
-        reader: &Reader<'_>,
-    ) -> Loading {
-        let missed = self.missed_events(watch, permit, reader);
-        let events_from = watch.resume_from.filter(|_| missed.is_some());
-        let starts_late = |it: &LiveQuery| {
-            it.is_on_events() && events_from.is_none() && !planted("load-leaks-events")
-        };
-        let mut missed = missed.into_iter().flatten().map(Vec::from);
-        let backlog = |it: &LiveQuery| {
-            it.is_on_events()
-                .then(|| missed.next())
-                .flatten()
-                .unwrap_or_default()
-        };
-        Loading {
-            viewer: watch.viewer.identity(),
-            feeds,
-            start_late: watch.queries.iter().map(starts_late).collect(),
-            backlog: Some(watch.queries.iter().map(backlog).collect()),
-            events_from,
-        }
-    }
-
     /// Rows can be read again and events cannot, so a view that is not resumed whole may still have those.
-    /// They are by query of events. Only a client that vouches for its rows can be told of this.
-    fn missed_events(
-        &mut self,
-        watch: &Watch,
-        permit: &Permit,
-        reader: &Reader<'_>,
-    ) -> Option<Vec<Bytes>> {
+    /// Only a client that vouches for its rows can be told of this.
+    fn plan_load(&mut self, watch: &Watch) -> Load {
+        // A view that is being restored is not carried across an upgrade, so its rows have the old shape.
+        let has_this_schema = watch.resume_from.is_none_or(|it| it >= self.switched_at);
+        let held = watch.held.clone().filter(|_| has_this_schema);
+        let mut load = Load {
+            queries: watch.queries.clone(),
+            held,
+            past: None,
+        };
         let from = watch
             .resume_from
-            .filter(|_| watch.held.is_some() && watch.resume_from > self.doubted)?;
-        let queries = Vec::from_iter(watch.queries.iter().filter(|it| it.is_on_events()).cloned());
-        let past = self
-            .history
-            .since_for(from, &queries)
-            .filter(|_| !is_slow_to_plan(&queries))?;
-        let rows = reader.inline.rows * RESUME_ROWS_FACTOR;
-        let budget = Budget {
-            rows,
-            ..reader.inline.clone()
-        };
-        permit.spend(budget, |left| past.resume(reader.tables, &queries, left))
+            .filter(|&it| load.held.is_some() && Some(it) > self.doubted);
+        load.past = from.and_then(|it| self.history.since_for(it, &load.on_events()));
+        load
     }
 
     pub(super) fn on_loaded(
@@ -419,7 +390,9 @@ impl Watches {
         rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let loading = self.loading.remove(&ticket)?;
+        let Some(loading) = self.loading.remove(&ticket) else {
+            return self.begin_again(ticket);
+        };
         Some(self.finish(ticket, loading, rows, reader))
     }
 
@@ -484,12 +457,27 @@ impl Watches {
             .backlog
             .ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY));
         let done = match rows.and_then(|rows| Ok((rows, backlog?))) {
-            Ok((FirstRows { rows, kept }, backlog)) => Done::Watching(Ok(Watching {
-                resumed: false,
-                kept,
-                has_every_event: loading.events_from > self.doubted,
-                ..self.watching(loading.feeds, join(rows, backlog), reader)
-            })),
+            Ok((
+                FirstRows {
+                    rows,
+                    kept,
+                    has_events,
+                },
+                mut backlog,
+            )) => {
+                // Events that are not resumed start at the swap.
+                let feeds = backlog.iter_mut().zip(loading.watch.queries.iter());
+                let is_lost = loading.is_resuming_events && !has_events;
+                feeds
+                    .filter(|it| is_lost && it.1.is_on_events())
+                    .for_each(|it| it.0.clear());
+                Done::Watching(Ok(Watching {
+                    resumed: false,
+                    kept,
+                    has_every_event: has_events && loading.watch.resume_from > self.doubted,
+                    ..self.watching(loading.feeds, join(rows, backlog), reader)
+                }))
+            }
             Err(refusal) => {
                 self.release(ticket, &loading.feeds);
                 refused(refusal)

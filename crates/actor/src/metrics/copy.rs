@@ -79,6 +79,8 @@ const MEMORY: Family = Family(
 /// Each part has its own lock, so that no actor ever waits for another.
 #[derive(Default)]
 pub struct CopyMeter {
+    /// The figures of its view actors.
+    pub lanes: super::LaneMeter,
     status: Mutex<Option<Status>>,
     headway: Mutex<Headway>,
     memory: Mutex<MemoryUse>,
@@ -238,6 +240,7 @@ impl CopyMeter {
         page.add(DISCARDED_TIMERS, labels, discarded);
         super::outside::write(&self.outside(), world, page);
 
+        self.lanes.write(world, page);
         page.add_micros(BUSY, labels, self.busy_us.get());
         let work = lock(&self.work).clone();
         work.write(world, page, now);

@@ -4,6 +4,7 @@
 //! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.
 
 mod copy;
+mod lanes;
 mod outside;
 mod whereabouts;
 
@@ -16,6 +17,7 @@ use reprise_metrics::{Count, Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
 pub use self::copy::{CopyMeter, Headway, MemoryUse};
+pub use self::lanes::{LaneMeter, LaneUse};
 use crate::{Config, DirectorySnapshot, unknown_world};
 use reprise_auth::{Bearer, Need};
 

@@ -160,6 +160,10 @@ struct Node {
     /// Keep no mark, so that the node checks with both peers after every start
     #[arg(long, conflicts_with = "mark_dir")]
     no_mark: bool,
+    /// The microseconds in each second that live queries may take on one thread before they are divided. It is for
+    /// tests, in which a few players are to be divided and paced as thousands would be
+    #[arg(long, value_name = "US", env = "REPRISE_VIEW_WORK_US", hide = true)]
+    view_work_us: Option<u32>,
     /// Take a snapshot when the log since the last would take about this long to replay
     /// [default: 10000]
     #[arg(long, value_name = "MS", env = "REPRISE_SNAPSHOT_REPLAY_MS")]
@@ -358,6 +362,9 @@ impl Node {
         Tuning {
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
+            prompt_view_work: (self.view_work_us).map_or(usual.prompt_view_work, |it| {
+                Duration::from_micros(it.into())
+            }),
             snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
             snapshot_scrub: (self.snapshot_scrub_ms)
                 .map_or(usual.snapshot_scrub, Duration::from_millis),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_actor::{GatewayId, LaneId, ToViews, Tuning, ViewEvent};
+use reprise_actor::{GatewayId, LaneId, Ticket, ToViews, Tuning, ViewEvent};
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::protocol::{HeldRows, RowsHash};
 
@@ -23,8 +23,24 @@ impl Rig {
         self.catch_up()
     }
 
-    fn ask_for_round(&mut self) -> Vec<Heard> {
+    pub(super) fn ask_for_round(&mut self) -> Vec<Heard> {
         self.tell_views(ToViews::RoundWritten(LANE, GatewayId(0)))
+    }
+
+    /// Has another connection open a view that tries 100,000 comparisons on each long note, and is sent every note once.
+    fn watch_wastefully(&mut self, slot: usize) {
+        self.watcher = Ticket::new(GatewayId(0), slot, 1);
+        let idle = |it| {
+            format!(
+                "SELECT * FROM note WHERE id < {} AND text LIKE '%y_{slot}'",
+                9000 + it
+            )
+        };
+        let view = (0..400)
+            .map(idle)
+            .chain([format!("SELECT * FROM note WHERE id < 900{slot}")]);
+        self.ask_for_view(&Vec::from_iter(view), None);
+        assert_eq!(self.catch_up().last(), Some(&Heard::Watching));
     }
 
     /// Its one watcher has been paced for the long notes that it is sent.
@@ -83,6 +99,61 @@ fn a_watcher_who_has_become_cheap_returns_with_the_changes_that_its_lane_had_yet
         [Heard::LeftLane, Heard::JoinedLane(LaneId::PROMPT, 2)]
     );
     assert!(matches!(rig.write(1)[..], [Heard::ChangesAndReply(_)]));
+}
+
+#[test]
+fn a_watcher_who_is_too_costly_for_one_batch_gets_that_batch_from_another_lane() {
+    let mut rig = Rig::with_mischief();
+    for slot in 1..=4 {
+        rig.watch_wastefully(slot);
+        rig.log(vec![note(1000); 25]);
+
+        let mut heard = rig.catch_up();
+        assert!(matches!(
+            heard[..2],
+            [Heard::LeftLane, Heard::Reply(_) | Heard::ChangesAndReply(_)]
+        ));
+        if slot <= 3 {
+            assert_eq!(
+                heard[2..],
+                [Heard::JoinedLane(LaneId(slot as u8), 0), Heard::Round(25)]
+            );
+            rig.log([note(1)]);
+            rig.catch_up();
+        } else {
+            // The last joins a lane that has yet to send a note which this watcher has had.
+            heard = rig.tell_views(ToViews::RoundWritten(LaneId(3), GatewayId(0)));
+            assert_eq!(heard, [Heard::Round(26), Heard::JoinedLane(LaneId(3), 25)]);
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_full_has_its_watchers_paced_however_cheap_they_seem() {
+    let mut rig = Rig::with_mischief();
+    rig.watch("SELECT * FROM note", None);
+    rig.tell_views(ToViews::GatewayFull);
+
+    assert!(rig.write(1).contains(&Heard::LeftLane));
+    assert!(rig.write(1).contains(&Heard::Round(1)) && rig.was_paced);
+}
+
+#[test]
+fn a_view_that_is_restored_in_another_lane_misses_no_event() {
+    let mut rig = Rig::paced();
+    let from = rig.executor.world().unwrap().position();
+    rig.log([shout()]);
+    rig.held = Some(HeldRows {
+        seed: 9,
+        hashes: vec![hash(&[])],
+    });
+    rig.watch("SELECT * FROM shout", Some(from));
+
+    assert!(
+        rig.ask_for_round()
+            .contains(&Heard::KeptWithEvents(vec![0]))
+    );
+    assert_eq!(delta::operations(&rig.view[0].1).count(), 1);
 }
 
 #[test]

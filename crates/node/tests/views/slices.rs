@@ -137,20 +137,23 @@ fn spoil(places: std::ops::Range<usize>) -> (Option<Heard>, bool) {
     let view = (0..1000).map(|it| format!("SELECT * FROM note WHERE {}", sql(it)));
     rig.ask_for_view(&Vec::from_iter(view), None);
 
-    let answer = rig.catch_up().pop();
-    let may_read = rig.watch("SELECT * FROM note WHERE id = 0", None) == [Heard::Watching];
-    (answer, may_read)
+    let mut heard = rig.catch_up();
+    assert_eq!(
+        rig.watch("SELECT * FROM note WHERE id = 0", None),
+        [Heard::Watching]
+    );
+    (heard.pop(), heard.contains(&Heard::LeftLane))
 }
 
 #[test]
 fn a_query_that_the_rows_spoil_is_named_as_in_a_small_view() {
-    assert_eq!(spoil(7..8), (Some(Heard::Spoilt(7)), true));
+    assert_eq!(spoil(7..8).0, Some(Heard::Spoilt(7)));
 }
 
-/// Only beginning them shows that they are too costly, so the penalty says that they were begun.
+/// Only beginning them shows that they are too costly, so the change of lane says that they were begun.
 #[test]
 fn in_a_quiet_world_its_subqueries_are_not_all_left_for_the_next_change_to_begin() {
-    assert_eq!(spoil(7..600), (Some(Heard::Spoilt(7)), false));
+    assert_eq!(spoil(7..600), (Some(Heard::Spoilt(7)), true));
 }
 
 /// Part of what is left of N30.
@@ -198,7 +201,7 @@ fn a_resume_that_waits_for_its_round_leaves_nothing_behind() {
 }
 
 #[test]
-fn one_that_is_too_costly_to_follow_while_it_is_opened_is_refused_with_the_penalty() {
+fn one_that_is_too_costly_to_follow_while_it_is_opened_is_opened_in_another_lane() {
     let mut rig = Rig::with_tuned_mischief(Tuning {
         advance_bytes: 100,
         ..Tuning::default()
@@ -209,8 +212,8 @@ fn one_that_is_too_costly_to_follow_while_it_is_opened_is_refused_with_the_penal
     (0..4).for_each(|_| _ = rig.take_turn());
     rig.log([note(200)]);
 
-    assert_eq!(rig.catch_up().last(), Some(&Heard::Spoilt(0)));
-    assert_eq!(rig.watch("SELECT * FROM note", None), [Heard::Throttled]);
+    assert!(rig.catch_up().contains(&Heard::LeftLane));
+    assert_eq!(rig.ask_for_round(), [Heard::Watching]);
     assert_eq!(rig.followed(), []);
 }
 

@@ -41,7 +41,6 @@ impl Feeds {
         let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
         let events = || (steps.iter()).filter_map(|it| Some((it.table, it.as_event()?)));
         (self.open.work_budget).begin_batch(net.len() + events().count());
-        self.open.blame_the_greedy();
         self.charge_for_gates(&steps);
 
         let has_derived = !self.derived.is_empty();

@@ -8,6 +8,7 @@
 //! Opening a feed reads no table, so it is first bound in the next batch, as of that batch's start.
 
 mod passing;
+mod sliding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,9 +30,10 @@ use crate::Budget;
 use crate::limits::{
     ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION,
     MAX_BATCH_UPDATES, MAX_DERIVED_BATCH_ROWS, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
-    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE,
+    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE, REBINDING_NS,
+    ROW_NS,
 };
-use crate::plan::Dependency;
+use crate::plan::{Dependency, Edge};
 
 pub(super) struct Derived {
     pub(super) bound: BTreeMap<FeedId, Binding>,
@@ -50,6 +52,8 @@ pub(super) struct Derived {
 pub(super) struct Binding {
     pub(super) plain: FeedId,
     pub(super) kinship: Option<Kinship>,
+    /// Where its first rows end, if that can [slide](sliding).
+    edge: Option<Edge>,
     /// Sorted.
     triggers: Vec<TriggerId>,
 }
@@ -172,6 +176,9 @@ impl Feeds {
             let (query, old) = (self.query(id), self.derived.bound[&id].plain);
             self.open.get_mut(old).holders += 1;
             held.push((old, id));
+            if self.slide(id, replay, tables) {
+                continue;
+            }
 
             let new = self.follow_kin(id, &fired, &mut leaders).or_else(|| {
                 let before = self.open.work_budget.idle_work(id);
@@ -226,7 +233,26 @@ impl Feeds {
             let rest = replay.resolve(inner.as_ref().map_or(&query, |it| &it.0), time, budget)?;
             Ok((inner, rest))
         })?;
+        let plain = self.bind(id, plain, dependencies, inner, tables)?;
+        self.set_edge(
+            id,
+            replay
+                .take_edge(time)
+                .filter(|_| sliding::can_slide(&query, tables)),
+        );
+        Some(plain)
+    }
 
+    /// `inner` is the feed's query with only the subqueries of its subqueries resolved.
+    fn bind(
+        &mut self,
+        id: FeedId,
+        plain: LiveQuery,
+        dependencies: Vec<Dependency>,
+        inner: Option<(LiveQuery, Vec<Dependency>)>,
+        tables: &Tables,
+    ) -> Option<FeedId> {
+        let query = self.query(id);
         // The new is taken before the old is let go, since they are mostly the same.
         let Some(plain) = self.hold(plain, id) else {
             self.open.give_up_on(id);
@@ -253,6 +279,7 @@ impl Feeds {
             triggers,
             inner.map(|query| Kinship { query, own, common }),
         );
+        self.open.usage.add_matching(id, REBINDING_NS);
         self.open.charge(id, charge - opening);
         (self.open).charge_updates(id, opening / COMPARISONS_PER_UPDATE);
         Some(plain)
@@ -292,6 +319,7 @@ impl Feeds {
                 plain,
                 triggers,
                 kinship,
+                edge: None,
             },
         );
     }
@@ -328,7 +356,8 @@ impl Feeds {
         if !ids.iter().any(|&id| self.open.is_wanted(id)) {
             return None;
         }
-        let has_read_too_much = self.derived.rows_read > MAX_DERIVED_BATCH_ROWS;
+        let has_read_too_much =
+            self.derived.rows_read > MAX_DERIVED_BATCH_ROWS * self.open.work_budget.limits.factor;
         let own_rows = match has_read_too_much || self.open.work_budget.has_blamed() {
             true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
             false => OWN_BATCH_ROWS,
@@ -345,6 +374,7 @@ impl Feeds {
         let earned = JOIN_ROWS_PER_CHANGE + updates * JOIN_ROWS_PER_OPERATION;
         let share = (rows - budget.rows).saturating_sub(earned) / ids.len();
         for &id in ids {
+            (self.open.usage).add_matching(id, (rows - budget.rows) * ROW_NS / ids.len());
             self.open.charge(id, share);
             self.open.charge_updates(id, updates / ids.len());
             if result.is_err() {

@@ -16,7 +16,7 @@ use super::join::Join;
 use super::open::{Feed, OpenFeeds};
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT};
-use super::{FeedId, LiveQuery, Memory, Passage, Watcher};
+use super::{FeedId, Holdings, Lease, LiveQuery, Memory, Passage, Watcher, WorkLimits};
 use crate::Budget;
 use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_BATCH_ROWS};
 use crate::plan::ColumnCounts;
@@ -104,6 +104,33 @@ impl Feeds {
         self
     }
 
+    /// Sets how much work it does before it gives up on some feeds.
+    pub fn with_limits(mut self, limits: WorkLimits) -> Self {
+        self.open.work_budget.limits = limits;
+        self.ceiling.rows = MAX_JOIN_BATCH_ROWS * limits.factor;
+        self
+    }
+
+    /// Opens a view that was open elsewhere. It has been allowed once and brings its memory along, so this cannot fail.
+    pub fn adopt(&mut self, holdings: &Holdings) -> Vec<FeedId> {
+        let open = |(query, lease): (&LiveQuery, &Option<Lease>)| {
+            let id = self.hold_again(query).unwrap_or_else(|| {
+                let mut feed = self.new_feed(query.clone());
+                feed.lease.clone_from(lease);
+                self.insert(feed)
+            });
+            self.add_watcher(holdings.watcher, id)
+        };
+        let feeds = holdings
+            .queries
+            .iter()
+            .zip(&holdings.leases)
+            .map(open)
+            .collect();
+        self.note_session(holdings.watcher.connection, holdings.session);
+        feeds
+    }
+
     /// Starts following a query, or takes another hold on the feed of an equal one. The feed answers for
     /// its own work.
     pub fn open(&mut self, query: LiveQuery) -> Result<FeedId, Error> {
@@ -114,9 +141,19 @@ impl Feeds {
     /// way: see [`take_displaced`](Self::take_displaced).
     pub fn open_for(&mut self, watcher: Watcher, query: LiveQuery) -> Result<FeedId, Error> {
         let id = self.open_within(query, Some(watcher))?;
+        Ok(self.add_watcher(watcher, id))
+    }
+
+    fn add_watcher(&mut self, watcher: Watcher, id: FeedId) -> FeedId {
         let feed = self.open.feeds[id.place()].as_mut();
         (self.open.watchers).add(watcher, feed.expect("it was just opened"));
-        Ok(id)
+        id
+    }
+
+    fn new_feed(&self, query: LiveQuery) -> Feed {
+        let anchors = self.choose_anchors(&query);
+        let unindexed = (anchors.as_ref()).map_or_else(|| query.unindexed_comparisons(), |_| 0);
+        Feed::new(query, anchors, unindexed)
     }
 
     fn open_within(&mut self, query: LiveQuery, payer: Option<Watcher>) -> Result<FeedId, Error> {
@@ -125,10 +162,8 @@ impl Feeds {
                 .inspect_err(|_| self.close(id))?;
             return Ok(id);
         }
-        let anchors = self.choose_anchors(&query);
-        let unindexed = (anchors.as_ref()).map_or_else(|| query.unindexed_comparisons(), |_| 0);
-        let mut feed = Feed::new(query, anchors, unindexed);
-        let giving_way = self.find_room_for(&feed.query, unindexed, payer)?;
+        let mut feed = self.new_feed(query);
+        let giving_way = self.find_room_for(&feed.query, feed.unindexed_comparisons(), payer)?;
         if let Some(watcher) = payer {
             let problem = "your live queries take too much of this node's memory; watch less";
             let lease = self.open.watchers.lease(watcher, feed.bytes());
@@ -262,17 +297,6 @@ impl Feeds {
             1 => feed.bytes() + plain.unwrap_or(0),
             _ => 0,
         }
-    }
-
-    /// Forgets the work that feeds have caused for nothing. Called as time passes, it lets a quiet
-    /// world bear what would be too much for each change of a busy one.
-    pub fn forgive(&mut self) {
-        self.open.work_budget.forgive();
-    }
-
-    /// Says whether changes are waiting too long to be followed. While they are, updates are budgeted.
-    pub fn set_behind(&mut self, is_behind: bool) {
-        self.open.work_budget.is_behind = is_behind;
     }
 
     pub(super) fn is_read_by_derived(&self, table: TableId) -> bool {

@@ -157,7 +157,10 @@ impl Form {
         if self.totals.iter().all(|it| *it == Total::Rows)
             && let Some(count) = selection.count(tables, budget)
         {
-            return Ok(Tallies::new(vec![Tally::of_rows(count?); self.totals.len()]));
+            return Ok(Tallies::new(vec![
+                Tally::of_rows(count?);
+                self.totals.len()
+            ]));
         }
         let mut tallies = Tallies::new(vec![Tally::default(); self.totals.len()]);
         let rows = selection.read(tables, budget)?;

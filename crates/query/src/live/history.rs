@@ -16,6 +16,7 @@ use crate::limits::{
 };
 
 /// What has happened to one world since some position, under one schema.
+#[derive(Clone)]
 pub struct History {
     max_bytes: usize,
     bytes: usize,

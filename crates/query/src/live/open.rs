@@ -285,6 +285,7 @@ impl OpenFeeds {
         let feed = self.get_mut(id);
         if !feed.has_ended && !std::mem::replace(&mut feed.is_given_up, true) {
             self.work_budget.forget(id);
+            self.usage.forget(id);
             self.unsilenced.push(id);
         }
     }

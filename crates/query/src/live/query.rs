@@ -210,7 +210,9 @@ impl LiveQuery {
     /// Cuts operations on whole rows down to the columns that it names, if it names any.
     pub(super) fn project(&self, operations: Bytes) -> Bytes {
         match self.form() {
-            Some(form) => form.project(self.schema.table(self.table()), &operations).into(),
+            Some(form) => form
+                .project(self.schema.table(self.table()), &operations)
+                .into(),
             None => operations,
         }
     }

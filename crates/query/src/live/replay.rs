@@ -17,7 +17,7 @@ use super::segment::Time;
 use super::step::NetSteps;
 use super::{FeedId, LiveQuery, Past};
 use crate::Budget;
-use crate::plan::{Column, Dependency, Filter, Resolver, RowRef, Selection, Undo, ValueSet};
+use crate::plan::{Column, Dependency, Edge, Filter, Resolver, RowRef, Selection, Undo, ValueSet};
 
 pub(super) struct Replay<'a> {
     past: &'a Past,
@@ -51,6 +51,7 @@ impl<'a> Replay<'a> {
     ) -> Result<(LiveQuery, Vec<Dependency>), Error> {
         let resolver = self.resolver(time);
         resolver.dependencies.clear();
+        resolver.edge = None;
         let plain = query.resolve(resolver, budget)?;
         Ok((plain, std::mem::take(&mut resolver.dependencies)))
     }
@@ -84,7 +85,25 @@ impl<'a> Replay<'a> {
         let old = self.without_join(old, self.past.from, budget)?;
         let new = self.without_join(new, Time::NOW, budget)?;
         let table = self.tables.schema().table(new.table);
-        let net = (self.since(self.past.from)).net_steps(&[&old, &new], budget)?;
+        let mut only_in = |one: &Selection, other: &Selection| {
+            one.with_filter(one.filter.except(&other.filter, table))
+                .read(self.tables, budget)
+        };
+        let moved = [only_in(&old, &new)?, only_in(&new, &old)?];
+        self.send_difference([&old, &new], &moved, feeds, outbox, budget)
+    }
+
+    /// The same, given the present rows that only the old selection has, and those that only the new one has.
+    pub(super) fn send_difference(
+        &self,
+        [old, new]: [&Selection; 2],
+        [leaving, entering]: &[Vec<RowRef<'_>>; 2],
+        feeds: &[FeedId],
+        outbox: &mut Outbox,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
+        let table = self.tables.schema().table(new.table);
+        let net = (self.since(self.past.from)).net_steps(&[old, new], budget)?;
         // Each update is at least a byte.
         budget.spend_bytes(net.len() * feeds.len())?;
 
@@ -94,15 +113,13 @@ impl<'a> Replay<'a> {
         };
         let mut changed = FxHashSet::default();
         for step in net.of(new.table) {
-            let (had, have) = (holders(&old, step.before)?, holders(&new, step.after)?);
+            let (had, have) = (holders(old, step.before)?, holders(new, step.after)?);
             outbox.send_step(table, step, had, have);
             changed.extend(step.after);
         }
 
         let mut key = Vec::new();
-        for (one, other, had, have) in [(&old, &new, feeds, &[][..]), (&new, &old, &[], feeds)] {
-            let difference = one.with_filter(one.filter.except(&other.filter, table));
-            let rows = difference.read(self.tables, budget)?;
+        for (rows, had, have) in [(leaving, feeds, &[][..]), (entering, &[], feeds)] {
             budget.spend_bytes(rows.len() * feeds.len())?;
             for row in rows.iter().filter(|row| !changed.contains(row.bytes)) {
                 key.clear();
@@ -111,6 +128,31 @@ impl<'a> Replay<'a> {
             }
         }
         Ok(())
+    }
+
+    /// How many more rows a resolved selection has than it had.
+    pub(super) fn growth(
+        &self,
+        selection: &Selection,
+        budget: &mut Budget,
+    ) -> Result<isize, Error> {
+        let (table, mut growth) = (self.tables.schema().table(selection.table), 0);
+        let net = (self.since(self.past.from)).net_steps(&[selection], budget)?;
+        for step in net.of(selection.table) {
+            for (row, sign) in [(step.before, -1), (step.after, 1)] {
+                if let Some(row) = row
+                    && selection.filter.admits(RowRef::new(table, row), budget)?
+                {
+                    growth += sign;
+                }
+            }
+        }
+        Ok(growth)
+    }
+
+    /// Where the first rows of the query that was last resolved at this time ended.
+    pub(super) fn take_edge(&mut self, time: Time) -> Option<Edge> {
+        self.resolver(time).edge.take()
     }
 
     /// Sends a feed the events that its query wanted when they happened.

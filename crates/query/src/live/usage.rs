@@ -1,10 +1,13 @@
-//! What each watcher costs, so that the costliest can be sent fewer updates when there is too much to do.
+//! What each watcher costs, so that the costliest can be followed on another thread when there is too much to do.
 //!
-//! Costs are counted in nominal nanoseconds and not timed, so the simulator reaches the same verdicts.
+//! Timing each feed would cost more than most feeds do. So work is counted in nominal nanoseconds, and the
+//! time that it all took is shared out in proportion to those.
+
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
-use super::{FeedChanges, FeedId, Feeds, LiveQuery, Watcher};
+use super::{FeedChanges, FeedId, Feeds, Lease, LiveQuery, Watcher};
 use crate::limits::{COPY_NS, SENT_BYTES_PER_NS};
 use reprise_types::SessionId;
 
@@ -12,7 +15,7 @@ use reprise_types::SessionId;
 #[derive(Default)]
 pub(super) struct Usage {
     /// By feed. Its watchers share this.
-    matching: Vec<usize>,
+    pub(super) matching: Vec<usize>,
     /// By feed. Each of its watchers causes this.
     sending: Vec<usize>,
     total: Cost,
@@ -39,6 +42,21 @@ pub struct Holdings {
     pub feeds: Vec<FeedId>,
     /// The query of each.
     pub queries: Vec<LiveQuery>,
+    /// The memory of each.
+    pub(super) leases: Vec<Option<Lease>>,
+}
+
+impl Holdings {
+    /// Leaves out one hold on each of these feeds.
+    pub fn omit(&mut self, feeds: &[FeedId]) {
+        for feed in feeds {
+            if let Ok(place) = self.feeds.binary_search(feed) {
+                self.feeds.remove(place);
+                self.queries.remove(place);
+                self.leases.remove(place);
+            }
+        }
+    }
 }
 
 impl Usage {
@@ -65,10 +83,13 @@ impl Feeds {
     }
 
     /// Each connection's part of that, in the order of the connections. One that has cost nothing is left out.
-    pub fn costs_by_connection(&self) -> Vec<(usize, u64)> {
+    /// Matching is scaled so that it comes to `matching_ns` in all.
+    pub fn costs_by_connection(&self, matching_ns: usize) -> Vec<(usize, u64)> {
         let (usage, mut costs) = (&self.open.usage, FxHashMap::<u64, usize>::default());
+        let nominal = usage.matching.iter().sum::<usize>().max(1) as u128;
         for (place, feed) in self.open.feeds.iter().enumerate() {
-            let (matching, sending) = (usage.matching[place], usage.sending[place]);
+            let matching = (usage.matching[place] as u128 * matching_ns as u128 / nominal) as usize;
+            let sending = usage.sending[place];
             let Some(feed) = feed.as_ref().filter(|_| matching + sending > 0) else {
                 continue;
             };
@@ -88,8 +109,10 @@ impl Feeds {
             .collect()
     }
 
-    /// Starts counting afresh.
+    /// Starts counting afresh, towards the [limits](super::WorkLimits) too. Called as time passes, it lets a quiet
+    /// world bear what would be too much for each change of a busy one.
     pub fn clear_costs(&mut self) {
+        self.open.work_budget.forgive();
         let usage = &mut self.open.usage;
         let total = std::mem::take(&mut usage.total);
         if total.matching + total.sending > 0 {
@@ -98,27 +121,41 @@ impl Feeds {
         }
     }
 
-    /// What these connections hold, in the same order. One is left out if it holds nothing, or a feed
-    /// that gets no more changes.
+    /// The connections that hold any of these feeds, in order.
+    pub fn watchers_of(&self, feeds: &[FeedId]) -> Vec<u64> {
+        let feeds = feeds.iter().filter_map(|&id| self.open.find(id));
+        let connections = feeds.flat_map(|it| it.watchers.keys().copied());
+        BTreeSet::from_iter(connections).into_iter().collect()
+    }
+
+    /// What these connections hold, in the same order. One that holds nothing is left out. So are the
+    /// feeds that an upgrade has ended, since no view has those any more.
     pub fn holdings(&self, connections: &[u64]) -> Vec<Holdings> {
         let mut held: FxHashMap<_, _> = connections.iter().map(|&it| (it, Vec::new())).collect();
         for (id, feed) in (0..).map(FeedId).zip(&self.open.feeds) {
-            for (connection, &holds) in feed.iter().flat_map(|it| &it.watchers) {
+            for (connection, &holds) in feed
+                .iter()
+                .filter(|it| !it.has_ended)
+                .flat_map(|it| &it.watchers)
+            {
                 if let Some(feeds) = held.get_mut(connection) {
                     feeds.extend(std::iter::repeat_n(id, holds as usize));
                 }
             }
         }
-        let query = |&id: &FeedId| {
-            let feed = self.open.get(id);
-            (!feed.is_given_up && !feed.has_ended).then(|| feed.query.clone())
-        };
         let holdings = |connection: &u64| {
             let feeds = held.remove(connection)?;
             Some(Holdings {
                 watcher: self.watcher(*connection)?,
                 session: self.open.watchers.session(*connection)?,
-                queries: feeds.iter().map(query).collect::<Option<_>>()?,
+                queries: feeds
+                    .iter()
+                    .map(|&id| self.open.get(id).query.clone())
+                    .collect(),
+                leases: feeds
+                    .iter()
+                    .map(|&id| self.open.get(id).lease.clone())
+                    .collect(),
                 feeds,
             })
         };

@@ -7,6 +7,7 @@
 //! is that player's [`Priority`], so those of the best are spared, up to half of the cost.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use reprise_limits::{Principal, ShareId};
 use reprise_types::{Identity, SessionId};
@@ -32,8 +33,8 @@ pub trait Memory: Send {
     fn take(&self, watcher: Watcher, bytes: usize, is_modest: bool) -> Option<Lease>;
 }
 
-/// Gives memory back when it is dropped.
-pub type Lease = Box<dyn Send>;
+/// Gives memory back when its last clone is dropped.
+pub type Lease = Arc<dyn Send + Sync>;
 
 #[derive(Default)]
 pub(super) struct Watchers {
@@ -151,7 +152,7 @@ impl Watchers {
 
     pub(super) fn lease(&self, watcher: Watcher, bytes: usize) -> Option<Lease> {
         let Some(memory) = &self.memory else {
-            return Some(Box::new(()));
+            return Some(Arc::new(()));
         };
         let holds = self.all.get(&watcher.connection).map_or(0, |it| it.1);
         memory.take(watcher, bytes, (holds + 1) * bytes <= MODEST_VIEW_BYTES)
@@ -160,7 +161,7 @@ impl Watchers {
     /// Memory for what a feed has come to need, from the first of its watchers who has room.
     pub(super) fn lease_for(&self, feed: &Feed, bytes: usize) -> Option<Lease> {
         match feed.watchers.is_empty() {
-            true => Some(Box::new(())),
+            true => Some(Arc::new(())),
             false => (feed.watchers.keys()).find_map(|it| self.lease(self.all[it].0, bytes)),
         }
     }
@@ -199,33 +200,6 @@ impl Watchers {
             totals[usize::from(is_guests)] += costs[id.place()];
         }
         totals[1] > totals[0]
-    }
-
-    /// The costs of the feeds that are watched only by addresses and players who have each cost over
-    /// what is `enough` for their number of connections. An administrator is never one of those.
-    pub(super) fn of_those_over(
-        &self,
-        enough: impl Fn(usize) -> usize,
-        feeds: &[Option<Feed>],
-        costs: &[usize],
-    ) -> Vec<usize> {
-        let costly = || followed(feeds).filter(|id| costs[id.place()] > 0);
-        let parties = |id| self.payers(feeds, id).map(|it| it.accounts[0]);
-        let mut totals = FxHashMap::<Account, usize>::default();
-        for id in costly() {
-            let share = costs[id.place()].div_ceil(parties(id).count());
-            parties(id).for_each(|it| *totals.entry(it).or_default() += share);
-        }
-        let mut connections = FxHashMap::<Account, usize>::default();
-        for (watcher, ..) in self.all.values().filter(|it| !it.0.identity().is_owner()) {
-            *connections.entry(watcher.accounts()[0]).or_default() += 1;
-        }
-        let is_over = |it| (connections.get(&it)).is_some_and(|&count| totals[&it] > enough(count));
-        let mut theirs = vec![0; costs.len()];
-        for id in costly().filter(|&id| parties(id).all(is_over)) {
-            theirs[id.place()] = costs[id.place()];
-        }
-        theirs
     }
 
     /// Those of the best standing, for as long as their feeds come to no more than half of the cost. A

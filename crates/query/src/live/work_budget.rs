@@ -1,8 +1,11 @@
 //! The work that each feed has caused, and giving up on feeds as soon as there has been too much.
 //!
+//! This bounds how long one batch can keep a thread. The watchers of a feed that is given up on go on
+//! elsewhere, with larger [limits](WorkLimits), and only those who exceed these too are closed.
+//!
 //! Anchors cannot tell `id > 0 AND x < y` from a query that is really narrow, and a thousand of
 //! those would each be tried on every change. So tests that lead to no output are counted, as are
-//! the rows that a join reads in vain. Work that does lead to output has a far larger budget.
+//! the rows that a join reads in vain. Work that does lead to output has a budget of its own.
 
 use super::FeedId;
 use super::open::{Feed, OpenFeeds};
@@ -11,28 +14,24 @@ use super::watchers::Scope;
 use crate::limits::{
     BLAMED_DIVISOR, BLAMINGS_BEFORE_THE_HEAVY, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS,
     BLAMINGS_OF_THE_NEWER, COMPARISON_NS, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES,
-    LASTING_LATE_SECONDS, LEAST_GREEDY_UPDATES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND,
-    MODEST_REACH, MODEST_REACH_PER_CONNECTION, PASSING_REACH_PER_CONNECTION, PICKS_PER_BLAMING,
+    MAX_BATCH_UPDATES, MAX_PROMPT_BATCH_UPDATES, OWN_THREAD_WORK_FACTOR, PICKS_PER_BLAMING,
     UPDATE_NS,
 };
 
+/// How much work feeds may cause before some are given up on.
+#[derive(Clone, Copy)]
+pub struct WorkLimits {
+    /// It multiplies the bounds on idle comparisons and on rows.
+    pub(super) factor: usize,
+    batch_updates: usize,
+}
+
 #[derive(Default)]
 pub(super) struct WorkBudget {
+    pub(super) limits: WorkLimits,
     /// Comparisons that sent nothing to anyone, over the last `window_changes`.
     idle: Counts,
     window_changes: usize,
-    /// Updates, and the work of finding them, since the feeds were last forgiven.
-    updates: Counts,
-    /// The changes that those came from.
-    updated_changes: usize,
-    /// How many there were when no one was last found greedy. That is asked again once they have doubled.
-    cleared_updates: usize,
-    /// The updates and changes that were last forgiven, until the next batch, since one may take a second.
-    forgiven: Option<(Vec<usize>, usize)>,
-    pub(super) is_behind: bool,
-    /// Whether a batch has been late in this second, and in how many in a row before it.
-    was_late: bool,
-    late_seconds: usize,
     batch: Batch,
 }
 
@@ -51,9 +50,26 @@ struct Batch {
     is_purge_due: bool,
 }
 
-/// What one player or address may have for this many changes, while changes wait.
-fn most_modest_updates(changes: usize, reach: usize) -> usize {
-    LEAST_GREEDY_UPDATES.max(changes * MODEST_REACH.max(reach))
+impl WorkLimits {
+    /// For a thread that everyone's replies pass through: some tens of milliseconds.
+    pub const PROMPT: Self = Self {
+        factor: 1,
+        batch_updates: MAX_PROMPT_BATCH_UPDATES,
+    };
+    /// For a thread that only the feeds' own watchers wait for: some seconds.
+    pub const OWN_THREAD: Self = Self {
+        factor: OWN_THREAD_WORK_FACTOR,
+        batch_updates: MAX_BATCH_UPDATES,
+    };
+}
+
+impl Default for WorkLimits {
+    fn default() -> Self {
+        Self {
+            factor: 1,
+            ..Self::OWN_THREAD
+        }
+    }
 }
 
 impl Counts {
@@ -80,40 +96,32 @@ impl Counts {
 impl WorkBudget {
     pub(super) fn add_id(&mut self) {
         self.idle.by_feed.push(0);
-        self.updates.by_feed.push(0);
     }
 
     pub(super) fn forget(&mut self, id: FeedId) {
         self.idle.take(id, usize::MAX);
-        self.updates.take(id, usize::MAX);
-        if let Some((updates, _)) = &mut self.forgiven {
-            (updates.get_mut(id.place()).into_iter()).for_each(|it| *it = 0);
-        }
     }
 
     pub(super) fn forgive(&mut self) {
-        self.late_seconds = match std::mem::take(&mut self.was_late) {
-            true => self.late_seconds + 1,
-            false => 0,
-        };
-        self.cleared_updates = 0;
-        self.forgiven = self.suspect_updates();
-        self.updated_changes = 0;
         self.idle.clear();
-        self.updates.clear();
         self.window_changes = 0;
     }
 
-    /// The updates by feed, and their changes, if there are enough for someone to have been greedy.
-    fn suspect_updates(&self) -> Option<(Vec<usize>, usize)> {
-        let least = most_modest_updates(self.updated_changes, 0).max(2 * self.cleared_updates);
-        (self.updates.total > least).then(|| (self.updates.by_feed.clone(), self.updated_changes))
+    /// Once a batch has run out of a large budget, each further one is small.
+    #[inline]
+    fn is_overdrawn(&self) -> bool {
+        let factor = if self.has_blamed() {
+            1
+        } else {
+            self.limits.factor
+        };
+        let changes = self.window_changes.max(IDLE_WINDOW_CHANGES * factor);
+        self.idle.total > changes * IDLE_COMPARISONS_PER_CHANGE
     }
 
     pub(super) fn begin_batch(&mut self, changes: usize) {
         if self.window_changes >= IDLE_WINDOW_CHANGES {
-            self.idle.clear();
-            self.window_changes = 0;
+            self.forgive();
         }
         self.window_changes += changes;
         self.batch = Batch {
@@ -150,10 +158,12 @@ impl WorkBudget {
     /// A feed that had a row and has it still has been charged for both, and gets one update. Both
     /// lists are sorted.
     pub(super) fn count_once(&mut self, had: &[FeedId], have: &[FeedId]) {
-        for &id in select(had, have, true) {
-            let refunded = self.updates.take(id, 1);
-            self.batch.updates = self.batch.updates.saturating_sub(refunded);
-        }
+        let kept = if had == have {
+            had.len()
+        } else {
+            select(had, have, true).count()
+        };
+        self.batch.updates = self.batch.updates.saturating_sub(kept);
     }
 
     pub(super) fn refund(&mut self, id: FeedId, work: usize) {
@@ -171,8 +181,7 @@ impl OpenFeeds {
         self.usage.add_matching(id, work * COMPARISON_NS);
         let work_budget = &mut self.work_budget;
         work_budget.idle.add(id, work);
-        let changes = work_budget.window_changes.max(IDLE_WINDOW_CHANGES);
-        if work_budget.idle.total > changes * IDLE_COMPARISONS_PER_CHANGE {
+        if work_budget.is_overdrawn() {
             self.blame(&self.work_budget.idle.by_feed.clone());
             self.work_budget.idle.clear();
             self.work_budget.window_changes = self.work_budget.batch.changes;
@@ -186,41 +195,10 @@ impl OpenFeeds {
             return;
         }
         self.usage.add_matching(id, updates * UPDATE_NS);
-        let work_budget = &mut self.work_budget;
-        work_budget.updates.add(id, updates);
-        work_budget.batch.updates += updates;
-        let is_the_cause =
-            work_budget.is_behind && work_budget.updates.total > MAX_UPDATES_WHEN_BEHIND;
-        if is_the_cause || work_budget.batch.updates > MAX_BATCH_UPDATES {
-            self.blame(&self.work_budget.updates.by_feed.clone());
-            (self.work_budget.is_behind, self.work_budget.batch.updates) = (false, 0);
-        }
-    }
-
-    /// Begins a batch. A slow machine never makes a budget of updates in a second, however far behind it is
-    /// kept. So this goes by how many of a party's queries each change reaches, which is the same on any machine.
-    pub(super) fn blame_the_greedy(&mut self) {
-        let work_budget = &mut self.work_budget;
-        let forgiven = work_budget.forgiven.take();
-        let suspect =
-            (work_budget.is_behind).then(|| forgiven.or_else(|| work_budget.suspect_updates()));
-        work_budget.updated_changes += work_budget.batch.changes;
-        work_budget.was_late |= work_budget.is_behind;
-        let reach = match work_budget.late_seconds {
-            ..LASTING_LATE_SECONDS => PASSING_REACH_PER_CONNECTION,
-            _ => MODEST_REACH_PER_CONNECTION,
-        };
-        let Some((mut costs, changes)) = suspect.flatten() else {
-            return;
-        };
-        // One change may bring an honest player thousands of a join's rows.
-        costs.iter_mut().for_each(|it| *it = changes.min(*it));
-        costs.resize(self.id_count(), 0);
-        let enough = |connections| most_modest_updates(changes, connections * reach);
-        let costs = self.watchers.of_those_over(enough, &self.feeds, &costs);
-        match costs.iter().any(|&it| it > 0) {
-            true => self.blame(&costs),
-            false => self.work_budget.cleared_updates = self.work_budget.updates.total,
+        self.work_budget.batch.updates += updates;
+        if self.work_budget.batch.updates > self.work_budget.limits.batch_updates {
+            self.blame(&self.usage.matching.clone());
+            self.work_budget.batch.updates = 0;
         }
     }
 

@@ -102,7 +102,13 @@ impl JoinPlan {
     }
 
     /// The same, for a reader who stops at `limit` rows.
-    pub(super) fn limited(mut self, limit: usize, sources: &[Source<'_>], filter: &Filter, order: &[SortKey]) -> Self {
+    pub(super) fn limited(
+        mut self,
+        limit: usize,
+        sources: &[Source<'_>],
+        filter: &Filter,
+        order: &[SortKey],
+    ) -> Self {
         if let ([source], ..usize::MAX) = (sources, limit) {
             self.access = self.access.for_first_rows(source, filter, order);
         }

@@ -52,7 +52,12 @@ impl Query {
                 .iter()
                 .map(|it| (it.id, it.guarded, it.cover.clone()))
                 .collect(),
-            plan: JoinPlan::new(&scope.sources, &filter, &output.order)?.limited(select.limit.unwrap_or(usize::MAX), &scope.sources, &filter, &output.order),
+            plan: JoinPlan::new(&scope.sources, &filter, &output.order)?.limited(
+                select.limit.unwrap_or(usize::MAX),
+                &scope.sources,
+                &filter,
+                &output.order,
+            ),
             filter,
             output,
             report: None,

@@ -36,7 +36,7 @@ pub(crate) use filter::Filter;
 pub(crate) use fit::{Merit, narrowness};
 pub(crate) use literal::{check_literal, compared_float, integer_range, whole_number};
 pub use needs::MissingIndex;
-pub(crate) use order::{SortKey, Top, check_order};
+pub(crate) use order::{Edge, SortKey, Top, check_order};
 pub(crate) use pattern::Pattern;
 pub(crate) use region::Region;
 pub(crate) use resolver::{Dependency, FINDS_TOO_MUCH, Resolver, Undo};

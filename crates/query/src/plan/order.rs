@@ -24,6 +24,9 @@ pub(crate) struct Top {
     pub(crate) limit: usize,
 }
 
+/// A place in a [`Top`]'s order, as a value for each of its columns. No row need be there.
+pub(crate) type Edge = Box<[Datum<'static>]>;
+
 impl SortKey {
     pub(crate) fn new(column: Column, field: &Field, is_descending: bool) -> Result<Self, Error> {
         check_order(field)?;
@@ -103,7 +106,9 @@ impl Top {
 
     /// Leaves only the first `count` rows, in order.
     pub(crate) fn keep_first(&self, count: usize, rows: &mut Vec<RowRef<'_>>) {
-        let compare = |&left: &RowRef<'_>, &right: &RowRef<'_>| SortKey::compare(&self.order, &[left], &[right]);
+        let compare = |&left: &RowRef<'_>, &right: &RowRef<'_>| {
+            SortKey::compare(&self.order, &[left], &[right])
+        };
         if count < rows.len() {
             rows.select_nth_unstable_by(count, compare);
             rows.truncate(count);
@@ -111,27 +116,58 @@ impl Top {
         rows.sort_unstable_by(compare);
     }
 
-    /// Holds for `last`, and for the rows that come before it.
-    pub(crate) fn through(&self, last: RowRef<'_>) -> Filter {
-        let (mut alternatives, mut tied) = (Vec::new(), Vec::new());
+    /// A row's place in the order.
+    pub(crate) fn edge_at(&self, row: RowRef<'_>) -> Edge {
+        self.order
+            .iter()
+            .map(|key| row.datum(key.column.place).into_owned())
+            .collect()
+    }
+
+    /// The same order, from its other end.
+    pub(crate) fn reversed(&self) -> Self {
+        let reverse = |key: &SortKey| SortKey {
+            is_descending: !key.is_descending,
+            ..*key
+        };
+        Self {
+            order: self.order.iter().map(reverse).collect(),
+            limit: self.limit,
+        }
+    }
+
+    /// Holds for the row at `edge`, and for those that come before it.
+    pub(crate) fn through(&self, edge: &Edge, fields: &[Field]) -> Filter {
+        Filter::any(self.stretches_before(edge, true, fields))
+    }
+
+    /// Filters for consecutive stretches of the order, which between them hold for all that comes before `edge`.
+    /// Each can be read as one range of an index.
+    pub(crate) fn stretches_before(
+        &self,
+        edge: &Edge,
+        is_inclusive: bool,
+        fields: &[Field],
+    ) -> Vec<Filter> {
+        let (mut stretches, mut tied) = (Vec::new(), Vec::new());
         for (place, key) in self.order.iter().enumerate() {
-            let [before, after] = Cut::around(last.datum(key.column.place).into_owned());
+            let [before, after] = Cut::around(edge[place].clone());
             let among = |span| Filter::among(key.column, ValueSet::of([span]));
-            let is_final = place + 1 == self.order.len();
-            let first = match last.fields[usize::from(key.column.place)].ty {
+            let has_edge = is_inclusive && place + 1 == self.order.len();
+            let first = match fields[usize::from(key.column.place)].ty {
                 Type::Option(_) => Cut::before(Datum::Null),
                 _ => Cut::FIRST,
             };
-            let earlier = match (key.is_descending, is_final) {
+            let earlier = match (key.is_descending, has_edge) {
                 (true, true) => [before.clone(), Cut::LAST],
                 (true, false) => [after.clone(), Cut::LAST],
                 (false, true) => [first, after.clone()],
                 (false, false) => [first, before.clone()],
             };
-            alternatives.push(Filter::all([&tied[..], &[among(earlier)]].concat()));
+            stretches.push(Filter::all([&tied[..], &[among(earlier)]].concat()));
             tied.push(among([before, after]));
         }
-        Filter::any(alternatives)
+        stretches
     }
 }
 

@@ -7,7 +7,7 @@ use reprise_types::{Error, ErrorCode};
 use rustc_hash::FxHashMap;
 
 use super::subquery::Found;
-use super::{ColumnSet, Datum, Filter, RowRef, Selection, Subquery, Top, ValueSet};
+use super::{ColumnSet, Datum, Edge, Filter, RowRef, Selection, Subquery, Top, ValueSet};
 use crate::Budget;
 use crate::limits::{
     BYTES_PER_ROW_CHARGE, MAX_FOUND_VALUES, ROWS_PER_JOINED_VALUE, TEXT_BYTES_PER_ROW_CHARGE,
@@ -44,14 +44,36 @@ pub(crate) struct Resolver<'a> {
     known: FxHashMap<Selection, Reading<'a>>,
     /// Of all that has been resolved since they were last taken.
     pub(crate) dependencies: Vec<Dependency>,
+    /// Where the last selection with a limit ended, unless it has all of its rows.
+    pub(crate) edge: Option<Edge>,
 }
 
 struct Reading<'a> {
     /// It has the same rows, and no limit.
     resolved: Selection,
     rows: Vec<RowRef<'a>>,
+    /// Set if `resolved` ends there, and so has exactly as many rows as the limit.
+    edge: Option<Edge>,
     /// By column.
     found: BTreeMap<u16, Found>,
+}
+
+impl Dependency {
+    /// On the rows that are first in some order, and on some of their columns.
+    pub(crate) fn new(rows: Selection, top: Option<&Top>, selected: ColumnSet) -> Self {
+        let order = top
+            .iter()
+            .flat_map(|top| &top.order)
+            .map(|key| key.column.place);
+        let columns = rows
+            .filter
+            .columns(0)
+            .places()
+            .chain(order)
+            .chain(selected.places())
+            .collect();
+        Self { rows, columns }
+    }
 }
 
 impl<'a> Resolver<'a> {
@@ -61,6 +83,7 @@ impl<'a> Resolver<'a> {
             undo,
             known: FxHashMap::default(),
             dependencies: Vec::new(),
+            edge: None,
         }
     }
 
@@ -78,13 +101,25 @@ impl<'a> Resolver<'a> {
     ) -> Result<Selection, Error> {
         Ok(match selection.top {
             None => selection.with_filter(self.filter(&selection.filter, budget)?),
-            Some(_) => (self.read(selection, ColumnSet::default(), budget)?.resolved).clone(),
+            Some(_) => {
+                let reading = self.read(selection, ColumnSet::default(), budget)?;
+                let resolved = reading.resolved.clone();
+                self.edge = reading.edge.clone();
+                resolved
+            }
         })
     }
 
     /// The rows of a selection that has a limit.
-    pub(crate) fn limited_rows(&mut self, selection: &Selection, budget: &mut Budget) -> Result<Vec<RowRef<'a>>, Error> {
-        Ok(self.read(selection, ColumnSet::default(), budget)?.rows.clone())
+    pub(crate) fn limited_rows(
+        &mut self,
+        selection: &Selection,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        Ok(self
+            .read(selection, ColumnSet::default(), budget)?
+            .rows
+            .clone())
     }
 
     /// Resolves only the subqueries that are inside others.
@@ -166,31 +201,29 @@ impl<'a> Resolver<'a> {
             ..selection.with_filter(self.filter(&selection.filter, budget)?)
         };
         if !self.known.contains_key(&selection) {
-            let (resolved, rows) = match &selection.top {
+            let (edge, rows) = match &selection.top {
                 Some(top) => self.first_rows(&selection, top, budget)?,
-                None => (selection.clone(), self.rows(&selection, budget)?),
+                None => (None, self.rows(&selection, budget)?),
             };
-            let found = BTreeMap::new();
             let reading = Reading {
-                resolved,
+                resolved: selection.through(edge.as_ref(), self.tables.schema()),
                 rows,
-                found,
+                edge,
+                found: BTreeMap::new(),
             };
             self.known.insert(selection.clone(), reading);
         }
 
         let reading = self.known.get_mut(&selection).expect("it was just read");
-        let order = selection.top.iter().flat_map(|top| &top.order);
-        let tested = reading.resolved.filter.columns(0).places();
-        let columns = tested.chain(order.map(|key| key.column.place));
-        self.dependencies.push(Dependency {
-            rows: reading.resolved.clone(),
-            columns: columns.chain(selected.places()).collect(),
-        });
+        (self.dependencies).push(Dependency::new(
+            reading.resolved.clone(),
+            selection.top.as_ref(),
+            selected,
+        ));
         Ok(reading)
     }
 
-    /// The first rows, and a selection that has just those.
+    /// The first rows, and where they end if others come after them.
     ///
     /// The rows that were first at an earlier moment may since have been overtaken. So it takes the
     /// first rows of the present and undoes their changes, and takes more until there are enough.
@@ -199,29 +232,25 @@ impl<'a> Resolver<'a> {
         all: &Selection,
         top: &Top,
         budget: &mut Budget,
-    ) -> Result<(Selection, Vec<RowRef<'a>>), Error> {
-        let through =
-            |last| all.with_filter(Filter::all(vec![all.filter.clone(), top.through(last)]));
+    ) -> Result<(Option<Edge>, Vec<RowRef<'a>>), Error> {
         if top.limit == 0 {
-            return Ok((all.with_filter(Filter::NEVER), Vec::new()));
+            return Ok((None, Vec::new()));
         }
         let mut count = top.limit;
         loop {
             let mut rows = all.read_first(count + 1, top, self.tables, budget)?;
             let has_more = rows.len() > count;
             rows.truncate(count);
-            let read = match has_more {
-                true => through(rows[count - 1]),
-                false => all.with_filter(all.filter.clone()),
-            };
+            let edge = has_more.then(|| top.edge_at(rows[count - 1]));
+            let read = all.through(edge.as_ref(), self.tables.schema());
 
             let mut rows = self.undone(&read, rows, budget)?;
             if rows.len() > top.limit {
                 top.keep_first(top.limit, &mut rows);
-                return Ok((through(rows[top.limit - 1]), rows));
+                return Ok((Some(top.edge_at(rows[top.limit - 1])), rows));
             }
             if rows.len() == top.limit || !has_more {
-                return Ok((read, rows));
+                return Ok((edge, rows));
             }
             count *= 2;
         }

@@ -3,7 +3,7 @@
 use reprise_store::Tables;
 use reprise_types::{Error, Schema, TableId};
 
-use super::{Access, ColumnSet, Cover, Filter, Halt, RowRef, SortKey, Source, Top};
+use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top};
 use crate::Budget;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,6 +39,18 @@ impl Selection {
         }
     }
 
+    /// The same without its limit, and ending at `edge` if there is one.
+    pub(crate) fn through(&self, edge: Option<&Edge>, schema: &Schema) -> Self {
+        let fields = &schema.table(self.table).columns;
+        self.with_filter(match (&self.top, edge) {
+            (Some(Top { limit: 0, .. }), _) => Filter::NEVER,
+            (Some(top), Some(edge)) => {
+                Filter::all(vec![self.filter.clone(), top.through(edge, fields)])
+            }
+            _ => self.filter.clone(),
+        })
+    }
+
     /// Whether some of its table's rows may be hidden.
     pub(crate) fn has_rule(&self) -> bool {
         self.filter.rules().next().is_some()
@@ -64,7 +76,11 @@ impl Selection {
 
     pub(crate) fn access(&self, schema: &Schema, side: usize, order: &[SortKey]) -> Access {
         let source = Source::new(schema, self.table, self.guarded, self.cover.clone());
-        Access::plan(&source, side, &self.filter, order).for_first_rows(&source, &self.filter, order)
+        Access::plan(&source, side, &self.filter, order).for_first_rows(
+            &source,
+            &self.filter,
+            order,
+        )
     }
 
     /// The rows that pass the filter.
@@ -82,7 +98,9 @@ impl Selection {
         if self.filter == Filter::ALWAYS {
             return Some(Ok(tables.len(self.table)));
         }
-        let count = self.access(tables.schema(), 0, &[]).count(&self.filter, tables, budget)?;
+        let count = self
+            .access(tables.schema(), 0, &[])
+            .count(&self.filter, tables, budget)?;
         Some(count.map(|it| it as u64))
     }
 
@@ -100,6 +118,25 @@ impl Selection {
         }
         let mut rows = self.read_up_to(usize::MAX, &access, tables, budget)?;
         top.keep_first(count, &mut rows);
+        Ok(rows)
+    }
+
+    /// The first `count` rows that come after `edge` in an order, or at it too if `is_inclusive`.
+    pub(crate) fn read_after<'a>(
+        &self,
+        count: usize,
+        top: &Top,
+        edge: &Edge,
+        is_inclusive: bool,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        let (fields, mut rows) = (&tables.schema().table(self.table).columns, Vec::new());
+        let mut stretches = top.reversed().stretches_before(edge, is_inclusive, fields);
+        while let Some(stretch) = stretches.pop().filter(|_| rows.len() < count) {
+            let stretch = self.with_filter(Filter::all(vec![self.filter.clone(), stretch]));
+            rows.extend(stretch.read_first(count - rows.len(), top, tables, budget)?);
+        }
         Ok(rows)
     }
 

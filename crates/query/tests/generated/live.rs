@@ -53,7 +53,7 @@ struct Fickle(Mutex<Dice>);
 
 impl Memory for Fickle {
     fn take(&self, _: Watcher, _: usize, _: bool) -> Option<Lease> {
-        (self.0.lock().unwrap().random_bool(0.9)).then(|| Box::new(()) as Lease)
+        (self.0.lock().unwrap().random_bool(0.9)).then(|| std::sync::Arc::new(()) as Lease)
     }
 }
 
@@ -86,7 +86,9 @@ fn giving_up_on_some_feeds_leaves_the_others_exact() {
             }
 
             let (changes, events) = story.run_entries(dice);
-            feeds.set_behind(dice.random());
+            if dice.random() {
+                feeds.clear_costs();
+            }
             let changed = feeds.advance(story.tables(), &changes, as_events(&events));
             feeds.audit(0, &mut { isize::MAX });
             let is_over = |feed| changed.overrun().contains(&feed);

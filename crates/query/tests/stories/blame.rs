@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_limits::Principal;
-use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
-use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
+use reprise_query::limits::MAX_PROMPT_BATCH_UPDATES;
+use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher, WorkLimits};
 use reprise_types::{Identity, Type, Visibility};
 use serde_json::json;
 
@@ -123,53 +123,33 @@ fn guests_who_take_turns_to_use_up_a_ration_in_one_batch_do_not_have_everyone_cl
 #[test]
 fn a_move_within_a_players_range_counts_as_one_update() {
     let mut game = Game::new();
+    game.feeds = Feeds::default().with_limits(WorkLimits::PROMPT);
     let around = |n| format!("SELECT * FROM monster WHERE x BETWEEN 0 AND {}", 99_999 + n);
     let players = crowd(&mut game, 5000, 1, around).len();
 
-    for turn in 0..(MAX_UPDATES_WHEN_BEHIND / players / 20 * 2 / 3) as u32 {
-        game.feeds.set_behind(true);
-        assert_eq!(tick(&mut game, turn).overrun(), []);
+    for turn in 0..2 {
+        let moves = MAX_PROMPT_BATCH_UPDATES / players * 2 / 3;
+        (0..moves).for_each(|id| game.put("monster", json!([id, turn, 0])));
+        assert_eq!(game.advance().overrun(), []);
     }
 }
 
 #[test]
-fn updates_are_rationed_only_while_changes_are_waiting() {
-    let mut game = Game::new();
-    let honest = watch(&mut game, guest(0, 1), "SELECT * FROM monster");
-    let greedy = crowd(&mut game, 10, 1000, |n| {
-        format!("SELECT * FROM monster WHERE id < {}", 20 + n)
-    });
+fn updates_that_are_too_many_for_a_prompt_batch_are_made_on_a_thread_of_their_own() {
+    for (limits, is_prompt) in [(WorkLimits::PROMPT, true), (WorkLimits::OWN_THREAD, false)] {
+        let mut game = Game::new();
+        game.feeds = Feeds::default().with_limits(limits);
+        let honest = watch(&mut game, guest(0, 1), "SELECT * FROM monster");
+        let mut greedy = crowd(&mut game, 10, 1000, |n| {
+            format!("SELECT * FROM monster WHERE id < {}", 200 + n)
+        });
 
-    for turn in 0..=(MAX_UPDATES_WHEN_BEHIND / greedy.len() / 20) as u32 {
-        assert_eq!(tick(&mut game, turn).overrun(), []);
+        (0..120).for_each(|id| game.put("monster", json!([id, 0, 0])));
+        let changes = game.advance();
+        greedy.retain(|_| is_prompt);
+        assert_eq!(changes.overrun(), greedy);
+        assert_eq!(told(&changes, honest).len(), 120);
     }
-    game.feeds.set_behind(true);
-    let changes = tick(&mut game, 1000);
-    assert_eq!(changes.overrun(), greedy);
-    assert_eq!(told(&changes, honest).len(), 20);
-
-    game.feeds.set_behind(true);
-    assert_eq!(tick(&mut game, 1001).overrun(), []);
-}
-
-#[test]
-fn guests_who_keep_a_slow_view_actor_behind_are_given_up_on() {
-    let mut game = Game::new();
-    let greedy = crowd(&mut game, 10, 1000, |n| {
-        format!("SELECT * FROM monster WHERE id < {}", 20 + n)
-    });
-
-    // For five seconds it is never on time, and manages half a budget in each.
-    let turns_a_second = (MAX_UPDATES_WHEN_BEHIND / 2 / greedy.len() / 20) as u32;
-    let is_given_up = (0..5 * turns_a_second).any(|turn| {
-        if turn % turns_a_second == 0 {
-            game.feeds.forgive();
-        }
-        game.feeds.set_behind(true);
-        tick(&mut game, turn).overrun() == greedy
-    });
-
-    assert!(is_given_up, "they were never closed");
 }
 
 /// Ten megabytes, for everyone.
@@ -180,7 +160,7 @@ struct Taken(Scarce, usize);
 
 impl Memory for Scarce {
     fn take(&self, _: Watcher, bytes: usize, _: bool) -> Option<Lease> {
-        let taken = Box::new(Taken(self.clone(), bytes));
+        let taken = Arc::new(Taken(self.clone(), bytes));
         (self.0.fetch_add(bytes, Relaxed) + bytes <= 10 << 20).then_some(taken)
     }
 }
@@ -222,7 +202,7 @@ fn a_restless_member_of_a_large_group_has_no_one_given_up_on() {
     let mut members = Vec::new();
     for it in 1..=1000 {
         members.push(watch(&mut game, guest(it, 1), "SELECT * FROM purse"));
-        game.feeds.forgive();
+        game.feeds.clear_costs();
         assert_eq!(game.advance().overrun(), []);
     }
 

@@ -24,7 +24,7 @@ fn upgrade(game: &mut Game, change: impl FnOnce(&mut Schema)) {
     game.catalog = Catalog::new(new).unwrap();
     (game.catalog.index_predicates())
         .for_each(|(id, predicate)| game.store.add_partial_index(id, predicate));
-    game.feeds.forgive();
+    game.feeds.clear_costs();
 }
 
 fn befriend(game: &mut Game, player: u64, friends: std::ops::Range<u64>) {
@@ -71,7 +71,7 @@ fn an_upgrade_leaves_bound_the_feeds_whose_tables_it_leaves_alone() {
         let sql = format!("SELECT * FROM ship WHERE id > {id} ORDER BY id LIMIT 999");
         feeds.push(game.watch(captain(id), &sql));
         assert_eq!(game.advance().overrun(), []);
-        game.feeds.forgive();
+        game.feeds.clear_costs();
     }
     upgrade(&mut game, |new| {
         new.tables[2].visibility = Visibility::Public;

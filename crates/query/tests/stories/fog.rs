@@ -219,7 +219,7 @@ fn a_crowd_keeps_its_joins_through_an_upgrade_under_a_rule_with_a_subquery() {
         if id % 100 == 99 {
             put(&mut game, "ship", 1, id % 7);
             assert!(game.advance().overrun().is_empty());
-            game.feeds.forgive();
+            game.feeds.clear_costs();
         }
     }
     let schema = game.catalog.schema().clone();

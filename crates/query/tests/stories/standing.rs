@@ -1,7 +1,7 @@
 //! Guests are free, but they cannot be accounts, or have come before those who were there first.
 
 use reprise_limits::Principal;
-use reprise_query::{FeedId, Watcher};
+use reprise_query::{FeedId, Feeds, Watcher, WorkLimits};
 use reprise_types::{Identity, SessionId};
 use serde_json::json;
 
@@ -94,16 +94,17 @@ fn an_old_guest_who_costs_much_is_not_spared_at_the_cost_of_a_crowd_at_the_same_
     assert_eq!(closed(&mut game), wasteful);
 }
 
-/// What is left of Q10.
 #[test]
-#[should_panic = "the honest player is closed"]
-fn cheap_guests_do_not_have_a_costlier_guest_closed_who_came_after_them() {
+fn a_thread_of_their_own_bears_cheap_guests_and_a_costlier_one_who_came_after_them() {
     let mut game = Game::new();
+    game.feeds = Feeds::default().with_limits(WorkLimits::OWN_THREAD);
     cheap_guests(&mut game);
     let honest = watch(&mut game, proxied(0), LEADERBOARD);
 
-    let is_closed = closed(&mut game).contains(&honest);
-    assert!(!is_closed, "the honest player is closed");
+    for turn in 1..300 {
+        let changes = tick(&mut game, turn);
+        assert!(changes.overrun().is_empty() && changes.get(honest).is_some());
+    }
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub(crate) struct Addresses {
     pub(crate) views: Views,
     pub(crate) unsent: MemoryPool,
     pub(crate) jobs: Jobs,
+    pub(crate) urgent_jobs: Jobs,
     pub(crate) readers: Readers,
     /// On the threads of `jobs`.
     pub(crate) token_reads: Jobs<()>,
@@ -170,6 +171,7 @@ impl Router {
         for job in self.jobs.drain(..) {
             let jobs = match job.is_remote {
                 true => &self.addresses.remote_jobs,
+                false if job.is_urgent => &self.addresses.urgent_jobs,
                 false => &self.addresses.jobs,
             };
             let (world, addresses) = (job.vital_to.or(self.world), self.addresses.clone());

@@ -6,7 +6,7 @@ use reprise_actor::{Ticket, Tuning};
 use reprise_query::Cost;
 use reprise_types::Moment;
 
-use crate::limits::{COSTLY_CHANGE_NS, LOAD_WINDOW};
+use crate::limits::{BUDGETED_CHANGES_PER_S, LOAD_WINDOW};
 
 /// A stretch of time over which costs are added up.
 #[derive(Default)]
@@ -44,6 +44,11 @@ pub(super) fn budget(tuning: &Tuning) -> usize {
     tuning.prompt_view_work.as_nanos() as usize
 }
 
+/// The nanoseconds of work in a second that one thread keeps, out of a budget of so many.
+pub(super) fn allowance(budget: usize, cost: Cost, window: Duration, tuning: &Tuning) -> usize {
+    budget.max(self::budget(tuning) / BUDGETED_CHANGES_PER_S * per_second(cost.changes, window))
+}
+
 impl PromptLoad {
     /// Notes a batch that had waited so long. At the end of a window, returns how much of its cost should
     /// leave the lane. One full window may be a burst, so that is nothing until the second.
@@ -58,16 +63,15 @@ impl PromptLoad {
         let (length, total) = (self.window.end(now)?, cost.matching + cost.sending);
         let rate = per_second(total, length);
 
-        // A slow machine falls behind without ever using its budget. If changes cost little each, the
-        // watchers are not why, and pacing them would gain nothing.
+        // A thread that has to share its core falls behind without ever using its budget.
         let is_late = !std::mem::take(&mut self.was_on_time);
-        let is_held_up = is_late && total > cost.changes * COSTLY_CHANGE_NS;
-        let is_full = rate > budget(tuning) || is_held_up;
+        let allowance = allowance(budget(tuning) >> u8::from(is_late), cost, length, tuning);
+        let is_full = rate > allowance;
         self.rate = if is_late { usize::MAX } else { rate };
         if !(std::mem::replace(&mut self.was_full, is_full) && is_full) {
             return Some(0);
         }
-        let kept = total as u128 * budget(tuning).min(rate) as u128 / (2 * rate.max(1)) as u128;
+        let kept = total as u128 * allowance as u128 / (2 * rate) as u128;
         Some(total - kept as usize)
     }
 }
@@ -110,9 +114,10 @@ mod tests {
     }
 
     #[test]
-    fn a_late_lane_paces_its_watchers_only_if_they_make_changes_costly() {
-        assert_eq!(verdicts(10, 1, 500), [0, 50, 50]);
-        assert_eq!(verdicts(10, 1_000_000, 500), [0, 0, 0]);
+    fn a_late_lane_sheds_watchers_sooner_but_only_if_they_make_changes_costly() {
+        assert_eq!(verdicts(100, 1, 500), [0, 75, 75]);
+        assert_eq!(verdicts(10, 1, 500), [0, 0, 0]);
+        assert_eq!(verdicts(100, 1_000_000, 500), [0, 0, 0]);
     }
 
     #[test]

@@ -1,9 +1,10 @@
-//! Pacing the costliest watchers, so that they keep no one else waiting.
+//! Dividing watchers among threads, so that the costliest keep no one else waiting.
 //!
-//! The view actor itself is the *prompt lane*. When its watchers cost too much to match or to send to,
-//! the costliest move to a *paced lane*, which has feeds of its own and runs as a job, one *round* at a time.
-//! A round merges all the changes since the last. The next begins only when the gateways have written
-//! this one out, so the fuller any stage is, the fewer and fresher are the updates, and no queue grows.
+//! The view actor itself is the *prompt lane*. When its watchers take too much of its time, or a single batch
+//! would, the costliest move to another lane, which has feeds of its own and runs as a job, one *round* at a time.
+//! A round merges all the changes since the last, and the next begins when the gateways have taken this one. So the
+//! fuller any stage is, the fewer and fresher are the updates. If it is sending that there is no time for, the
+//! gateways *pace* the lane by waiting before they ask for more.
 //! A lane with too much to match divides, and watchers return to the prompt lane when it has room.
 //!
 //! Feeds keep no rows, so a view changes lanes without being loaded. Its gateway is told that it has left
@@ -16,8 +17,8 @@ mod round;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
 
+use reprise_actor::metrics::{CopyMeter, LaneUse};
 use reprise_actor::{Effect, GatewayId, LaneId, ReadLimiter, Reader, Ticket, ToViews};
 use reprise_query::{ChangeLog, FeedId, Passage};
 use reprise_types::{Moment, Position, TableId};
@@ -27,16 +28,22 @@ pub(crate) use self::round::Request;
 use self::round::{Inbox, Outcome, Round};
 use crate::Place;
 use crate::audit::FeedAudit;
-use crate::limits::MAX_LANE_BACKLOG_BYTES;
+use crate::limits::{LEAST_STAY, MAX_LANE_BACKLOG_BYTES};
 use crate::watches::Watches;
 
 pub(crate) struct Lanes {
     place: Place,
     seed: u64,
-    paced: BTreeMap<LaneId, Lane>,
+    others: BTreeMap<LaneId, Lane>,
     prompt_load: PromptLoad,
-    /// Watchers of the prompt lane who are to join a paced one as its next round begins.
+    /// Watchers of the prompt lane who are to join another as its next round begins.
     leaving: Vec<Ticket>,
+    /// Whether a gateway has been full in this window, and until when all lanes are paced for that.
+    is_gateway_full: bool,
+    paced_until: Moment,
+    meter: Arc<CopyMeter>,
+    /// What that was last told.
+    reported: LaneUse,
 }
 
 struct Lane {
@@ -52,11 +59,15 @@ struct Lane {
     members: BTreeSet<Ticket>,
     /// Those who have joined in this window, and so seem cheaper than they are.
     newcomers: BTreeSet<Ticket>,
+    /// Those who were too costly for one of the prompt lane's batches, with when each may return there.
+    evicted: BTreeMap<Ticket, Moment>,
     /// The gateways that have yet to ask for the next round.
     writing: BTreeSet<GatewayId>,
     window: Window,
     /// The nanoseconds of matching for each second, in the last window.
     matching_rate: usize,
+    /// Whether its updates were too costly to send at once, in that window.
+    sends_much: bool,
     audit: FeedAudit,
 }
 
@@ -68,34 +79,39 @@ pub(crate) struct Prompt<'a> {
 }
 
 impl Lanes {
-    pub(crate) fn new(place: Place, seed: u64) -> Self {
+    pub(crate) fn new(place: Place, meter: Arc<CopyMeter>, seed: u64) -> Self {
+        meter.lanes.set(place.id, LaneUse::default());
         Self {
             place,
             seed,
-            paced: BTreeMap::new(),
+            others: BTreeMap::new(),
             prompt_load: PromptLoad::default(),
             leaving: Vec::new(),
+            is_gateway_full: false,
+            paced_until: Moment(0),
+            meter,
+            reported: LaneUse::default(),
         }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.paced.is_empty() && self.leaving.is_empty()
+        self.others.is_empty() && self.leaving.is_empty()
     }
 
     /// Whether every gateway has been sent all the changes that have come.
     pub(crate) fn are_current(&self) -> bool {
-        (self.paced.values()).all(|it| it.watches.is_some() && !it.is_behind())
+        (self.others.values()).all(|it| it.watches.is_some() && !it.owes_round())
     }
 
     /// Whether so many changes wait for a round that the world must wait too.
     pub(crate) fn are_full(&self) -> bool {
-        (self.paced.values()).any(|it| it.inbox.change_bytes > MAX_LANE_BACKLOG_BYTES)
+        (self.others.values()).any(|it| it.inbox.change_bytes > MAX_LANE_BACKLOG_BYTES)
     }
 
-    /// Where a paced connection's changes of view wait.
+    /// Where a connection's changes of view wait, unless it is in the prompt lane.
     pub(crate) fn requests_of(&mut self, ticket: Ticket) -> Option<&mut Vec<Request>> {
         let lane = self
-            .paced
+            .others
             .values_mut()
             .find(|it| it.members.contains(&ticket))?;
         Some(&mut lane.inbox.requests)
@@ -103,7 +119,7 @@ impl Lanes {
 
     pub(crate) fn release(&mut self, lane: LaneId, ticket: Ticket, feeds: Vec<FeedId>) {
         let lane = self
-            .paced
+            .others
             .get_mut(&lane)
             .expect("a lane lasts as long as its feeds");
         lane.inbox.releases.push((ticket, feeds));
@@ -117,40 +133,47 @@ impl Lanes {
         prompt: &mut Watches,
         now: Moment,
     ) {
-        for lane in self.paced.values_mut() {
+        for lane in self.others.values_mut() {
             for log in changes.iter().filter(|it| !it.is_empty()) {
                 lane.inbox.change_bytes += log.bytes() + size_of::<ChangeLog>();
                 lane.inbox.changes.push(log.clone());
                 lane.waiting_since.get_or_insert(waiting_since);
             }
         }
-        let (cost, tuning) = (prompt.feeds().cost(), &self.place.process.config.tuning);
-        if let Some(excess) = self
+        let (mut cost, tuning) = (prompt.cost(), &self.place.process.config.tuning);
+        let Some(mut excess) = self
             .prompt_load
             .review(cost, now.since(waiting_since), tuning, now)
-        {
-            self.leaving.clear();
-            if excess > 0 {
-                // Those who have moved stay among its watchers until their gateways release them.
-                let mut costs = prompt.feeds().costs_by_connection();
-                costs.retain(|&(_, connection)| self.requests_of(Ticket(connection)).is_none());
-                let left: usize = costs.iter().map(|(cost, _)| cost).sum();
-                let gone = (cost.matching + cost.sending).saturating_sub(left);
-                self.leaving = costliest(costs, excess.saturating_sub(gone));
-            }
-            prompt.clear_costs();
+        else {
+            return;
+        };
+        if std::mem::take(&mut self.is_gateway_full) {
+            (cost.matching, excess) = (0, cost.sending / 2);
         }
+        self.leaving.clear();
+        if excess > 0 {
+            // Those who have moved stay among its watchers until their gateways release them.
+            let mut costs = prompt.feeds().costs_by_connection(cost.matching);
+            let gone = costs.extract_if(.., |it| self.requests_of(Ticket(it.1)).is_some());
+            let gone: usize = gone.map(|(cost, _)| cost).sum();
+            self.leaving = costliest(costs, excess.saturating_sub(gone));
+        }
+        self.meter.lanes.add_time(prompt.clear_costs());
+    }
+
+    pub(crate) fn on_gateway_full(&mut self, now: Moment) {
+        (self.is_gateway_full, self.paced_until) = (true, now + LEAST_STAY);
     }
 
     pub(crate) fn on_written(&mut self, lane: LaneId, gateway: GatewayId) {
-        if let Some(lane) = self.paced.get_mut(&lane) {
+        if let Some(lane) = self.others.get_mut(&lane) {
             lane.writing.remove(&gateway);
         }
     }
 
     /// Passes on what a round came to. Word may also come of a lane that ended with an earlier state.
     pub(crate) fn on_round_ended(&mut self, id: LaneId, effects: &mut Vec<Effect>) {
-        if let Some(lane) = self.paced.get_mut(&id)
+        if let Some(lane) = self.others.get_mut(&id)
             && let Some(outcome) = lane
                 .outcome
                 .lock()
@@ -158,7 +181,7 @@ impl Lanes {
                 .take()
         {
             effects.extend(outcome.effects);
-            lane.watches = Some(outcome.watches);
+            (lane.watches, lane.audit) = (Some(outcome.watches), outcome.audit);
         }
     }
 
@@ -172,22 +195,39 @@ impl Lanes {
     ) {
         if !is_draining {
             self.review(&mut prompt, now, effects);
-            self.pace_the_costliest(&prompt, effects);
+            self.move_the_costliest(&prompt, effects);
         }
-        for (&id, lane) in &mut self.paced {
+        for (&id, lane) in &mut self.others {
             let is_due = match &lane.watches {
                 None => false,
-                Some(_) if is_draining => lane.is_behind(),
+                Some(_) if is_draining => lane.owes_round(),
                 Some(watches) => {
                     lane.is_ready() && (!lane.inbox.is_empty() || watches.has_slices())
                 }
             };
             if is_due {
-                effects.push(lane.begin_round(id, &self.place, &prompt, now));
+                let is_paced = lane.sends_much || now < self.paced_until;
+                let round = lane.next_round(id, &self.place, self.seed, &prompt, now);
+                effects.push(lane.begin(Round { is_paced, ..round }, prompt.watches));
             }
         }
-        let unused = self.paced.extract_if(.., |_, lane| lane.is_unused());
+        let unused = self.others.extract_if(.., |_, lane| lane.is_unused());
         effects.extend(unused.map(Effect::discard));
+        self.report(now);
+    }
+
+    fn report(&mut self, now: Moment) {
+        let mut lanes = LaneUse::default();
+        for lane in self.others.values() {
+            lanes.lanes += 1;
+            match lane.sends_much || now < self.paced_until {
+                true => lanes.paced_watchers += lane.members.len() as u64,
+                false => lanes.unpaced_watchers += lane.members.len() as u64,
+            }
+        }
+        if std::mem::replace(&mut self.reported, lanes) != lanes {
+            self.meter.lanes.set(self.place.id, lanes);
+        }
     }
 
     /// As [`Watches::carry_over`], for lanes that [are current](Self::are_current).
@@ -197,7 +237,7 @@ impl Lanes {
         position: Position,
     ) -> Vec<(LaneId, FeedId)> {
         let mut ended = Vec::new();
-        for (&id, lane) in &mut self.paced {
+        for (&id, lane) in &mut self.others {
             let watches = lane.watches.as_mut().expect("its round has ended");
             ended.extend(
                 watches
@@ -213,7 +253,7 @@ impl Lanes {
 
     /// The tables that are read by the lanes which are between rounds.
     pub(crate) fn tables(&self) -> impl Iterator<Item = TableId> {
-        let watches = self.paced.values().filter_map(|it| it.watches.as_ref());
+        let watches = self.others.values().filter_map(|it| it.watches.as_ref());
         watches.flat_map(|it| it.feeds().tables())
     }
 }
@@ -228,9 +268,11 @@ impl Lane {
             waiting_since: None,
             members: BTreeSet::new(),
             newcomers: BTreeSet::new(),
+            evicted: BTreeMap::new(),
             writing: BTreeSet::new(),
             window: Window::default(),
             matching_rate: 0,
+            sends_much: false,
             audit: FeedAudit::default(),
         }
     }
@@ -244,45 +286,65 @@ impl Lane {
         !self.inbox.changes.is_empty()
     }
 
+    fn owes_round(&self) -> bool {
+        self.is_behind() || !self.inbox.joining.is_empty()
+    }
+
     fn is_unused(&self) -> bool {
         self.members.is_empty() && (self.watches.as_ref()).is_some_and(|it| it.feeds().is_empty())
     }
 
-    fn begin_round(
+    fn next_round(
         &mut self,
         id: LaneId,
         place: &Place,
+        seed: u64,
         prompt: &Prompt<'_>,
         now: Moment,
-    ) -> Effect {
+    ) -> Round {
         let reader = prompt.reader;
-        let mut watches = self.watches.take().expect("its last round has ended");
-        self.audit
-            .before_changes(watches.feeds(), &place.audits, now);
-        watches.forgive(now);
         if self.is_behind() {
-            self.writing = self.members.iter().map(|it| it.gateway()).collect();
+            self.members
+                .iter()
+                .for_each(|it| _ = self.writing.insert(it.gateway()));
         }
-        let round = Round {
+        Round {
             place: place.clone(),
             lane: id,
             now,
+            seed,
             read_limiter: prompt.read_limiter.clone(),
             catalog_version: reader.catalog_version,
             from: std::mem::replace(&mut self.position, reader.position),
             to: reader.position,
             tables: reader.tables.clone(),
             gateways: self.writing.iter().copied().collect(),
-            waited: self
-                .waiting_since
-                .take()
-                .map_or(Duration::ZERO, |it| now.since(it)),
-        };
+            waiting_since: self.waiting_since.take().unwrap_or(now),
+            is_paced: false,
+        }
+    }
+
+    fn begin(&mut self, round: Round, prompt: &Watches) -> Effect {
+        let mut watches = self.watches.take().expect("its last round has ended");
         let (inbox, slot) = (std::mem::take(&mut self.inbox), self.outcome.clone());
-        let place = place.clone();
-        Effect::vital_job(place.world, "follow a lane", move || {
-            let outcome = round.run(watches, inbox);
-            *slot.lock().unwrap_or_else(PoisonError::into_inner) = Some(outcome);
+        let is_restoring =
+            |it: &Request| matches!(it, Request::Watch(it) if it.resume_from.is_some());
+        if watches.is_restoring() || inbox.requests.iter().any(is_restoring) {
+            watches.borrow_history(prompt);
+        }
+        let (place, id, mut audit) = (
+            round.place.clone(),
+            round.lane,
+            std::mem::take(&mut self.audit),
+        );
+        Effect::urgent_job(place.world, "follow a lane", move || {
+            audit.before_changes(watches.feeds(), &place.audits, round.now);
+            let effects = round.run(&mut watches, inbox);
+            *slot.lock().unwrap_or_else(PoisonError::into_inner) = Some(Outcome {
+                watches,
+                audit,
+                effects,
+            });
             place.tell_self(ToViews::RoundEnded(id))
         })
     }

@@ -3,36 +3,36 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{Effect, LaneChange, LaneId, Ticket, ToGateway};
 use reprise_query::{Budget, Holdings, Past};
-use reprise_types::Moment;
 use reprise_types::probe::reached;
+use reprise_types::{Moment, Position};
 
-use super::load::{budget, costliest, per_second};
+use super::load::{allowance, budget, costliest, per_second};
 use super::{Lane, Lanes, Prompt, Request};
 use crate::Place;
 use crate::laps::work_of;
 use crate::limits::{
-    LANE_BUDGETS, LAP_ROWS, MAX_PACED_LANES, MAX_RETURN_CHANGES, MAX_RETURNS_PER_WINDOW,
-    RETURN_DIVISOR,
+    LAP_ROWS, LEAST_STAY, MAX_LANES, MAX_RETURN_CHANGES, MAX_RETURNS_PER_WINDOW, RETURN_DIVISOR,
 };
 
 impl Lanes {
     fn free_id(&self) -> Option<LaneId> {
-        (1..=MAX_PACED_LANES)
+        (1..=MAX_LANES)
             .map(LaneId)
-            .find(|it| !self.paced.contains_key(it))
+            .find(|it| !self.others.contains_key(it))
     }
 
     /// Those who leave the prompt lane stand at the present, so they join a lane whose round begins now.
-    pub(super) fn pace_the_costliest(&mut self, prompt: &Prompt<'_>, effects: &mut Vec<Effect>) {
+    pub(super) fn move_the_costliest(&mut self, prompt: &Prompt<'_>, effects: &mut Vec<Effect>) {
         if self.leaving.is_empty() {
             return;
         }
-        let lightest = self.paced.iter().min_by_key(|(_, it)| it.matching_rate);
+        let lightest = self.others.iter().min_by_key(|(_, it)| it.matching_rate);
         let id = lightest.map_or(LaneId(1), |(&id, _)| id);
         let new = || Lane::new(&self.place, id, prompt.reader.position, self.seed);
-        let lane = self.paced.entry(id).or_insert_with(new);
+        let lane = self.others.entry(id).or_insert_with(new);
         if !lane.is_ready() {
             return;
         }
@@ -41,10 +41,37 @@ impl Lanes {
         let leaving = Vec::from_iter(leaving.map(|it| it.0));
         for holdings in prompt.watches.feeds().holdings(&leaving) {
             reached("views: a costly watcher is paced");
-            let ticket = leave(&holdings, &self.place, effects);
-            lane.members.insert(ticket);
-            lane.newcomers.insert(ticket);
-            lane.inbox.late.push(holdings);
+            lane.take(holdings, &self.place, effects);
+        }
+    }
+
+    /// Takes views that stand at `position`, before the changes that come next. They may need seconds for
+    /// those, so they get a new lane if there is one, and else the slowest.
+    pub(crate) fn take_evicted(
+        &mut self,
+        mut views: Vec<Holdings>,
+        position: Position,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) {
+        views.retain(|it| self.requests_of(Ticket(it.watcher.connection)).is_none());
+        let with_others = self.others.iter().filter(|(_, it)| !it.evicted.is_empty());
+        let free_id = self
+            .free_id()
+            .filter(|_| with_others.count() < usize::from(MAX_LANES / 2));
+        let slowest = self
+            .others
+            .iter()
+            .max_by_key(|(_, it)| (!it.evicted.is_empty(), it.matching_rate));
+        let id = free_id
+            .or(slowest.map(|(&id, _)| id))
+            .expect("an id that is not free is in use");
+        for view in views {
+            reached("views: a watcher is too costly for one batch");
+            let new = || Lane::new(&self.place, id, position, self.seed);
+            let lane = self.others.entry(id).or_insert_with(new);
+            let ticket = lane.take(view, &self.place, effects);
+            lane.evicted.insert(ticket, now + LEAST_STAY);
         }
     }
 
@@ -55,21 +82,28 @@ impl Lanes {
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
-        let ready = self.paced.iter_mut().filter(|(_, lane)| lane.is_ready());
+        let ready = self.others.iter_mut().filter(|(_, lane)| lane.is_ready());
         let due = Vec::from_iter(ready.filter_map(|(&id, lane)| Some((id, lane.window.end(now)?))));
-        let budget = budget(&self.place.process.config.tuning);
+        let tuning = &self.place.process.config.tuning;
+        let budget = budget(tuning);
         for (id, window) in due {
             let free_id = self.free_id();
-            let lane = self.paced.get_mut(&id).expect("it was just found");
-            let costs = lane.end_window(window);
-            match free_id.filter(|_| lane.matching_rate > budget * LANE_BUDGETS && costs.len() > 1)
-            {
+            let lane = self.others.get_mut(&id).expect("it was just found");
+            let cost = lane.watches.as_ref().expect("it is between rounds").cost();
+            lane.matching_rate = per_second(cost.matching, window);
+            lane.sends_much = per_second(cost.sending, window) > budget / RETURN_DIVISOR;
+            lane.evicted.retain(|_, until| now < *until);
+            let mut costs = lane.end_window(window, &self.meter);
+            let is_full = lane.matching_rate > allowance(budget, cost, window, tuning);
+            match free_id.filter(|_| is_full && costs.len() > 1) {
                 Some(free_id) => {
                     let mut new = Lane::new(&self.place, free_id, lane.position, self.seed);
                     lane.divide(&mut new, costs, &self.place, effects);
-                    self.paced.insert(free_id, new);
+                    self.others.insert(free_id, new);
                 }
+                None if now < self.paced_until => {}
                 None => {
+                    costs.retain(|it| !lane.evicted.contains_key(&Ticket(it.1)));
                     let rate = &mut self.prompt_load.rate;
                     let fits = |&(cost, _): &(usize, u64)| {
                         let sum = rate.saturating_add(cost);
@@ -85,28 +119,39 @@ impl Lanes {
                     lane.send_back(&cheapest, prompt, &self.place, effects);
                 }
             }
-            let lane = self.paced.get_mut(&id).expect("it was just found");
+            let lane = self.others.get_mut(&id).expect("it was just found");
             lane.send_back_empty_views(prompt, &self.place, effects);
         }
     }
 }
 
 impl Lane {
+    /// Takes a view from the prompt lane.
+    fn take(&mut self, view: Holdings, place: &Place, effects: &mut Vec<Effect>) -> Ticket {
+        let ticket = leave(&view, place, effects);
+        self.members.insert(ticket);
+        self.newcomers.insert(ticket);
+        self.inbox.join(view);
+        ticket
+    }
+
+    /// With those who have yet to arrive.
     fn changing_views(&self) -> BTreeSet<Ticket> {
         let begun = self.watches.iter().flat_map(|it| it.changing_views());
+        let joining = self.inbox.joining.values().flatten();
         begun
+            .chain(joining.map(|it| Ticket(it.watcher.connection)))
             .chain(self.inbox.requests.iter().map(Request::ticket))
             .collect()
     }
 
     /// Returns the members who could move, each with their cost for a second, the cheapest first.
-    fn end_window(&mut self, window: Duration) -> Vec<(usize, u64)> {
+    fn end_window(&mut self, window: Duration, meter: &CopyMeter) -> Vec<(usize, u64)> {
         let mut busy = self.changing_views();
         busy.append(&mut self.newcomers);
         let watches = self.watches.as_mut().expect("it is between rounds");
-        self.matching_rate = per_second(watches.feeds().cost().matching, window);
-        let known = watches.feeds().costs_by_connection();
-        watches.clear_costs();
+        let known = watches.feeds().costs_by_connection(watches.cost().matching);
+        meter.lanes.add_time(watches.clear_costs());
 
         let cost = |ticket: &Ticket| {
             let place = known.binary_search_by_key(&ticket.0, |it| it.1);
@@ -149,7 +194,8 @@ impl Lane {
             let ticket = leave(&holdings, place, effects);
             self.members.remove(&ticket);
             new.members.insert(ticket);
-            new.inbox.early.push(holdings);
+            new.evicted.extend(self.evicted.remove_entry(&ticket));
+            new.inbox.joining.entry(0).or_default().push(holdings);
         }
     }
 
@@ -185,8 +231,7 @@ impl Lane {
             let Some(missed) = past.as_ref().map_or(Some(Vec::new()), resume) else {
                 continue;
             };
-            let feeds = prompt.watches.adopt(&holdings, missed);
-            if feeds.is_ok() {
+            if let Some(feeds) = prompt.watches.adopt_if_allowed(&holdings, missed).map(Ok) {
                 reached("views: a paced watcher is prompt again");
                 let (lane, position) = (LaneId::PROMPT, prompt.reader.position);
                 let ticket = leave(&holdings, place, effects);
@@ -210,7 +255,8 @@ impl Lane {
         effects: &mut Vec<Effect>,
     ) {
         let watches = self.watches.as_ref().expect("it is between rounds");
-        let busy = self.changing_views();
+        let mut busy = self.changing_views();
+        busy.extend(self.evicted.keys());
         let is_empty = |it: &Ticket| watches.feeds().watcher(it.0).is_none() && !busy.contains(it);
         for ticket in self.members.extract_if(.., is_empty) {
             let (lane, position, feeds) = (LaneId::PROMPT, prompt.reader.position, Ok(Vec::new()));

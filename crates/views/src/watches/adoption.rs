@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use reprise_actor::{MovedFeed, Ticket};
-use reprise_query::Holdings;
-use reprise_types::{Bytes, Error, ErrorCode};
+use reprise_query::{FeedId, Holdings};
+use reprise_types::Bytes;
 
 use super::Watches;
 
@@ -20,25 +20,52 @@ impl Watches {
 
     /// Opens a view's feeds without loading them. `missed` has the operations that bring each up to this
     /// lane's position, or is empty if the view is there already.
-    pub(crate) fn adopt(
+    pub(crate) fn adopt(&mut self, holdings: &Holdings, missed: Vec<Bytes>) -> Vec<MovedFeed> {
+        let (opened, watcher) = (self.feeds.adopt(holdings), holdings.watcher);
+        self.held[usize::from(Ticket(watcher.connection).gateway().0)] += opened.len();
+        // They count against its next change of view, even if they are too many here.
+        _ = self.unindexed.add(watcher.principal, &opened, &self.feeds);
+        moved(holdings, opened, missed)
+    }
+
+    /// The same, but only if the view would be allowed here as a new one.
+    pub(crate) fn adopt_if_allowed(
         &mut self,
         holdings: &Holdings,
-        mut missed: Vec<Bytes>,
-    ) -> Result<Vec<MovedFeed>, Error> {
+        missed: Vec<Bytes>,
+    ) -> Option<Vec<MovedFeed>> {
         let opened = self.open_queries(holdings.watcher, holdings.session, &holdings.queries);
-        let opened = opened.map_err(|it| ErrorCode::Throttled.because(it.error.message))?;
-        missed.resize(opened.len(), Bytes::new());
-        let moved = |((&old, new), operations)| MovedFeed {
-            old,
-            new,
-            operations,
-        };
-        Ok(holdings
-            .feeds
-            .iter()
-            .zip(opened)
-            .zip(missed)
-            .map(moved)
-            .collect())
+        Some(moved(holdings, opened.ok()?, missed))
     }
+
+    /// Only the prompt lane keeps a history. Another borrows it for a round in which a view is restored.
+    pub(crate) fn borrow_history(&mut self, prompt: &Self) {
+        self.history.clone_from(&prompt.history);
+        (self.doubted, self.switched_at) = (prompt.doubted, prompt.switched_at);
+    }
+
+    pub(crate) fn return_history(&mut self) {
+        self.history.clear();
+    }
+
+    /// Whether a view that is being restored has yet to be answered.
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.is_opening() || self.loading.values().any(|it| it.is_resuming_events)
+    }
+}
+
+fn moved(holdings: &Holdings, opened: Vec<FeedId>, mut missed: Vec<Bytes>) -> Vec<MovedFeed> {
+    missed.resize(opened.len(), Bytes::new());
+    let moved = |((&old, new), operations)| MovedFeed {
+        old,
+        new,
+        operations,
+    };
+    holdings
+        .feeds
+        .iter()
+        .zip(opened)
+        .zip(missed)
+        .map(moved)
+        .collect()
 }

@@ -31,6 +31,11 @@ pub(super) struct Early {
 }
 
 impl Slices {
+    pub(super) fn take(&mut self, ticket: Ticket) -> Option<Watch> {
+        let place = self.tickets().position(|it| it == ticket)?;
+        self.opening.remove(place).map(|(_, watch, ..)| watch)
+    }
+
     pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.opening.iter().map(|(_, watch, ..)| watch.ticket)
     }

@@ -177,87 +177,28 @@ fn one_batch_does_not_fill_memory_with_updates() {
     assert!(growth < 500, "40 million updates took {growth} MB");
 }
 
-#[test]
-fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_query() {
-    let stage = Stage::with("bank");
-    let tests = (1..20).map(|it| format!(" OR id > {it} AND balance <> 0"));
-    let tests = String::from_iter(tests);
-    let picky = format!("SELECT * FROM account WHERE id < 9999 AND (id = 1{tests})");
-    let idle = |it| {
-        format!(
-            "SELECT * FROM account WHERE id BETWEEN 1 AND {} AND balance <> 0",
-            9999 + it
-        )
-    };
-    let mut honest = watch((&stage, &guest(&stage)), 1, |_| picky.clone()).unwrap();
-    let mut wasteful = watch((&stage, &guest(&stage)), 1000, idle).unwrap();
-
-    open_accounts(&stage, 2000);
-
-    assert!(!is_blamed(&mut honest));
-    wasteful.send(wire::encode(&ClientMessage::Ping));
-    assert!(wasteful.last_words().code.is_transient());
-}
-
 /// A row that is changed so that every view has news.
 const BELL: u32 = 9_000_000;
 
-/// An older guest comes over to a node at which a hundred cheaper ones watch. Returns their socket, and the others'.
-fn come_over(stage: &Stage) -> (Socket, Vec<Socket>) {
+#[test]
+fn guests_who_are_too_costly_for_the_view_actor_move_to_another_thread_and_no_one_is_closed() {
+    let stage = Stage::start("bank", &["bank"], &["--view-actors=1"]);
     let sql = |guest: u32, id: u32| match id {
         0 => format!("SELECT * FROM account WHERE id = {BELL}"),
         _ => format!(
             "SELECT * FROM account WHERE id BETWEEN 1 AND {} AND balance <> 0",
-            1_000_000 + 100 * guest + id
+            1_000_000 + 1000 * guest + id
         ),
     };
-    let (mut elsewhere, first) = Socket::with_session(stage, 1);
-    let mut crowd = Vec::<Socket>::new();
-    for it in 1..=100 {
-        crowd.push(watch((stage, &guest(stage)), 11, |id| sql(it, id)).unwrap());
-        let sockets = crowd.iter_mut().chain([&mut elsewhere]);
-        sockets.for_each(|it| it.send(wire::encode(&ClientMessage::Ping)));
-    }
-    let subscribe = wire::encode(&ClientMessage::Subscribe(Subscribe {
-        request: RequestId(1),
-        add: (0..25).map(|id| (QueryId(id), sql(0, id))).collect(),
-        remove: Vec::new(),
-        resume_from: None,
-    }));
-    let honest = find("a view", || {
-        let mut socket = Socket::back(stage, 0, &first, Claim::Resume(first.session), MINOR);
-        socket.send(subscribe.clone());
-        let is_watching = next(&mut socket, |it| match it {
-            ServerMessage::Subscribed { result, .. } => Some(result.is_ok()),
-            ServerMessage::Closing(_) => Some(false),
-            _ => None,
-        });
-        is_watching.then_some(socket)
-    });
-    (honest, crowd)
-}
+    let view = |(it, count)| watch((&stage, &guest(&stage)), count, |id| sql(it, id)).unwrap();
+    let mut guests = Vec::from_iter((0..).zip([900, 900, 900, 1000]).map(view));
 
-#[test]
-fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_ones_there() {
-    let stage = Stage::start("bank", &["bank"], &["--view-actors=1"]);
-    let mut round = 0;
+    open_accounts(&stage, 600);
+    set_balance(&stage, BELL, 1);
 
-    find("a ration to run out before the copy lags", || {
-        let (mut honest, mut crowd) = come_over(&stage);
-        loop {
-            round += 1;
-            let row = |it| json!({"id": 2000 * round + it, "balance": 0}).to_string();
-            let rows = String::from_iter((0..2000).map(row));
-            let imported = stage.post(1, "import/account", &stage.token, rows.as_bytes());
-            imported.success().unwrap();
-            set_balance(&stage, BELL, round);
-            assert!(!verdict(&mut honest)?, "the older guest is closed");
-            if verdict(crowd.last_mut()?)? {
-                return Some(());
-            }
-            assert!(round < 100, "no ration runs out");
-        }
-    });
+    assert!(!guests.iter_mut().any(is_blamed));
+    let page = find("the metrics", || stage.metrics(0, &stage.token).ok());
+    assert!(page.contains(r#"reprise_world_view_lanes{world="bank"}"#));
 }
 
 #[test]

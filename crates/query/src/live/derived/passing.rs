@@ -77,7 +77,9 @@ impl Feeds {
         let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
         let own = match (form.is_totals(), self.derived.tallies.get_mut(&id)) {
             (false, _) => form.project(tables.schema().table(table), operations),
-            (true, Some(tallies)) => update_totals(form, tallies, operations, (tables, table), earlier)?,
+            (true, Some(tallies)) => {
+                update_totals(form, tallies, operations, (tables, table), earlier)?
+            }
             (true, None) => self.begin_totals(id, tables)?,
         };
         let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
@@ -92,7 +94,8 @@ impl Feeds {
         let form = query.form().expect("it has a form");
         let add_up = |_: &mut Self, budget: &mut _| form.add_up(plain.side(OUTPUT), tables, budget);
         let tallies = self.work_for(&[id], add_up)?;
-        form.put(self.derived.tallies.entry(id).or_insert(tallies)).ok()
+        form.put(self.derived.tallies.entry(id).or_insert(tallies))
+            .ok()
     }
 }
 
@@ -105,7 +108,12 @@ fn update_totals(
     earlier: &Earlier<'_>,
 ) -> Option<Vec<u8>> {
     let totalled = form.totalled_columns();
-    let before = |key: &[u8]| earlier.get(key).copied().unwrap_or_else(|| tables.get(table, key));
+    let before = |key: &[u8]| {
+        earlier
+            .get(key)
+            .copied()
+            .unwrap_or_else(|| tables.get(table, key))
+    };
     let change = |operation: Result<_, _>| {
         let rows = match operation.expect("it was just written") {
             Operation::Put(row) => [None, Some(row)],
@@ -125,5 +133,9 @@ fn update_totals(
     let old = form.put(tallies);
     form.replace(tallies, changes);
     let new = form.put(tallies).ok()?;
-    Some(if old.as_ref() == Ok(&new) { Vec::new() } else { new })
+    Some(if old.as_ref() == Ok(&new) {
+        Vec::new()
+    } else {
+        new
+    })
 }

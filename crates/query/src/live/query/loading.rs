@@ -20,7 +20,9 @@ fn put(row: RowRef<'_>, operations: &mut Vec<u8>, budget: &mut Budget) -> Result
 impl LiveQuery {
     /// The whole rows of a query that has a limit.
     pub(super) fn load_first(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
-        let read = |budget: &mut Budget| Resolver::new(tables, None).limited_rows(self.side(OUTPUT), budget);
+        let read = |budget: &mut Budget| {
+            Resolver::new(tables, None).limited_rows(self.side(OUTPUT), budget)
+        };
         let mut operations = Vec::new();
         for row in budget.capped(MAX_JOIN_BATCH_ROWS, read)? {
             put(row, &mut operations, budget)?;
@@ -31,7 +33,9 @@ impl LiveQuery {
     pub(super) fn load_plain(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
         let mut operations = Vec::new();
         if !self.is_on_events() {
-            self.read_result(tables, budget, |row, budget| put(row, &mut operations, budget))?;
+            self.read_result(tables, budget, |row, budget| {
+                put(row, &mut operations, budget)
+            })?;
         }
         Ok(operations.into())
     }

@@ -10,8 +10,15 @@ use crate::plan::Filter;
 
 impl Access {
     /// How many rows pass the filter that this was planned for, if the index alone can tell.
-    pub(crate) fn count(&self, filter: &Filter, tables: &Tables, budget: &mut Budget) -> Option<Result<usize, Error>> {
-        let is_exact = self.only_scan().is_some_and(|it| it.is_exact && it.region == *filter);
+    pub(crate) fn count(
+        &self,
+        filter: &Filter,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Option<Result<usize, Error>> {
+        let is_exact = self
+            .only_scan()
+            .is_some_and(|it| it.is_exact && it.region == *filter);
         is_exact.then(|| self.count_up_to(usize::MAX, tables, budget))
     }
 
@@ -25,11 +32,18 @@ impl Access {
     }
 
     /// How many rows that scan would read, or `most` if that is fewer.
-    pub(super) fn count_up_to(&self, most: usize, tables: &Tables, budget: &mut Budget) -> Result<usize, Error> {
+    pub(super) fn count_up_to(
+        &self,
+        most: usize,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<usize, Error> {
         let (scan, mut count) = (&self.scans[0], 0);
         for range in &scan.ranges {
             budget.spend_rows(1)?;
-            for (seen, entry) in (1..).zip(scan.entries(tables, self.table, range, Direction::Forward)) {
+            for (seen, entry) in
+                (1..).zip(scan.entries(tables, self.table, range, Direction::Forward))
+            {
                 if seen % ENTRIES_PER_ROW_CHARGE == 0 {
                     budget.spend_rows(1)?;
                 }

@@ -9,7 +9,9 @@ use reprise_types::{Error, IndexId};
 
 use super::{Access, Scan};
 use crate::Budget;
-use crate::limits::{FIRST_COUNTED_ENTRIES, FIRST_SORTED_ROWS, GROWTH_FACTOR, ORDERED_TRIAL_DIVISOR};
+use crate::limits::{
+    FIRST_COUNTED_ENTRIES, FIRST_SORTED_ROWS, GROWTH_FACTOR, ORDERED_TRIAL_DIVISOR,
+};
 use crate::plan::fit::Fit;
 use crate::plan::{Column, Filter, Region, RowRef, SortKey, Source};
 
@@ -35,7 +37,12 @@ impl<E: From<Error>> From<Error> for Stop<E> {
 
 impl Access {
     /// Makes the plan for a single table into one for a reader who stops after the first rows in `order`.
-    pub(crate) fn for_first_rows(self, source: &Source<'_>, filter: &Filter, order: &[SortKey]) -> Self {
+    pub(crate) fn for_first_rows(
+        self,
+        source: &Source<'_>,
+        filter: &Filter,
+        order: &[SortKey],
+    ) -> Self {
         let is_settled = order.is_empty() || self.is_ordered() || self.merit.is_unique;
         if is_settled || self.only_scan().is_none() || !source.cover.found.is_empty() {
             return self;
@@ -44,7 +51,15 @@ impl Access {
             return self;
         };
         let indexes = &source.table.indexes;
-        let fit = |id| Fit::new((source, &self.rule), IndexId(id), (region, false), Some(order), 1);
+        let fit = |id| {
+            Fit::new(
+                (source, &self.rule),
+                IndexId(id),
+                (region, false),
+                Some(order),
+                1,
+            )
+        };
         let fits = (0..indexes.len() as u16).map(fit);
         let ordered = fits.filter(|it| it.order.is_some() && it.is_all_visible);
         let Some(fit) = ordered.max_by_key(|it| it.merit) else {
@@ -67,7 +82,10 @@ impl Access {
             has_hidden_rows: false,
             order: fit.order,
             merit: self.merit,
-            fallback: Some(Box::new(Fallback { narrow: self, order })),
+            fallback: Some(Box::new(Fallback {
+                narrow: self,
+                order,
+            })),
         }
     }
 
@@ -112,10 +130,15 @@ impl Fallback {
         budget: &mut Budget,
         mut visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
     ) -> Result<(), E> {
-        let compare = |&left: &RowRef<'_>, &right: &RowRef<'_>| SortKey::compare(&self.order, &[left], &[right]);
+        let compare = |&left: &RowRef<'_>, &right: &RowRef<'_>| {
+            SortKey::compare(&self.order, &[left], &[right])
+        };
         let mut rows = Vec::new();
         self.narrow.read_scans(tables, budget, |row, _| {
-            rows.extend(last.is_none_or(|last| compare(&last, &row).is_lt()).then_some(row));
+            rows.extend(
+                last.is_none_or(|last| compare(&last, &row).is_lt())
+                    .then_some(row),
+            );
             Ok::<_, Error>(())
         })?;
 

@@ -191,7 +191,11 @@ impl Access {
         Some(Self {
             rule: Filter::ALWAYS,
             table: source.id,
-            scans: fits.iter().zip(regions).map(|(fit, region)| Scan::new(fit, region)).collect(),
+            scans: fits
+                .iter()
+                .zip(regions)
+                .map(|(fit, region)| Scan::new(fit, region))
+                .collect(),
             exceptions: Vec::new(),
             rest: None,
             fallback: None,
