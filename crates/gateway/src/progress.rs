@@ -53,15 +53,14 @@ impl Gateway {
         self.connections[slot].progress.drained_at = self.now;
     }
 
-    /// A client that is far behind gets the pong alone, and its changes go on being merged. So one
-    /// that only pings, as a game does while it loads a level, never fills its socket.
+    /// A client that is behind gets the pong alone, and its changes go on being merged. So one that keeps
+    /// pinging, as it does on a slow link or while its game loads a level, never fills its socket.
     pub(super) fn on_ping(&mut self, slot: usize) {
-        let (now, long) = (self.now, self.process.config.tuning.heartbeat_interval);
-        let connection = &mut self.connections[slot];
+        let (now, connection) = (self.now, &mut self.connections[slot]);
         let last = std::mem::replace(&mut connection.progress.pinged_at, now);
-        let is_far_behind = (connection.flow.behind_since(now)).is_some_and(|it| now >= it + long);
+        let is_behind = connection.flow.behind_since(now).is_some();
         let has_room = connection.outbox.backlogged_since.is_none();
-        if is_far_behind && has_room && now >= last + PROGRESS_INTERVAL {
+        if is_behind && has_room && now >= last + PROGRESS_INTERVAL {
             reached("node: a slow reader is sent a pong alone");
             let pong = wire::encode(&ServerMessage::Pong);
             self.effects.push(Effect::SendClient(connection.id, pong));

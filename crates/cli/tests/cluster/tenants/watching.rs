@@ -1,6 +1,8 @@
 //! What one guest's live queries cannot do to a node, or to those who watch beside them.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
 
 use reprise_client::Event;
 use reprise_types::input::Claim;
@@ -78,7 +80,12 @@ fn verdict(socket: &mut Socket) -> Option<bool> {
 fn open_accounts(stage: &Stage, count: u32) {
     let rows = (1..=count).map(|id| json!({"id": id, "balance": 0}).to_string());
     let rows = String::from_iter(rows);
-    let imported = stage.post(1, "import/account", &stage.token, rows.as_bytes());
+    let imported = stage.post(
+        stage.urls.len() - 1,
+        "import/account",
+        &stage.token,
+        rows.as_bytes(),
+    );
     imported.success().unwrap();
 }
 
@@ -199,6 +206,40 @@ fn guests_who_are_too_costly_for_the_view_actor_move_to_another_thread_and_no_on
     assert!(!guests.iter_mut().any(is_blamed));
     let page = find("the metrics", || stage.metrics(0, &stage.token).ok());
     assert!(page.contains(r#"reprise_world_view_lanes{world="bank"}"#));
+}
+
+/// A client pings when a large frame is slow to arrive, so a slow reader pings all the time.
+#[test]
+fn a_reader_who_is_behind_gets_merged_updates_however_often_it_pings() {
+    const ROUNDS: usize = 12;
+    let stage = Stage::of_size(1, "bank", &["bank"], &[]);
+    let mut reader = watch((&stage, &guest(&stage)), 1, |_| {
+        "SELECT * FROM account".to_owned()
+    })
+    .unwrap();
+    // The node's ping follows the first large update after a second, and its pong is late after another.
+    sleep(Duration::from_millis(1100));
+    open_accounts(&stage, 1000);
+    sleep(Duration::from_millis(1100));
+    for round in 1..=ROUNDS {
+        set_balance(&stage, 1, round as i64);
+        reader.send(wire::encode(&ClientMessage::Ping));
+        sleep(Duration::from_millis(50));
+    }
+    let last = stage.post(
+        0,
+        "import/account",
+        &stage.token,
+        br#"{"id": 2, "balance": 7}"#,
+    );
+    let last = last.success().unwrap()["position"].as_u64().unwrap();
+
+    let updates = std::cell::Cell::new(0);
+    next(&mut reader, |it| {
+        updates.update(|count| count + usize::from(matches!(it, ServerMessage::Update { .. })));
+        matches!(it, ServerMessage::Update { position, .. } if position.0 >= last).then_some(())
+    });
+    assert!(updates.get() < ROUNDS / 2, "{updates:?}");
 }
 
 #[test]
