@@ -25,6 +25,9 @@ const FREQUENT_SNAPSHOTS: [(&str, &str); 2] = [
     ("REPRISE_SNAPSHOT_REPLAY_MS", "50"),
     ("REPRISE_SNAPSHOT_LOG_BYTES", "100000"),
 ];
+/// Each start of a node takes the next of these budgets for live queries, in microseconds a second. With the small ones, a
+/// few players are divided among threads, paced and made prompt again, as thousands would be. The last is the default.
+const VIEW_WORK_US: [&str; 5] = ["20", "500", "3000", "15000", "500000"];
 
 pub(crate) struct Nodes {
     pub(super) recorder: Recorder,
@@ -44,6 +47,7 @@ pub(crate) struct Nodes {
 #[derive(Default)]
 struct Node {
     process: Option<Child>,
+    starts: usize,
     is_paused: bool,
     is_stalled: bool,
     out_since: Option<Time>,
@@ -182,6 +186,7 @@ impl Nodes {
         }
         if self.nodes[node].process.is_none() {
             self.nodes[node].process = Some(self.command(node)?.spawn()?);
+            self.nodes[node].starts += 1;
         }
         Ok(())
     }
@@ -324,6 +329,8 @@ impl Nodes {
         command.args(self.introduction(named));
         command.args(HASTY_UPKEEP.iter().filter(|_| self.target.is_fleet));
         command.envs(FREQUENT_SNAPSHOTS).args(&self.arguments);
+        let view_work_us = VIEW_WORK_US[(node + self.nodes[node].starts) % VIEW_WORK_US.len()];
+        command.env("REPRISE_VIEW_WORK_US", view_work_us);
         command.envs(self.variable);
 
         let log = self.data(node).with_extension("log");
