@@ -198,8 +198,13 @@ impl Effect {
 
     /// Drops something on another thread, since freeing a world takes seconds.
     pub fn discard(large: impl Send + 'static) -> Self {
-        Self::Run(Job::new("discard", || {
-            drop(large);
+        Self::chore("discard", || drop(large))
+    }
+
+    /// A job whose end no one is told of.
+    pub fn chore(name: &'static str, work: impl FnOnce() + Send + 'static) -> Self {
+        Self::Run(Job::new(name, || {
+            work();
             Vec::new()
         }))
     }

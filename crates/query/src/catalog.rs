@@ -31,7 +31,25 @@ pub struct Catalog {
     seal: u64,
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
     /// ones, and when a node is lost its players all ask for their whole views at once.
-    shared: RwLock<BTreeMap<Box<str>, LiveQuery>>,
+    shared: RwLock<SharedPlans>,
+}
+
+#[derive(Debug, Default)]
+struct SharedPlans {
+    by_text: BTreeMap<Box<str>, LiveQuery>,
+    /// How many were in use when the others were last dropped.
+    in_use: usize,
+}
+
+impl SharedPlans {
+    /// Those that feeds have are kept, since a feed is found far sooner by its own plan than by an equal one.
+    fn insert(&mut self, sql: &str, query: LiveQuery) {
+        if self.by_text.len() >= self.in_use + MAX_SHARED_PLANS {
+            self.by_text.retain(|_, it| it.is_shared());
+            self.in_use = self.by_text.len();
+        }
+        self.by_text.insert(sql.into(), query);
+    }
 }
 
 /// The types of a query's arguments and of its results.
@@ -236,7 +254,7 @@ impl Catalog {
     /// Plans a query to be kept up to date, over the rows that `viewer` may see.
     pub fn live(&self, sql: &str, viewer: Identity) -> Result<LiveQuery, Error> {
         let shared = self.shared.read().unwrap_or_else(PoisonError::into_inner);
-        if let Some(query) = shared.get(sql) {
+        if let Some(query) = shared.by_text.get(sql) {
             return Ok(query.clone());
         }
         drop(shared);
@@ -246,10 +264,7 @@ impl Catalog {
         let query = LiveQuery::plan(&self.schema, &select, &scope, filter)?;
         if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {
             let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
-            if shared.len() >= MAX_SHARED_PLANS {
-                shared.clear();
-            }
-            shared.insert(sql.into(), query.clone());
+            shared.insert(sql, query.clone());
         }
         Ok(query)
     }

@@ -158,6 +158,9 @@ pub(crate) const MAX_KEPT_OUTBOX_BYTES: usize = 1 << 20;
 /// freed for minutes, so doubling would leave as much again behind.
 pub(crate) const MAX_DOUBLED_DELIVERIES: usize = 2 << 20;
 
+/// The feeds that are fetched into the cache together.
+pub(crate) const PREFETCHED_FEEDS: usize = 16;
+
 /// The memory of the least feed, with the rows that a mirror may keep for it.
 pub(crate) const FEED_BYTES: usize = 3 << 10;
 /// That of an anchor with its place in two matchers, of a gate, and of a pattern.
@@ -167,7 +170,7 @@ pub(crate) const PATTERN_PLAN_BYTES: usize = 256;
 /// A view whose feeds take no more than this is modest.
 pub(crate) const MODEST_VIEW_BYTES: usize = 512 << 10;
 
-/// The plans of live queries that a catalog remembers, and the longest text that one may have.
+/// The plans of live queries that a catalog remembers beside those in use, and the longest text that one may have.
 pub(crate) const MAX_SHARED_PLANS: usize = 16 << 10;
 pub(crate) const MAX_SHARED_PLAN_TEXT: usize = 160;
 

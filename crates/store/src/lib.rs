@@ -39,5 +39,5 @@ pub use row::Row;
 pub use store::{Change, Store};
 pub use table::WriteError;
 pub use tables::{Scan, Tables};
-pub use trail::{Trail, prefetch};
+pub use trail::{Trail, prefetch, prefetch_lines};
 pub use tree::{Generation, Span, Sweep};

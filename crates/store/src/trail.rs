@@ -74,7 +74,7 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 
 /// Starts to bring some cache lines in, from any address.
 #[inline(always)]
-pub(crate) fn prefetch_lines<T>(first: *const T, count: usize) {
+pub fn prefetch_lines<T>(first: *const T, count: usize) {
     (0..count).for_each(|line| prefetch_line(first.addr() + line * CACHE_LINE_BYTES));
 }
 

@@ -158,7 +158,8 @@ impl Following {
 
         self.lanes
             .on_changes(&logs, ran.waiting_since, &mut self.watches, now);
-        logs.iter().for_each(|log| self.watches.remember(log));
+        logs.iter()
+            .for_each(|log| self.watches.remember(log, effects));
         (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);

@@ -14,6 +14,7 @@ mod lanes;
 mod laps;
 mod limits;
 mod memory;
+mod recorder;
 mod refusals;
 mod resumes;
 mod rows;

@@ -39,6 +39,10 @@ pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
 /// How often that is seen to, while the world changes.
 pub(crate) const AGEING_INTERVAL: Duration = Duration::from_millis(500);
+/// A world with this many bytes of changes in that time, for each of `Tuning::inline_rows`, has them recorded by jobs...
+pub(crate) const RECORDED_BYTES_PER_INLINE_ROW: usize = 512;
+/// ...unless this many times as much is waiting.
+pub(crate) const LATE_RECORDING_FACTOR: usize = 4;
 /// A world that changes has buffers, a log and pages that the allocator keeps. They were measured at about this...
 pub(crate) const BUFFER_BYTES_PER_HISTORY_BYTE: usize = 5;
 /// ...and beyond this they are in what is allowed for its rows.

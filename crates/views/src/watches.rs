@@ -27,12 +27,14 @@ use self::loading::{Load, Loading, join};
 use self::slices::{Slices, watcher_of};
 use super::Place;
 use super::laps::{is_slow_to_plan, opening_cost, weight};
+use super::recorder::Recorder;
 use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
     AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, LAP_ROWS, LEAST_HISTORY_BYTES,
-    LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RESUMES_PER_LOAD, ROWS_PER_RESUME,
+    LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RECORDED_BYTES_PER_INLINE_ROW,
+    RESUMES_PER_LOAD, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -41,7 +43,7 @@ pub(super) struct Watches {
     place: Place,
     lane: LaneId,
     feeds: Feeds,
-    history: History,
+    recorder: Recorder,
     /// What that takes, and what comes with it, when it was last aged.
     cost: Tallied,
     /// Where the world stood each time that the history was aged, the oldest first.
@@ -67,7 +69,10 @@ impl Watches {
         let config = &place.process.config;
         let mut watches = Self {
             feeds: place.new_feeds(lane, seed),
-            history: History::new(History::with_spare_room(MAX_HISTORY_BYTES)),
+            recorder: Recorder::new(
+                History::new(History::with_spare_room(MAX_HISTORY_BYTES)),
+                config.tuning.inline_rows * RECORDED_BYTES_PER_INLINE_ROW,
+            ),
             cost: place.process.changes.open(),
             ageing: VecDeque::new(),
             busy: Duration::ZERO,
@@ -82,7 +87,10 @@ impl Watches {
             place,
             lane,
         };
-        watches.history.record(position, position, &[], []);
+        watches
+            .recorder
+            .history()
+            .record(position, position, &[], []);
         watches
     }
 
@@ -98,8 +106,8 @@ impl Watches {
         self.stop_opening();
         self.interrupted.clear();
         self.switched_at = position;
-        self.history.clear();
-        self.history.record(position, position, &[], []);
+        self.recorder.history().clear();
+        self.recorder.history().record(position, position, &[], []);
         self.feeds.carry_over(passage)
     }
 
@@ -128,8 +136,8 @@ impl Watches {
         self.resumes.has_waiting() && !self.resumes.is_running()
     }
 
-    pub(super) fn remember(&mut self, changes: &ChangeLog) {
-        self.history.record_all(changes);
+    pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
+        self.recorder.record(changes, effects);
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
@@ -139,9 +147,8 @@ impl Watches {
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
             let bytes = History::with_spare_room(LEAST_HISTORY_BYTES.max(world_bytes));
-            self.history.age(bytes / sharers, through);
+            let bytes = self.recorder.age(bytes / sharers, through);
             self.ageing.push_back((position, now));
-            let bytes = self.history.bytes();
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
             self.cost.set((bytes + beside) as u64);
         }
@@ -271,7 +278,7 @@ impl Watches {
         let (mut round, mut size) = (Vec::new(), 0);
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
-            let Some(past) = self.history.since_for(from, &watch.queries) else {
+            let Some(past) = self.recorder.history().since_for(from, &watch.queries) else {
                 size += RESUMES_PER_LOAD;
                 effects.push(self.load(watch, permit, reader));
                 continue;
@@ -380,7 +387,7 @@ impl Watches {
         let from = watch
             .resume_from
             .filter(|&it| load.held.is_some() && Some(it) > self.doubted);
-        load.past = from.and_then(|it| self.history.since_for(it, &load.on_events()));
+        load.past = from.and_then(|it| self.recorder.history().since_for(it, &load.on_events()));
         load
     }
 

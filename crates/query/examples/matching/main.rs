@@ -4,7 +4,7 @@
 //!     cargo run --release -p reprise-query --example matching -- [PLAYERS] [SHAPE]
 //!
 //! Other shapes of game, for `journal/decisions/boxes.md` and `journal/decisions/derived-queries.md`, are `boxes`,
-//! `following`, `leaderboard` and `guild`.
+//! `following`, `leaderboard`, `searches`, `ranks` and `guild`.
 
 // This is a stopwatch, and no part of what the simulator runs.
 #![allow(clippy::disallowed_methods)]

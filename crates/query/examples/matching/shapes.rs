@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use reprise_query::{Budget, Catalog, FeedId, Feeds};
+use reprise_query::{Budget, Catalog, FeedId, Feeds, WorkLimits};
 use reprise_store::Store;
 use reprise_types::{Field, Index, Schema, Table, TableId, TableKind, Type, Visibility};
 
@@ -33,6 +33,8 @@ pub(crate) fn measure(shape: &str, players: u32) {
         "boxes" => boxes(&mut game),
         "following" => following(&mut game),
         "leaderboard" => leaderboard(&mut game),
+        "searches" => searches(&mut game),
+        "ranks" => ranks(&mut game),
         "guild" => guild(&mut game),
         _ => panic!("there is no shape `{shape}`"),
     }
@@ -90,6 +92,43 @@ fn leaderboard(game: &mut Game) {
     });
 }
 
+/// The price is `y`. Each of 55 pages shows the cheapest of a tenth of the rows, and every change is to a cheap one.
+fn searches(game: &mut Game) {
+    let sixtieth = game.players().end / 60;
+    for page in 0..55 {
+        let (first, last) = (page * sixtieth, (page + 6) * sixtieth);
+        let sql = format!(
+            "SELECT id, y FROM player WHERE id BETWEEN {first} AND {last} ORDER BY y LIMIT 20"
+        );
+        game.watch(0, &sql);
+    }
+    game.advance();
+    let mut by_price = Vec::from_iter(game.players());
+    by_price.sort_by_key(|&it| game.places[it as usize][1]);
+    by_price.truncate(by_price.len() / 4);
+    let spent = by_price.iter().map(|&cheapest| {
+        game.places[cheapest as usize][1] += 2 * MAP_WIDTH;
+        game.write(cheapest);
+        game.advance().0
+    });
+    report(
+        "advance a sale that six pages show",
+        by_price.len(),
+        spent.sum(),
+    );
+}
+
+/// The score is `y`, and each player watches how many are ahead of them.
+fn ranks(game: &mut Game) {
+    let sql = "SELECT COUNT(*) FROM player WHERE y > (SELECT y FROM player WHERE owner = :caller)";
+    game.players().for_each(|it| _ = game.watch(it, sql));
+    game.play("advance a score under everyone's rank", 20, |game| {
+        let player = game.dice.random_range(game.players());
+        game.places[player as usize][1] += game.dice.random_range(500..1000);
+        game.write(player);
+    });
+}
+
 /// The guild is `x`, and all are in one but the first, who comes and goes. Each watches the others.
 fn guild(game: &mut Game) {
     let sql = "SELECT * FROM player WHERE owner IN (SELECT owner FROM player WHERE x IN \
@@ -132,7 +171,7 @@ impl Game {
         let mut game = Self {
             catalog: Catalog::new(schema.clone()).unwrap(),
             store: Store::new(schema),
-            feeds: Feeds::default(),
+            feeds: Feeds::default().with_limits(WorkLimits::OWN_THREAD),
             dice,
             places,
         };
@@ -173,6 +212,7 @@ impl Game {
     fn advance(&mut self) -> (Duration, usize, usize) {
         let mut changes = Vec::new();
         self.store.commit(&mut changes);
+        self.feeds.clear_costs();
         let start = Instant::now();
         let changed = self.feeds.advance(self.store.tables(), &changes, []);
         let bytes = changed.iter().map(|(_, operations)| operations.len());

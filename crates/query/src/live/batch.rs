@@ -4,10 +4,12 @@
 //! change: no row finds them again, and what had been found for them is thrown away.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use reprise_store::{Change, Tables};
 use reprise_types::protocol::delta::Operation;
 use reprise_types::{Table, TableId, probe};
+use smallvec::SmallVec;
 
 use super::feeds::Watched;
 use super::finder::Finder;
@@ -17,6 +19,7 @@ use super::query::{OUTPUT, PARTNER};
 use super::sorted::sort_from;
 use super::step::{Event, NetSteps, Step};
 use super::{FeedChanges, FeedId, Feeds};
+use crate::limits::PREFETCHED_FEEDS;
 use crate::plan::RowRef;
 
 impl Feeds {
@@ -52,11 +55,14 @@ impl Feeds {
         }
         self.follow_joins(tables, &net);
 
-        let mut listeners = Vec::new();
+        let (mut candidates, mut listeners) = (Vec::new(), Vec::new());
         for (id, event) in events() {
             self.silence();
             let table = tables.schema().table(id);
-            self.tables[&id].find(table, Some(event), &mut self.open, &mut listeners);
+            candidates.clear();
+            self.tables[&id].gather(table, Some(event), &self.open, &mut candidates);
+            self.open
+                .select(&candidates, table, Some(event), &mut listeners);
             self.outbox.send(Operation::Event(event), listeners.iter());
         }
 
@@ -97,26 +103,44 @@ impl Feeds {
         }
     }
 
-    fn follow_table(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>]) {
-        let (mut had, mut have, mut steps) = (Vec::new(), Vec::new(), steps.iter());
-        while steps.len() > 0 {
+    /// The candidates of several rows are found before any is tested, so that their feeds are fetched side by side.
+    fn follow_table(&mut self, (id, table): (TableId, &Table), mut steps: &[Step<'_>]) {
+        let (mut had, mut have, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
+        while !steps.is_empty() {
             self.silence();
             let (watched, open) = (&self.tables[&id], &mut self.open);
             if watched.plain.is_empty() {
                 return;
             }
-            while !open.is_interrupted()
-                && let Some(step) = steps.next()
+            let (tested, mut found) = (
+                watched.tested.columns(),
+                SmallVec::<[_; PREFETCHED_FEEDS]>::new(),
+            );
+            candidates.clear();
+            while let Some(step) = steps.get(found.len())
+                && found.len().max(candidates.len()) < PREFETCHED_FEEDS
             {
-                watched.find(table, step.after, open, &mut have);
+                let mut gather = |row| watched.gather(table, row, open, &mut candidates);
                 // Most updates, such as a move within a chunk, alter nothing that a filter reads.
-                if step.touches(table, watched.tested.columns()) {
-                    watched.find(table, step.before, open, &mut had);
-                    open.work_budget.count_once(&had, &have);
-                    self.outbox.send_step(table, step, &had, &have);
-                } else {
-                    self.outbox.send_step(table, step, &have, &have);
+                found.push((
+                    step,
+                    gather(step.after),
+                    step.touches(table, tested).then(|| gather(step.before)),
+                ));
+            }
+            for (step, after, before) in found {
+                if open.is_interrupted() {
+                    break;
                 }
+                steps = &steps[1..];
+                open.select(&candidates[after], table, step.after, &mut have);
+                let Some(before) = before else {
+                    self.outbox.send_step(table, step, &have, &have);
+                    continue;
+                };
+                open.select(&candidates[before], table, step.before, &mut had);
+                open.work_budget.count_once(&had, &have);
+                self.outbox.send_step(table, step, &had, &have);
             }
         }
     }
@@ -188,20 +212,41 @@ impl Feeds {
 }
 
 impl Watched {
-    /// Leaves in `feeds`, sorted, the plain feeds that want `row`.
-    fn find(
+    /// Appends, sorted, the plain feeds that might want `row`, and says where they are.
+    fn gather(
         &self,
         table: &Table,
         row: Option<&[u8]>,
-        open: &mut OpenFeeds,
+        open: &OpenFeeds,
+        feeds: &mut Vec<FeedId>,
+    ) -> Range<usize> {
+        let start = feeds.len();
+        if let Some(row) = row {
+            self.plain.candidates(RowRef::new(table, row), |feed| {
+                open.prefetch(feed);
+                feeds.push(feed);
+            });
+            sort_from(feeds, start);
+        }
+        start..feeds.len()
+    }
+}
+
+impl OpenFeeds {
+    /// Leaves in `feeds` those of the candidates that want `row`.
+    fn select(
+        &mut self,
+        candidates: &[FeedId],
+        table: &Table,
+        row: Option<&[u8]>,
         feeds: &mut Vec<FeedId>,
     ) {
+        let (row, mut point) = (RowRef::new(table, row.unwrap_or_default()), None);
         feeds.clear();
-        if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
-            self.plain.candidates(row, |feed| feeds.push(feed));
-            sort_from(feeds, 0);
-            let mut point = None;
-            feeds.retain(|&feed| open.test_at(feed, OUTPUT, row, &mut point));
-        }
+        feeds.extend(
+            candidates
+                .iter()
+                .filter(|&&feed| self.test_at(feed, OUTPUT, row, &mut point)),
+        );
     }
 }

@@ -6,10 +6,10 @@ use reprise_store::Change;
 use reprise_types::{Position, TableId};
 use triomphe::Arc;
 
-use super::LiveQuery;
 use super::past::Past;
 use super::segment::{Segment, Time};
 use super::step::{Event, Step};
+use super::{ChangeLog, LiveQuery};
 use crate::limits::{
     LEAST_SEGMENT_BYTES, MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY,
     SPARE_HISTORY_DIVISOR,
@@ -20,6 +20,7 @@ use crate::limits::{
 pub struct History {
     max_bytes: usize,
     bytes: usize,
+    least_segment_bytes: usize,
     /// The positions that it can resume from, oldest first. The last is the present.
     boundaries: VecDeque<Position>,
     /// Oldest first, and never empty.
@@ -34,6 +35,7 @@ impl History {
         Self {
             max_bytes,
             bytes: 0,
+            least_segment_bytes: LEAST_SEGMENT_BYTES,
             boundaries: VecDeque::new(),
             tables: BTreeMap::new(),
             forgotten: BTreeMap::new(),
@@ -43,6 +45,19 @@ impl History {
     /// Forgets everything, as it must when the schema changes.
     pub fn clear(&mut self) {
         *self = Self::new(self.max_bytes);
+    }
+
+    /// That of consecutive change logs, in as few segments as may be, for another to [append](Self::append).
+    pub fn of_logs(logs: &[std::sync::Arc<ChangeLog>]) -> Self {
+        let mut history = Self {
+            least_segment_bytes: usize::MAX,
+            ..Self::new(usize::MAX)
+        };
+        logs.iter().for_each(|log| history.record_all(log));
+        let segments = history.tables.values_mut().flatten();
+        segments.for_each(|it| Arc::make_mut(it).close());
+        history.count_bytes();
+        history
     }
 
     /// The memory that its changes and their indexes hold.
@@ -84,6 +99,24 @@ impl History {
         if self.boundaries.len() > MAX_HISTORY_ENTRIES {
             self.boundaries.pop_front();
         }
+        self.shrink(self.max_bytes, to);
+    }
+
+    /// As if all that another has recorded had been recorded here.
+    pub fn append(&mut self, mut later: Self) {
+        let (Some(&from), Some(&to)) = (later.boundaries.front(), later.boundaries.back()) else {
+            return;
+        };
+        if self.boundaries.pop_back() != Some(from) {
+            self.clear();
+        }
+        self.boundaries.append(&mut later.boundaries);
+        self.boundaries
+            .drain(..self.boundaries.len().saturating_sub(MAX_HISTORY_ENTRIES));
+        for (table, mut segments) in later.tables {
+            self.tables.entry(table).or_default().append(&mut segments);
+        }
+        self.bytes += later.bytes;
         self.shrink(self.max_bytes, to);
     }
 
@@ -170,7 +203,7 @@ impl History {
         let most_bytes = (self.max_bytes / SEGMENTS_PER_HISTORY).min(1 << 30);
         // Large allocations are costly to keep, so a small history is made of small segments.
         let segment_bytes = (self.bytes / SEGMENTS_PER_HISTORY)
-            .max(LEAST_SEGMENT_BYTES)
+            .max(self.least_segment_bytes)
             .min(most_bytes);
         let segments = self.tables.entry(step.table).or_default();
         // One that is being read is copied only while it is small.

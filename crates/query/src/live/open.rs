@@ -18,29 +18,33 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
+/// What each update reads comes first, so that it lies in two cache lines.
+#[repr(C, align(64))]
 pub(super) struct Feed {
-    pub(super) query: LiveQuery,
-    pub(super) anchors: Option<Anchors>,
-    pub(super) holders: usize,
-    /// How many of those holds each connection has.
-    pub(super) watchers: BTreeMap<u64, u32>,
-    /// It stays in the name of whoever first needed the feed.
-    pub(super) lease: Option<Lease>,
-    /// The derived feeds that come to this one. Each is one of its holders.
-    pub(super) followers: BTreeSet<FeedId>,
+    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
+    /// cache misses.
+    shortcuts: [Shortcut; 2],
+    comparisons: usize,
+    patterns: usize,
+    /// How many of its holds are those of watchers.
+    pub(super) watcher_holds: usize,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     /// Whether it has missed changes, so that it too only waits to be closed...
     pub(super) is_given_up: bool,
     /// ...and has been taken out of everything by which a row or an equal query would find it.
     pub(super) is_silent: bool,
-    comparisons: usize,
-    patterns: usize,
+    pub(super) query: LiveQuery,
+    pub(super) holders: usize,
+    /// How many holds each connection has.
+    pub(super) watchers: BTreeMap<u64, u32>,
     pub(super) unindexed_comparisons: usize,
-    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
-    /// cache misses.
-    shortcuts: [Shortcut; 2],
-    /// Of those and the anchors.
+    pub(super) anchors: Option<Anchors>,
+    /// It stays in the name of whoever first needed the feed.
+    pub(super) lease: Option<Lease>,
+    /// The derived feeds that come to this one. Each is one of its holders.
+    pub(super) followers: BTreeSet<FeedId>,
+    /// Of the shortcuts and the anchors.
     seal: u64,
 }
 
@@ -115,6 +119,7 @@ impl Feed {
             query,
             anchors,
             holders: 1,
+            watcher_holds: 0,
             followers: BTreeSet::new(),
             watchers: BTreeMap::new(),
             lease: None,
@@ -221,6 +226,13 @@ impl OpenFeeds {
         self.usage.forget(id);
         self.free.push(id);
         Some(feed)
+    }
+
+    /// Starts to fetch what a [test](Self::test) reads and writes.
+    #[inline]
+    pub(super) fn prefetch(&self, id: FeedId) {
+        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 2);
+        reprise_store::prefetch(&self.usage.matching[id.place()]);
     }
 
     /// Whether a row passes one side of a feed's filter.

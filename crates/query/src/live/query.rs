@@ -37,6 +37,10 @@ pub struct LiveQuery {
     footprint: usize,
     /// Of the definition.
     seal: u64,
+    /// These follow from the definition. They are asked for at every change of view, and it takes several cache misses to read.
+    intricacy: usize,
+    /// By side, if it is plain.
+    plain_tables: Option<[TableId; 2]>,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -123,9 +127,15 @@ impl LiveQuery {
         if let Some((partner, link)) = &mut definition.join {
             *link = marked(schema, [&definition.output, partner], *link);
         }
+        let partner = definition.join.as_ref().map(|it| &it.0);
+        let sides = || [&definition.output].into_iter().chain(partner);
+        let is_plain = definition.form.is_none() && sides().all(Selection::is_resolved);
+        let tables = [&definition.output, partner.unwrap_or(&definition.output)].map(|it| it.table);
         Self {
             schema: Arc::clone(schema),
             seal: seal_of(&definition),
+            intricacy: sides().map(|side| side.filter.intricacy()).sum(),
+            plain_tables: is_plain.then_some(tables),
             definition: Arc::new(definition),
             footprint: 0,
         }
@@ -134,6 +144,11 @@ impl LiveQuery {
     /// For one that has the query's tables just as they were.
     pub(super) fn set_schema(&mut self, schema: &Arc<Schema>) {
         self.schema = Arc::clone(schema);
+    }
+
+    /// Whether anything else has this very plan.
+    pub(crate) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.definition) > 1
     }
 
     pub(super) fn seal(&self) -> u64 {
@@ -160,7 +175,7 @@ impl LiveQuery {
 
     /// About the work of finding its indexes, in which each comparison may be set against each value.
     pub fn intricacy(&self) -> usize {
-        self.sides().map(|side| side.filter.intricacy()).sum()
+        self.intricacy
     }
 
     /// The table whose rows it gives, or makes its own from.
@@ -171,8 +186,17 @@ impl LiveQuery {
     /// Every table that is read to load it, follow it or resume it. One may come more than once.
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
         let mut tables = Vec::new();
-        self.sides().for_each(|side| side.list_tables(&mut tables));
-        tables.into_iter()
+        if !self.is_plain() {
+            self.sides().for_each(|side| side.list_tables(&mut tables));
+        }
+        let distinct = |[output, partner]: [TableId; 2]| {
+            [output]
+                .into_iter()
+                .chain((partner != output).then_some(partner))
+        };
+        tables
+            .into_iter()
+            .chain(self.plain_tables.into_iter().flat_map(distinct))
     }
 
     /// If it names columns or totals, a table that describes its rows: their columns, and their key.
@@ -224,7 +248,7 @@ impl LiveQuery {
     }
 
     pub(super) fn is_plain(&self) -> bool {
-        self.form().is_none() && self.sides().all(Selection::is_resolved)
+        self.plain_tables.is_some()
     }
 
     /// Whether it has events, and no rows.
@@ -343,7 +367,7 @@ impl LiveQuery {
 
 impl PartialEq for LiveQuery {
     fn eq(&self, other: &Self) -> bool {
-        self.definition == other.definition
+        Arc::ptr_eq(&self.definition, &other.definition) || self.definition == other.definition
     }
 }
 

@@ -103,10 +103,13 @@ impl Feeds {
                 *costs.entry(connection).or_default() += share;
             }
         }
-        let connections = self.open.watchers.connections();
-        connections
-            .filter_map(|it| Some((*costs.get(&it)?, it)))
-            .collect()
+        let mut costs = Vec::from_iter(
+            costs
+                .into_iter()
+                .map(|(connection, cost)| (cost, connection)),
+        );
+        costs.sort_unstable_by_key(|it| it.1);
+        costs
     }
 
     /// Starts counting afresh, towards the [limits](super::WorkLimits) too. Called as time passes, it lets a quiet
@@ -170,7 +173,7 @@ impl Feeds {
             let nanos = COPY_NS + range.len() / SENT_BYTES_PER_NS;
             let feed = self.open.feeds[id.place()].as_ref();
             usage.sending[id.place()] += nanos;
-            usage.total.sending += nanos * feed.map_or(0, |it| it.holders - it.followers.len());
+            usage.total.sending += nanos * feed.map_or(0, |it| it.watcher_holds);
         }
     }
 }

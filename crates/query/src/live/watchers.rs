@@ -6,7 +6,6 @@
 //! Guests are free, so a crowd of them can each be cheaper than an honest player. What they cannot have
 //! is that player's [`Priority`], so those of the best are spared, up to half of the cost.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_limits::{Principal, ShareId};
@@ -39,7 +38,7 @@ pub type Lease = Arc<dyn Send + Sync>;
 #[derive(Default)]
 pub(super) struct Watchers {
     /// By connection, each with how many holds it has.
-    all: BTreeMap<u64, (Watcher, usize, Priority)>,
+    all: FxHashMap<u64, (Watcher, usize, Priority)>,
     arrivals: u64,
     /// With none, there is no bound.
     pub(super) memory: Option<Box<dyn Memory>>,
@@ -108,11 +107,6 @@ impl Watchers {
         self.all.get(&connection).map(|(watcher, ..)| *watcher)
     }
 
-    /// In order.
-    pub(super) fn connections(&self) -> impl Iterator<Item = u64> {
-        self.all.keys().copied()
-    }
-
     pub(super) fn session(&self, connection: u64) -> Option<SessionId> {
         self.all
             .get(&connection)
@@ -128,6 +122,7 @@ impl Watchers {
         };
         let entry = self.all.entry(watcher.connection);
         entry.or_insert((watcher, 0, priority)).1 += 1;
+        feed.watcher_holds += 1;
         *feed.watchers.entry(watcher.connection).or_default() += 1;
     }
 
@@ -143,6 +138,7 @@ impl Watchers {
         if *all == 0 {
             self.all.remove(&connection);
         }
+        feed.watcher_holds -= 1;
         let holds = feed.watchers.get_mut(&connection).expect("it was added");
         *holds -= 1;
         if *holds == 0 {

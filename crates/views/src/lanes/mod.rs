@@ -324,7 +324,7 @@ impl Lane {
         }
     }
 
-    fn begin(&mut self, round: Round, prompt: &Watches) -> Effect {
+    fn begin(&mut self, round: Round, prompt: &mut Watches) -> Effect {
         let mut watches = self.watches.take().expect("its last round has ended");
         let (inbox, slot) = (std::mem::take(&mut self.inbox), self.outcome.clone());
         let is_restoring =

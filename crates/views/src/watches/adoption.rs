@@ -39,13 +39,15 @@ impl Watches {
     }
 
     /// Only the prompt lane keeps a history. Another borrows it for a round in which a view is restored.
-    pub(crate) fn borrow_history(&mut self, prompt: &Self) {
-        self.history.clone_from(&prompt.history);
+    pub(crate) fn borrow_history(&mut self, prompt: &mut Self) {
+        self.recorder
+            .history()
+            .clone_from(prompt.recorder.history());
         (self.doubted, self.switched_at) = (prompt.doubted, prompt.switched_at);
     }
 
     pub(crate) fn return_history(&mut self) {
-        self.history.clear();
+        self.recorder.history().clear();
     }
 
     /// Whether a view that is being restored has yet to be answered.
