@@ -76,6 +76,10 @@ pub(crate) const MAX_COMBINED_ANCHORS: usize = 128;
 /// Combinations of columns that one table's live queries are indexed by. Past this, a new query
 /// is indexed by a single column.
 pub(crate) const MAX_COMBINED_SHAPES: usize = 16;
+/// The boxes in a node of an R-tree of live queries. A search has a bit for each, so it is under 64.
+pub(crate) const BOXES_PER_NODE: usize = 20;
+/// A batch with no more changes to a table than this is read whole, since choosing what to look for takes longer.
+pub(crate) const MAX_UNSEARCHED_CHANGES: usize = 24;
 /// The ways that a visibility rule is taken apart into.
 pub(crate) const MAX_WAYS: usize = 8;
 /// A way is narrow if it is at least as narrow as a range with two ends.

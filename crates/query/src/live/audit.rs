@@ -64,10 +64,13 @@ impl Feeds {
     fn audit_feed(&self, id: FeedId, feed: &Feed) {
         let watched: usize = feed.watchers.values().map(|&it| it as usize).sum();
         check(feed.holders >= watched + feed.followers.len(), "holders");
+        let mut counters = 0;
         for follower in &feed.followers {
             let binding = self.derived.bound.get(follower);
             check(binding.is_some_and(|it| it.plain == id), "followers");
+            counters += u32::from(binding.is_some_and(|it| it.is_count));
         }
+        check(counters == feed.counters, "followers");
 
         check(
             feed.has_ended || feed.is_given_up == feed.is_silent,

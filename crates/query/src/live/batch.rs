@@ -16,7 +16,7 @@ use super::finder::Finder;
 use super::join::{Join, PartialSteps};
 use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
-use super::sorted::sort_from;
+use super::sorted::{drop_shared, sort_from};
 use super::step::{Event, NetSteps, Step};
 use super::{FeedChanges, FeedId, Feeds};
 use crate::limits::PREFETCHED_FEEDS;
@@ -106,6 +106,7 @@ impl Feeds {
     /// The candidates of several rows are found before any is tested, so that their feeds are fetched side by side.
     fn follow_table(&mut self, (id, table): (TableId, &Table), mut steps: &[Step<'_>]) {
         let (mut had, mut have, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
+        let is_read_by_derived = self.is_read_by_derived(id);
         while !steps.is_empty() {
             self.silence();
             let (watched, open) = (&self.tables[&id], &mut self.open);
@@ -140,6 +141,10 @@ impl Feeds {
                 };
                 open.select(&candidates[before], table, step.before, &mut had);
                 open.work_budget.count_once(&had, &have);
+                if is_read_by_derived {
+                    // A rank changes only for those who are overtaken, though the row stays in the range of many more.
+                    drop_shared(&mut had, &mut have, |it| open.get(it).is_only_counted());
+                }
                 self.outbox.send_step(table, step, &had, &have);
             }
         }

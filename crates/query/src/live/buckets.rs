@@ -2,14 +2,12 @@
 //! use, however many feeds there are.
 
 use std::collections::HashMap;
-use std::ops::Range;
 
 use foldhash::fast::FixedState;
-use iset::IntervalMap;
 use smallvec::SmallVec;
 
 use super::FeedId;
-use super::anchor::{Anchor, Anchors, Mark, Shape};
+use super::anchor::{Anchors, Shape};
 use super::boxes::Boxes;
 use crate::limits::MAX_COMBINED_SHAPES;
 use crate::plan::RowRef;
@@ -22,8 +20,6 @@ pub(super) struct Buckets {
     /// Each with the number of anchors that have it.
     shapes: Vec<(Shape, usize)>,
     exact: HashMap<u64, Bucket, FixedState>,
-    /// The flag turns a closed run of marks into the half-open range that the tree takes.
-    ranged: IntervalMap<(Mark, bool), Bucket>,
     boxes: HashMap<u64, Boxes, FixedState>,
     unanchored: Vec<FeedId>,
 }
@@ -33,7 +29,6 @@ impl Buckets {
         Self {
             shapes: Vec::new(),
             exact: HashMap::with_hasher(hasher.clone()),
-            ranged: IntervalMap::new(),
             boxes: HashMap::with_hasher(hasher),
             unanchored: Vec::new(),
         }
@@ -65,11 +60,12 @@ impl Buckets {
                 Some(place) => self.shapes[place].1 += 1,
                 None => self.shapes.push((anchor.shape, 1)),
             }
-            match (anchor.shape.ranged, anchor.shape.crossed) {
-                (None, _) => add(self.exact.entry(anchor.first.hash).or_default(), feed),
-                (_, None) => add(self.ranged.entry(interval(anchor)).or_default(), feed),
-                _ => (self.boxes.entry(anchor.first.hash))
-                    .or_insert_with(|| Boxes::around(anchor.first))
+            match anchor.shape.ranged {
+                None => add(self.exact.entry(anchor.first.hash).or_default(), feed),
+                Some(_) => self
+                    .boxes
+                    .entry(anchor.first.hash)
+                    .or_default()
                     .insert(feed, anchor),
             }
         }
@@ -88,20 +84,12 @@ impl Buckets {
             let place = self.place_of(anchor.shape).expect("it was inserted");
             self.shapes[place].1 -= 1;
 
-            if anchor.shape.crossed.is_some() {
+            if anchor.shape.ranged.is_some() {
                 let boxes = self.boxes.get_mut(&anchor.first.hash);
                 let boxes = boxes.expect("it was inserted");
                 boxes.remove(feed, anchor);
                 if boxes.is_empty() {
                     self.boxes.remove(&anchor.first.hash);
-                }
-            } else if anchor.shape.ranged.is_some() {
-                if self
-                    .ranged
-                    .get_mut(interval(anchor))
-                    .is_some_and(is_emptied)
-                {
-                    self.ranged.remove(interval(anchor));
                 }
             } else if self
                 .exact
@@ -120,14 +108,10 @@ impl Buckets {
         let mut visit_all = |feeds: &[FeedId]| feeds.iter().copied().for_each(&mut visit);
         for (shape, _) in &self.shapes {
             let mark = shape.mark(row);
-            if shape.crossed.is_some() {
+            if shape.ranged.is_some() {
                 if let Some(boxes) = self.boxes.get(&mark.hash) {
                     boxes.find(mark, |feed| visit_all(&[feed]));
                 }
-            } else if shape.ranged.is_some() {
-                self.ranged
-                    .values_overlap((mark, false))
-                    .for_each(|bucket| visit_all(bucket));
             } else if let Some(bucket) = self.exact.get(&mark.hash) {
                 visit_all(bucket);
             }
@@ -142,8 +126,4 @@ impl Buckets {
 
 fn add(bucket: &mut Bucket, feed: FeedId) {
     bucket.insert(bucket.partition_point(|&other| other < feed), feed);
-}
-
-fn interval(anchor: &Anchor) -> Range<(Mark, bool)> {
-    (anchor.first, false)..(anchor.last, true)
 }

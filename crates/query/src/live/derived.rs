@@ -18,7 +18,7 @@ use reprise_types::{Error, probe};
 use rustc_hash::FxHashMap;
 
 use super::audit::check;
-use super::form::Tallies;
+use super::form::{Form, Tallies};
 use super::kin::{Kinship, Leaders};
 use super::open::{Feed, OpenFeeds};
 use super::replay::Replay;
@@ -54,6 +54,8 @@ pub(super) struct Binding {
     pub(super) kinship: Option<Kinship>,
     /// Where its first rows end, if that can [slide](sliding).
     edge: Option<Edge>,
+    /// Whether the feed only counts rows.
+    pub(super) is_count: bool,
     /// Sorted.
     triggers: Vec<TriggerId>,
 }
@@ -311,7 +313,9 @@ impl Feeds {
             old.triggers.retain(|it| !triggers.contains(it));
             self.let_go(id, old);
         }
+        let is_count = self.open.get(id).query.form().is_some_and(Form::is_count);
         self.open.get_mut(plain).followers.insert(id);
+        self.open.get_mut(plain).counters += u32::from(is_count);
         self.derived.unbound.remove(&id);
         self.derived.bound.insert(
             id,
@@ -320,6 +324,7 @@ impl Feeds {
                 triggers,
                 kinship,
                 edge: None,
+                is_count,
             },
         );
     }
@@ -336,13 +341,17 @@ impl Feeds {
         &mut self,
         id: FeedId,
         Binding {
-            plain, triggers, ..
+            plain,
+            triggers,
+            is_count,
+            ..
         }: Binding,
     ) {
         for trigger in triggers {
             self.derived.triggers.remove(id, trigger);
         }
         check(self.open.get_mut(plain).followers.remove(&id), "binding");
+        self.open.get_mut(plain).counters -= u32::from(is_count);
         self.close(plain);
     }
 

@@ -90,6 +90,11 @@ impl Form {
         self.totals[0].as_plain().is_none()
     }
 
+    /// Whether it only counts rows.
+    pub(super) fn is_count(&self) -> bool {
+        self.totals.iter().all(|it| *it == Total::Rows)
+    }
+
     /// The same, of a table whose columns have moved.
     pub(super) fn with_columns(&self, moved: impl Fn(Column) -> Option<Column>) -> Option<Self> {
         let total = |total: &Total| {
@@ -154,7 +159,7 @@ impl Form {
         tables: &Tables,
         budget: &mut Budget,
     ) -> Result<Tallies, Error> {
-        if self.totals.iter().all(|it| *it == Total::Rows)
+        if self.is_count()
             && let Some(count) = selection.count(tables, budget)
         {
             return Ok(Tallies::new(vec![

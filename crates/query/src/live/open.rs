@@ -28,14 +28,16 @@ pub(super) struct Feed {
     patterns: usize,
     /// How many of its holds are those of watchers.
     pub(super) watcher_holds: usize,
+    /// How many of its followers only count its rows.
+    pub(super) counters: u32,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     /// Whether it has missed changes, so that it too only waits to be closed...
     pub(super) is_given_up: bool,
     /// ...and has been taken out of everything by which a row or an equal query would find it.
     pub(super) is_silent: bool,
-    pub(super) query: LiveQuery,
     pub(super) holders: usize,
+    pub(super) query: LiveQuery,
     /// How many holds each connection has.
     pub(super) watchers: BTreeMap<u64, u32>,
     pub(super) unindexed_comparisons: usize,
@@ -120,6 +122,7 @@ impl Feed {
             anchors,
             holders: 1,
             watcher_holds: 0,
+            counters: 0,
             followers: BTreeSet::new(),
             watchers: BTreeMap::new(),
             lease: None,
@@ -141,6 +144,12 @@ impl Feed {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         check(seal == self.seal, "anchors");
+    }
+
+    /// Whether no one needs to hear of a change to a row that stays in it.
+    #[inline]
+    pub(super) fn is_only_counted(&self) -> bool {
+        self.watcher_holds == 0 && self.holders == self.counters as usize
     }
 
     /// About the memory that it takes.

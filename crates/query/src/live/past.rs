@@ -19,6 +19,7 @@ use super::segment::{Segment, Time};
 use super::step::Step;
 use super::{FeedId, Feeds, History, LiveQuery};
 use crate::Budget;
+use crate::limits::MAX_UNSEARCHED_CHANGES;
 use crate::plan::{Filter, RowRef, Selection};
 
 /// The end of a [`History`](super::History), as it stood at one moment.
@@ -177,8 +178,18 @@ impl Past {
         budget: &mut Budget,
     ) -> Result<Vec<(Time, Step<'_>)>, Error> {
         let (id, mut places) = (selections[0].table, Vec::new());
-        for selection in selections.iter().filter(|_| self.has_changes(id)) {
-            let anchors = Anchors::of(selection, 0, schema.table(id), Detail::Combined);
+        let changes: usize = self
+            .tables
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .map(|it| it.len())
+            .sum();
+        for selection in selections.iter().filter(|_| changes > 0) {
+            let anchors = || Anchors::of(selection, 0, schema.table(id), Detail::Combined);
+            let anchors = (changes > MAX_UNSEARCHED_CHANGES || selection.has_rule())
+                .then(anchors)
+                .flatten();
             for by in searches(anchors.as_ref()) {
                 self.search(schema, id, by, after, budget, &mut places)?;
             }

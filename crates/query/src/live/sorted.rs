@@ -51,6 +51,19 @@ pub(super) fn select<'a>(
     })
 }
 
+/// Takes out of two sorted lists the feeds that are in both, and pass a test.
+pub(super) fn drop_shared(
+    one: &mut Vec<FeedId>,
+    other: &mut Vec<FeedId>,
+    test: impl Fn(FeedId) -> bool,
+) {
+    let dropped = Vec::from_iter(select(one, other, true).copied().filter(|&it| test(it)));
+    for feeds in [one, other].into_iter().filter(|_| !dropped.is_empty()) {
+        let mut dropped = dropped.iter().peekable();
+        feeds.retain(|feed| dropped.next_if(|&it| it == feed).is_none());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

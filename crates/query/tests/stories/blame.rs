@@ -43,7 +43,7 @@ pub(crate) fn tick(game: &mut Game, turn: u32) -> FeedChanges {
 #[test]
 fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them() {
     // Of many cheap guests, the older half are spared, as they are behind a proxy.
-    for (guests, each, honest_address, spared) in [(6, 1000, 1, 0), (3000, 2, 2, 2998)] {
+    for (guests, each, honest_address, spared) in [(6, 1000, 1, 0), (3000, 2, 2, 3000)] {
         let mut game = Game::new();
         let honest = watch(&mut game, guest(0, honest_address), LEADERBOARD);
         assert_eq!(watch(&mut game, guest(1, 1), LEADERBOARD), honest);

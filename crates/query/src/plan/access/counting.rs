@@ -18,7 +18,7 @@ impl Access {
     ) -> Option<Result<usize, Error>> {
         let is_exact = self
             .only_scan()
-            .is_some_and(|it| it.is_exact && it.region == *filter);
+            .is_some_and(|it| it.is_exact && it.region.conjuncts() == filter.conjuncts());
         is_exact.then(|| self.count_up_to(usize::MAX, tables, budget))
     }
 
