@@ -19,7 +19,7 @@ pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
     ChangeLog, Cost, Event, FeedChanges, FeedId, Feeds, History, Holdings, Lease, LiveQuery,
-    Memory, Passage, Past, Watcher, WorkLimits, merge_delta,
+    Loader, Memory, Passage, Past, Watcher, WorkLimits, merge_delta,
 };
 pub use once::Query;
 pub use plan::MissingIndex;

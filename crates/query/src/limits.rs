@@ -99,6 +99,9 @@ pub const JOIN_ROWS_PER_CHANGE: usize = 64;
 pub const JOIN_ROWS_PER_OPERATION: usize = 8;
 /// The most that a live join reads for one batch, beyond those rows for each change.
 pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
+/// A join keeps the feeds that it has found for a changed row if they are this many, up to so many in a batch.
+pub(crate) const LEAST_KEPT_CANDIDATES: usize = 3;
+pub(crate) const MAX_KEPT_CANDIDATES: usize = 4 << 20;
 /// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
 /// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
 pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;

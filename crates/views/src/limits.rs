@@ -86,6 +86,8 @@ pub(crate) const RETURN_DIVISOR: usize = 3;
 pub(crate) const MAX_RETURNS_PER_WINDOW: usize = 16;
 /// ...from a lane that is no more than this many changes behind.
 pub(crate) const MAX_RETURN_CHANGES: usize = 24_000;
+/// What they have missed is worked out within this many rows.
+pub(crate) const RETURN_ROWS: usize = 2000;
 /// A view in another lane may read this many times `Tuning::inline_rows` before it needs a job of its own.
 pub(crate) const LANE_ROWS_FACTOR: usize = 16;
 /// The changes that may wait for a lane's next round, before the world waits too.

@@ -4,7 +4,7 @@
 //! only for what is in the rows, which other players write, and they may yet change.
 
 use reprise_actor::{Done, Purpose, Unloaded, Watch, is_too_costly};
-use reprise_query::{Budget, LiveQuery};
+use reprise_query::{Budget, LiveQuery, Loader};
 use reprise_store::Tables;
 use reprise_types::{Bytes, ErrorCode};
 
@@ -51,7 +51,7 @@ pub(super) fn refused(Unloaded { error, culprit }: Unloaded) -> Done {
 
 /// Loads each query in turn. If the budget runs out, the one at fault is that which had most of it.
 pub(super) fn load_each(
-    queries: &[LiveQuery],
+    queries: &[Loader],
     tables: &Tables,
     left: &mut Budget,
 ) -> Result<Vec<Bytes>, Unloaded> {

@@ -343,7 +343,7 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Effect {
         let restoring = Restoring::of(&watch);
-        let (ticket, load) = (watch.ticket, self.plan_load(&watch));
+        let (ticket, load) = (watch.ticket, self.plan_load(&watch, &feeds));
         let loading = Loading::new(watch, feeds, load.past.is_some());
 
         let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
@@ -375,12 +375,17 @@ impl Watches {
 
     /// Rows can be read again and events cannot, so a view that is not resumed whole may still have those.
     /// Only a client that vouches for its rows can be told of this.
-    fn plan_load(&mut self, watch: &Watch) -> Load {
+    fn plan_load(&mut self, watch: &Watch, feeds: &[FeedId]) -> Load {
         // A view that is being restored is not carried across an upgrade, so its rows have the old shape.
         let has_this_schema = watch.resume_from.is_none_or(|it| it >= self.switched_at);
         let held = watch.held.clone().filter(|_| has_this_schema);
         let mut load = Load {
             queries: watch.queries.clone(),
+            loaders: feeds
+                .iter()
+                .zip(watch.queries.iter())
+                .map(|(&id, query)| self.feeds.loader(id, query))
+                .collect(),
             held,
             past: None,
         };
@@ -456,12 +461,12 @@ impl Watches {
     fn finish(
         &mut self,
         ticket: Ticket,
-        loading: Loading,
+        mut loading: Loading,
         rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
     ) -> Effect {
         let backlog = loading
-            .backlog
+            .take_backlog(&self.feeds)
             .ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY));
         let done = match rows.and_then(|rows| Ok((rows, backlog?))) {
             Ok((

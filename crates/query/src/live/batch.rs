@@ -227,11 +227,14 @@ impl Watched {
     ) -> Range<usize> {
         let start = feeds.len();
         if let Some(row) = row {
-            self.plain.candidates(RowRef::new(table, row), |feed| {
-                open.prefetch(feed);
-                feeds.push(feed);
-            });
+            self.plain
+                .candidates(RowRef::new(table, row), |feed| feeds.push(feed));
             sort_from(feeds, start);
+            // The tests of a longer list overlap their own fetches.
+            feeds[start..]
+                .iter()
+                .take(2)
+                .for_each(|&it| open.prefetch(it));
         }
         start..feeds.len()
     }

@@ -9,6 +9,7 @@
 
 mod passing;
 mod sliding;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +18,10 @@ use reprise_store::Tables;
 use reprise_types::{Error, probe};
 use rustc_hash::FxHashMap;
 
+pub use self::totals::Loader;
+use self::totals::RunningTotals;
 use super::audit::check;
-use super::form::{Form, Tallies};
+use super::form::Form;
 use super::kin::{Kinship, Leaders};
 use super::open::{Feed, OpenFeeds};
 use super::replay::Replay;
@@ -39,8 +42,8 @@ pub(super) struct Derived {
     pub(super) bound: BTreeMap<FeedId, Binding>,
     unbound: BTreeSet<FeedId>,
     pub(super) triggers: Triggers,
-    /// The running totals of those that have some, from the first batch that touched their rows.
-    tallies: FxHashMap<FeedId, Tallies>,
+    /// The running totals of those that have some.
+    totals: FxHashMap<FeedId, RunningTotals>,
     /// Those whose operations in this batch are not those of their plain feeds.
     replayed: BTreeSet<FeedId>,
     /// The rows that they may still read in this batch, beyond what each has to itself.
@@ -72,7 +75,7 @@ impl Derived {
             bound: BTreeMap::new(),
             unbound: BTreeSet::new(),
             triggers: Triggers::new(hasher),
-            tallies: FxHashMap::default(),
+            totals: FxHashMap::default(),
             replayed: BTreeSet::new(),
             shared_rows: 0,
             rows_read: 0,
@@ -330,9 +333,9 @@ impl Feeds {
     }
 
     fn unbind(&mut self, id: FeedId) {
+        self.derived.totals.remove(&id);
         if let Some(binding) = self.derived.bound.remove(&id) {
             self.let_go(id, binding);
-            self.derived.tallies.remove(&id);
             self.derived.unbound.insert(id);
         }
     }

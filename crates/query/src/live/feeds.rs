@@ -223,6 +223,7 @@ impl Feeds {
 
     /// Lets go of a feed, once for each time that it was opened.
     pub fn close(&mut self, id: FeedId) {
+        self.note_release(id);
         if let Some(feed) = self.open.release(id).filter(|feed| !feed.has_ended) {
             self.unregister(id, &feed);
         }

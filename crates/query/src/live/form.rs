@@ -7,6 +7,7 @@ use reprise_store::Tables;
 use reprise_types::limits::MAX_PATCHED_COLUMNS;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{Error, Index, Reader, Table, TableKind, Type, Visibility};
+use smallvec::{SmallVec, smallvec};
 
 use super::audit::{check, seal_of};
 use super::query::OUTPUT;
@@ -26,12 +27,35 @@ pub(super) struct Form {
 }
 
 /// One for each total, and a seal that is checked whenever they are read.
-pub(super) struct Tallies(Vec<Tally<'static>>, u64);
+#[derive(Clone)]
+pub(super) struct Tallies(SmallVec<[Tally<'static>; 1]>, u64);
 
 impl Tallies {
-    fn new(tallies: Vec<Tally<'static>>) -> Self {
+    fn new(tallies: SmallVec<[Tally<'static>; 1]>) -> Self {
         let seal = seal_of(&tallies);
         Self(tallies, seal)
+    }
+
+    pub(super) fn plus(&self, other: &Self) -> Self {
+        self.combine(other, Tally::absorb)
+    }
+
+    pub(super) fn minus(&self, other: &Self) -> Self {
+        self.combine(other, Tally::subtract)
+    }
+
+    fn combine(&self, other: &Self, change: fn(&mut Tally<'static>, &Tally<'_>)) -> Self {
+        [self, other].into_iter().for_each(Self::check_seal);
+        let mut tallies = self.0.clone();
+        tallies
+            .iter_mut()
+            .zip(&other.0)
+            .for_each(|(own, other)| change(own, other));
+        Self::new(tallies)
+    }
+
+    fn check_seal(&self) {
+        check(seal_of(&self.0) == self.1, "totals");
     }
 }
 
@@ -143,14 +167,9 @@ impl Form {
         projected
     }
 
-    /// A `Put` of the totals over a resolved selection.
-    pub(super) fn load_totals(
-        &self,
-        selection: &Selection,
-        tables: &Tables,
-        budget: &mut Budget,
-    ) -> Result<Vec<u8>, Error> {
-        self.put(&self.add_up(selection, tables, budget)?)
+    /// The totals of no rows.
+    pub(super) fn zeros(&self) -> Tallies {
+        Tallies::new(smallvec![Tally::default(); self.totals.len()])
     }
 
     pub(super) fn add_up(
@@ -162,12 +181,12 @@ impl Form {
         if self.is_count()
             && let Some(count) = selection.count(tables, budget)
         {
-            return Ok(Tallies::new(vec![
+            return Ok(Tallies::new(smallvec![
                 Tally::of_rows(count?);
                 self.totals.len()
             ]));
         }
-        let mut tallies = Tallies::new(vec![Tally::default(); self.totals.len()]);
+        let mut tallies = self.zeros();
         let rows = selection.read(tables, budget)?;
         self.replace(&mut tallies, rows.into_iter().map(|it| [None, Some(it)]));
         Ok(tallies)
@@ -182,12 +201,14 @@ impl Form {
         self.totals.iter().fold(0, |mask, total| mask | bit(total))
     }
 
-    /// Counts each row as it is after a change, in place of how it was before.
+    /// Counts each row as it is after a change, in place of how it was before. Says whether that altered anything.
     pub(super) fn replace<'a>(
         &self,
         tallies: &mut Tallies,
         changes: impl Iterator<Item = [Option<RowRef<'a>>; 2]>,
-    ) {
+    ) -> bool {
+        tallies.check_seal();
+        let old = tallies.0.clone();
         for [before, after] in changes {
             for (tally, &total) in tallies.0.iter_mut().zip(&self.totals) {
                 let share = |row: Option<RowRef<'a>>| {
@@ -200,11 +221,14 @@ impl Form {
             }
         }
         tallies.1 = seal_of(&tallies.0);
+        old.iter()
+            .zip(&tallies.0)
+            .any(|(old, new)| !old.has_numbers_of(new))
     }
 
     /// It fails if a sum does not fit its column.
     pub(super) fn put(&self, tallies: &Tallies) -> Result<Vec<u8>, Error> {
-        check(seal_of(&tallies.0) == tallies.1, "totals");
+        tallies.check_seal();
         let (mut row, mut operation) = (Vec::new(), Vec::new());
         let totals = self.totals.iter().zip(&self.result.columns);
         for (tally, (&total, field)) in tallies.0.iter().zip(totals) {
@@ -298,7 +322,10 @@ mod tests {
             indexes: Vec::new(),
             auto_increment: None,
         });
-        let (totals, mut tallies) = (vec![Total::Rows], Tallies::new(vec![Tally::of_rows(2)]));
+        let (totals, mut tallies) = (
+            vec![Total::Rows],
+            Tallies::new(smallvec![Tally::of_rows(2)]),
+        );
         tallies.0[0] = Tally::of_rows(3);
         _ = Form { totals, result }.put(&tallies);
     }

@@ -34,7 +34,7 @@ use super::sorted::{select, sort_from};
 use super::step::Step;
 use super::{FeedId, LiveQuery};
 use crate::Budget;
-use crate::limits::JOIN_ROWS_PER_CHANGE;
+use crate::limits::{JOIN_ROWS_PER_CHANGE, LEAST_KEPT_CANDIDATES, MAX_KEPT_CANDIDATES};
 use crate::plan::{ColumnCounts, ColumnSet, Cover, Datum, Filter, RowRef};
 
 /// The feeds that join the same two columns, the same way round.
@@ -74,7 +74,10 @@ struct Pass<'a> {
     departed: Vec<(Datum<'a>, RowRef<'a>)>,
     /// Their present forms.
     arrived: FxHashSet<&'a [u8]>,
-    /// The join values of both.
+    /// Where in `candidates` the feeds are that might want each of those rows, if they are many.
+    searched: FxHashMap<&'a [u8], Range<usize>>,
+    candidates: Vec<FeedId>,
+    /// The join values of both forms.
     disturbed: BTreeSet<Datum<'a>>,
     /// Those of them at which some feed may have gained or lost a partner.
     unsettled: BTreeSet<Datum<'a>>,
@@ -215,6 +218,8 @@ impl<'a> Pass<'a> {
             },
             departed: Vec::new(),
             arrived: FxHashSet::default(),
+            searched: FxHashMap::default(),
+            candidates: Vec::new(),
             disturbed: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             unshared: [0; 2],
@@ -253,13 +258,9 @@ impl<'a> Pass<'a> {
             for row in [step.before, step.after].into_iter().flatten() {
                 let row = RowRef::new(table, row);
                 self.disturbed.insert(row.datum(column));
-                let mut is_wanted =
+                let is_wanted =
                     !self.join.feeds[OUTPUT].is_empty() && !self.join.is_private(PARTNER, row);
-                self.join.matchers[PARTNER].candidates(row, |feed| {
-                    self.open.charge_updates(feed, 1);
-                    is_wanted = true;
-                });
-                if is_wanted {
+                if self.search(row) || is_wanted {
                     self.unsettled.insert(row.datum(column));
                 }
             }
@@ -270,6 +271,19 @@ impl<'a> Pass<'a> {
         }
         self.departed
             .sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    }
+
+    /// Says whether any feed might want a partner that has changed, and keeps those that were costly to find.
+    fn search(&mut self, row: RowRef<'a>) -> bool {
+        let start = self.candidates.len();
+        self.join.matchers[PARTNER].candidates(row, |feed| self.candidates.push(feed));
+        let found = start..self.candidates.len();
+        (self.candidates[start..].iter()).for_each(|&feed| self.open.charge_updates(feed, 1));
+        match found.len() >= LEAST_KEPT_CANDIDATES && found.end <= MAX_KEPT_CANDIDATES {
+            true => _ = self.searched.insert(row.bytes, found.clone()),
+            false => self.candidates.truncate(start),
+        }
+        !found.is_empty()
     }
 
     fn follow_changed_rows(

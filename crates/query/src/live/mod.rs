@@ -43,6 +43,7 @@ mod work_budget;
 
 pub use carry::Passage;
 pub use change_log::ChangeLog;
+pub use derived::Loader;
 pub use feeds::Feeds;
 pub use history::History;
 pub use merge::merge_delta;

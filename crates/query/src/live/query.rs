@@ -11,7 +11,7 @@ use reprise_types::{Bytes, Error, ErrorCode, IndexId, Schema, Table, TableId, Ta
 
 use super::anchor::{Anchors, Detail};
 use super::audit::{check, seal_of};
-use super::form::Form;
+use super::form::{Form, Tallies};
 use super::link::plan_join;
 use super::semijoin::{as_subquery, keeps_secrets, marked, own_narrowness, private_rows};
 use crate::limits::MAX_JOIN_BATCH_ROWS;
@@ -218,17 +218,30 @@ impl LiveQuery {
         if self.side(OUTPUT).top.is_some() {
             return Ok(self.project(self.load_first(tables, budget)?));
         }
-        // What could not be done again within a batch is refused now.
-        let within_batch = |budget: &mut Budget| {
-            let plain = self.resolve(&mut Resolver::new(tables, None), budget)?;
-            let totals = self.form().filter(|form| form.is_totals());
-            let totals = totals.map(|form| form.load_totals(plain.side(OUTPUT), tables, budget));
-            Ok((plain, totals.transpose()?))
-        };
-        match budget.capped(MAX_JOIN_BATCH_ROWS, within_batch)? {
-            (_, Some(totals)) => Ok(totals.into()),
-            (plain, None) => Ok(self.project(plain.load_plain(tables, budget)?)),
+        if let Some(form) = self.totals() {
+            return Ok(form.put(&self.add_up(tables, budget)?)?.into());
         }
+        // What could not be done again within a batch is refused now.
+        let resolve = |budget: &mut Budget| self.resolve(&mut Resolver::new(tables, None), budget);
+        let plain = budget.capped(MAX_JOIN_BATCH_ROWS, resolve)?;
+        Ok(self.project(plain.load_plain(tables, budget)?))
+    }
+
+    /// Its form, if it gives totals.
+    pub(super) fn totals(&self) -> Option<&Form> {
+        (!self.is_plain())
+            .then(|| self.form())?
+            .filter(|it| it.is_totals())
+    }
+
+    /// Reads its totals, unless that could not be done again within a batch.
+    pub(super) fn add_up(&self, tables: &Tables, budget: &mut Budget) -> Result<Tallies, Error> {
+        budget.capped(MAX_JOIN_BATCH_ROWS, |budget| {
+            let plain = self.resolve(&mut Resolver::new(tables, None), budget)?;
+            self.totals()
+                .expect("it gives totals")
+                .add_up(plain.side(OUTPUT), tables, budget)
+        })
     }
 
     /// Cuts operations on whole rows down to the columns that it names, if it names any.

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
+use super::form::Tallies;
 use super::{FeedChanges, FeedId, Feeds, Lease, LiveQuery, Watcher};
 use crate::limits::{COPY_NS, SENT_BYTES_PER_NS};
 use reprise_types::SessionId;
@@ -44,9 +45,16 @@ pub struct Holdings {
     pub queries: Vec<LiveQuery>,
     /// The memory of each.
     pub(super) leases: Vec<Option<Lease>>,
+    /// Those that are known, by feed.
+    totals: Vec<(FeedId, Tallies)>,
 }
 
 impl Holdings {
+    /// For a view that does not stand where these feeds did.
+    pub fn forget_totals(&mut self) {
+        self.totals.clear();
+    }
+
     /// Leaves out one hold on each of these feeds.
     pub fn omit(&mut self, feeds: &[FeedId]) {
         for feed in feeds {
@@ -159,10 +167,24 @@ impl Feeds {
                     .iter()
                     .map(|&id| self.open.get(id).lease.clone())
                     .collect(),
+                totals: feeds
+                    .iter()
+                    .filter_map(|&id| Some((id, self.known_totals(id)?)))
+                    .collect(),
                 feeds,
             })
         };
         connections.iter().filter_map(holdings).collect()
+    }
+
+    /// Spares the feeds that have been `opened` for a view from adding up their rows. It must have left its last
+    /// lane at the position that this one is at.
+    pub fn take_totals(&mut self, view: &Holdings, opened: &[FeedId]) {
+        for (old, totals) in &view.totals {
+            if let Ok(place) = view.feeds.binary_search(old) {
+                self.learn_totals(opened[place], totals);
+            }
+        }
     }
 
     /// Ends a batch of so many changes.

@@ -134,15 +134,21 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Takes back what another has added up. It is for counts, and sums of whole numbers.
+    /// Whether it has counted and added up the same as another.
+    pub(crate) fn has_numbers_of(&self, other: &Self) -> bool {
+        (self.count, self.integer) == (other.count, other.integer)
+    }
+
+    /// Takes back what another has added up. It is for counts, and sums of whole numbers. The result may be a
+    /// difference, whose count is below zero.
     pub(crate) fn subtract(&mut self, other: &Tally<'_>) {
-        self.count -= other.count;
+        self.count = self.count.wrapping_sub(other.count);
         self.integer -= other.integer;
     }
 
     /// Takes in what another has added up, under the same conditions.
     pub(crate) fn absorb(&mut self, other: &Tally<'_>) {
-        self.count += other.count;
+        self.count = self.count.wrapping_add(other.count);
         self.integer += other.integer;
     }
 

@@ -81,3 +81,48 @@ fn a_long_list_is_not_read_again_when_one_row_leaves_or_enters_it() {
     assert_eq!(told(&game.advance(), list), ["put 12000", "remove 3010"]);
     assert!(game.feeds.cost().matching < reading_it / 5);
 }
+
+#[test]
+fn rows_are_added_up_once_though_they_change_during_the_load_and_others_come_to_watch() {
+    let mut game = market(|id| id % 60);
+    let query = game.live(ANN, "SELECT COUNT(*) FROM lot WHERE level = 3");
+    let feed = game.feeds.open(query.clone()).unwrap();
+    let (loader, frozen) = (game.feeds.loader(feed, &query), game.store.freeze());
+
+    game.delete("lot", 3);
+    assert!(game.advance().is_empty());
+    assert_eq!(
+        describe(&loader.load(&frozen, &mut { Budget::UNLIMITED }).unwrap()),
+        ["put 200"]
+    );
+    assert_eq!(
+        describe(&game.feeds.withheld_totals(feed).unwrap().unwrap()),
+        ["put 199"]
+    );
+    game.delete("lot", 63);
+    assert_eq!(told(&game.advance(), feed), ["put 198"]);
+    assert!(game.feeds.cost().matching < 100_000);
+
+    game.feeds.open(query.clone()).unwrap();
+    let mut nothing = Budget {
+        rows: 0,
+        ..Budget::UNLIMITED
+    };
+    let second = game
+        .feeds
+        .loader(feed, &query)
+        .load(game.store.tables(), &mut nothing);
+    assert_eq!(describe(&second.unwrap()), ["put 198"]);
+}
+
+#[test]
+fn a_watcher_who_has_the_totals_hears_of_a_change_while_another_is_loading_them() {
+    let mut game = market(|id| id % 60);
+    let query = game.live(ANN, "SELECT COUNT(*) FROM lot WHERE level = 3");
+    let [feed, ..] = [(); 3].map(|()| game.feeds.open(query.clone()).unwrap());
+    (0..2).for_each(|_| drop(game.feeds.loader(feed, &query)));
+    game.feeds.close(feed);
+
+    game.delete("lot", 3);
+    assert_eq!(told(&game.advance(), feed), ["put 199"]);
+}

@@ -15,6 +15,7 @@ use crate::Place;
 use crate::laps::work_of;
 use crate::limits::{
     LAP_ROWS, LEAST_STAY, MAX_LANES, MAX_RETURN_CHANGES, MAX_RETURNS_PER_WINDOW, RETURN_DIVISOR,
+    RETURN_ROWS,
 };
 
 impl Lanes {
@@ -214,18 +215,17 @@ impl Lane {
         }
         let past = self.is_behind().then(|| Past::of_logs(&self.inbox.changes));
         let mut left = Budget {
-            rows: LAP_ROWS,
+            rows: RETURN_ROWS,
             ..prompt.reader.inline.clone()
         };
+        let mut opening_rows = LAP_ROWS;
         let watches = self.watches.as_ref().expect("it is between rounds");
         for holdings in watches.feeds().holdings(connections) {
-            let Some(rows) = left
-                .rows
-                .checked_sub(holdings.queries.iter().map(work_of).sum())
+            let Some(rows) = opening_rows.checked_sub(holdings.queries.iter().map(work_of).sum())
             else {
                 continue;
             };
-            left.rows = rows;
+            opening_rows = rows;
             let resume =
                 |past: &Past| past.resume(prompt.reader.tables, &holdings.queries, &mut left);
             let Some(missed) = past.as_ref().map_or(Some(Vec::new()), resume) else {

@@ -25,7 +25,7 @@ impl Watches {
         self.held[usize::from(Ticket(watcher.connection).gateway().0)] += opened.len();
         // They count against its next change of view, even if they are too many here.
         _ = self.unindexed.add(watcher.principal, &opened, &self.feeds);
-        moved(holdings, opened, missed)
+        self.moved(holdings, opened, missed)
     }
 
     /// The same, but only if the view would be allowed here as a new one.
@@ -35,7 +35,7 @@ impl Watches {
         missed: Vec<Bytes>,
     ) -> Option<Vec<MovedFeed>> {
         let opened = self.open_queries(holdings.watcher, holdings.session, &holdings.queries);
-        Some(moved(holdings, opened.ok()?, missed))
+        Some(self.moved(holdings, opened.ok()?, missed))
     }
 
     /// Only the prompt lane keeps a history. Another borrows it for a round in which a view is restored.
@@ -54,20 +54,28 @@ impl Watches {
     pub(crate) fn is_restoring(&self) -> bool {
         self.is_opening() || self.loading.values().any(|it| it.is_resuming_events)
     }
-}
 
-fn moved(holdings: &Holdings, opened: Vec<FeedId>, mut missed: Vec<Bytes>) -> Vec<MovedFeed> {
-    missed.resize(opened.len(), Bytes::new());
-    let moved = |((&old, new), operations)| MovedFeed {
-        old,
-        new,
-        operations,
-    };
-    holdings
-        .feeds
-        .iter()
-        .zip(opened)
-        .zip(missed)
-        .map(moved)
-        .collect()
+    fn moved(
+        &mut self,
+        holdings: &Holdings,
+        opened: Vec<FeedId>,
+        mut missed: Vec<Bytes>,
+    ) -> Vec<MovedFeed> {
+        if missed.is_empty() {
+            self.feeds.take_totals(holdings, &opened);
+        }
+        missed.resize(opened.len(), Bytes::new());
+        let moved = |((&old, new), operations)| MovedFeed {
+            old,
+            new,
+            operations,
+        };
+        holdings
+            .feeds
+            .iter()
+            .zip(opened)
+            .zip(missed)
+            .map(moved)
+            .collect()
+    }
 }

@@ -11,6 +11,7 @@ impl Watches {
         let mut views = self.feeds.holdings(&self.feeds.watchers_of(overrun));
         for view in &mut views {
             let ticket = Ticket(view.watcher.connection);
+            view.forget_totals();
             if let Some(early) = self.slices.early.remove(&ticket) {
                 let feeds = early.into_feeds();
                 view.omit(&feeds);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_actor::{FirstRows, Permit, Unloaded, Watch, is_too_costly};
-use reprise_query::{Budget, FeedChanges, FeedId, LiveQuery, Past};
+use reprise_query::{Budget, FeedChanges, FeedId, Feeds, LiveQuery, Loader, Past};
 use reprise_store::Tables;
 use reprise_types::Bytes;
 use reprise_types::probe::planted;
@@ -21,6 +21,8 @@ pub(super) struct Loading {
     start_late: Vec<bool>,
     /// Each feed's operations that follow its rows. `None` if there were too many.
     pub(super) backlog: Option<Vec<Vec<u8>>>,
+    /// Whether any batch has passed.
+    has_waited: bool,
     /// Whether the events that the client has missed are being looked for.
     pub(super) is_resuming_events: bool,
 }
@@ -28,6 +30,7 @@ pub(super) struct Loading {
 /// What is to be read for a view.
 pub(super) struct Load {
     pub(super) queries: Arc<[LiveQuery]>,
+    pub(super) loaders: Vec<Loader>,
     pub(super) held: Option<HeldRows>,
     /// It has the events that the client has missed.
     pub(super) past: Option<Past>,
@@ -44,10 +47,28 @@ impl Loading {
             watch,
             feeds,
             is_resuming_events,
+            has_waited: false,
         }
     }
 
+    /// Ends it, once its rows have been read. There is no backlog if some of it has been lost.
+    pub(super) fn take_backlog(&mut self, feeds: &Feeds) -> Option<Vec<Vec<u8>>> {
+        let mut backlog = self.backlog.take()?;
+        for (&feed, operations) in self
+            .feeds
+            .iter()
+            .zip(&mut backlog)
+            .filter(|_| self.has_waited)
+        {
+            if let Some(totals) = feeds.withheld_totals(feed) {
+                *operations = totals.ok()?;
+            }
+        }
+        Some(backlog)
+    }
+
     pub(super) fn keep(&mut self, changes: &FeedChanges) {
+        self.has_waited = true;
         let Some(backlog) = &mut self.backlog else {
             return;
         };
@@ -125,7 +146,7 @@ impl Load {
         budget: Budget,
         permit: &Permit,
     ) -> Result<FirstRows, Unloaded> {
-        let mut rows = permit.spend(budget, |left| load_each(&self.queries, tables, left))?;
+        let mut rows = permit.spend(budget, |left| load_each(&self.loaders, tables, left))?;
         let mut kept = Vec::new();
         if let Some(HeldRows { seed, hashes }) = &self.held {
             for (place, (rows, &hash)) in rows.iter_mut().zip(hashes).enumerate() {

@@ -7,9 +7,9 @@ use reprise_types::TableId;
 use reprise_types::protocol::delta::{self, Operation};
 use rustc_hash::FxHashMap;
 
+use super::totals::RunningTotals;
 use crate::limits::{JOIN_ROWS_PER_OPERATION, TOTAL_CHARGE};
 use crate::live::form::{Form, Tallies};
-use crate::live::query::OUTPUT;
 use crate::live::step::NetSteps;
 use crate::live::{FeedChanges, FeedId, Feeds};
 use crate::plan::RowRef;
@@ -75,12 +75,22 @@ impl Feeds {
         let query = &self.open.get(id).query;
         let (form, table) = (query.form().expect("it has a form"), query.table());
         let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
-        let own = match (form.is_totals(), self.derived.tallies.get_mut(&id)) {
-            (false, _) => form.project(tables.schema().table(table), operations),
-            (true, Some(tallies)) => {
-                update_totals(form, tallies, operations, (tables, table), earlier)?
+        let own = if form.is_totals() {
+            let running = self
+                .derived
+                .totals
+                .entry(id)
+                .or_insert_with(|| RunningTotals::new(form));
+            let (old, changes) = (
+                running.get(),
+                changed_rows(form, operations, (tables, table), earlier),
+            );
+            match form.replace(&mut running.change, changes) {
+                true => self.announce_totals(id, old, tables)?,
+                false => Vec::new(),
             }
-            (true, None) => self.begin_totals(id, tables)?,
+        } else {
+            form.project(tables.schema().table(table), operations)
         };
         let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
         (self.open).charge(id, (taken - given) * adding_up.max(JOIN_ROWS_PER_OPERATION));
@@ -88,33 +98,53 @@ impl Feeds {
         Some(own)
     }
 
-    /// Adds up a feed's rows as they are after the first batch that touched them.
-    fn begin_totals(&mut self, id: FeedId, tables: &Tables) -> Option<Vec<u8>> {
-        let (query, plain) = (self.query(id), self.query(self.derived.bound[&id].plain));
-        let form = query.form().expect("it has a form");
-        let add_up = |_: &mut Self, budget: &mut _| form.add_up(plain.side(OUTPUT), tables, budget);
-        let tallies = self.work_for(&[id], add_up)?;
-        form.put(self.derived.tallies.entry(id).or_insert(tallies))
-            .ok()
+    /// Returns a `Put` of a feed's totals unless they show as the `old` ones did, and `None` if a sum no longer fits.
+    fn announce_totals(
+        &mut self,
+        id: FeedId,
+        old: Option<Tallies>,
+        tables: &Tables,
+    ) -> Option<Vec<u8>> {
+        let running = self
+            .derived
+            .totals
+            .get_mut(&id)
+            .expect("it has just changed");
+        let totals = match running.get() {
+            Some(totals) => totals,
+            None if running.loading_holds == self.open.get(id).holders => {
+                running.has_kept_quiet = true;
+                return Some(Vec::new());
+            }
+            None => {
+                let query = self.query(id);
+                let totals = self.work_for(&[id], |_, budget| query.add_up(tables, budget))?;
+                self.derived.totals[&id].learn(&totals);
+                totals
+            }
+        };
+        let form = self.open.get(id).query.totals()?;
+        let new = form.put(&totals).ok()?;
+        let is_same = !form.is_count() && old.is_some_and(|it| form.put(&it).as_ref() == Ok(&new));
+        Some(if is_same { Vec::new() } else { new })
     }
 }
 
-/// Returns a `Put` of the totals if they have changed, and `None` if a sum no longer fits.
-fn update_totals(
+/// The rows, before and after, of the operations that bear on some totals.
+fn changed_rows<'a>(
     form: &Form,
-    tallies: &mut Tallies,
-    operations: &[u8],
-    (tables, table): (&Tables, TableId),
-    earlier: &Earlier<'_>,
-) -> Option<Vec<u8>> {
+    operations: &'a [u8],
+    (tables, table): (&'a Tables, TableId),
+    earlier: &'a Earlier<'a>,
+) -> impl Iterator<Item = [Option<RowRef<'a>>; 2]> + use<'a> {
     let totalled = form.totalled_columns();
-    let before = |key: &[u8]| {
+    let before = move |key: &[u8]| {
         earlier
             .get(key)
             .copied()
             .unwrap_or_else(|| tables.get(table, key))
     };
-    let change = |operation: Result<_, _>| {
+    let change = move |operation: Result<_, _>| {
         let rows = match operation.expect("it was just written") {
             Operation::Put(row) => [None, Some(row)],
             Operation::Patch { mask, .. } if mask & totalled == 0 => return None,
@@ -126,16 +156,5 @@ fn update_totals(
         };
         Some(rows.map(|row| row.map(|it| RowRef::new(tables.schema().table(table), it))))
     };
-    let mut changes = delta::operations(operations).filter_map(change).peekable();
-    if changes.peek().is_none() {
-        return Some(Vec::new());
-    }
-    let old = form.put(tallies);
-    form.replace(tallies, changes);
-    let new = form.put(tallies).ok()?;
-    Some(if old.as_ref() == Ok(&new) {
-        Vec::new()
-    } else {
-        new
-    })
+    delta::operations(operations).filter_map(change)
 }

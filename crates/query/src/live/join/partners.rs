@@ -65,13 +65,20 @@ impl<'a> Pass<'a> {
                 break;
             }
             let mut point = None;
-            self.join.matchers[PARTNER].candidates(row, |feed| {
+            let visit = |feed| {
                 if !far.is_some_and(|it| is_excepted(self.open, feed, OUTPUT, it))
                     && self.open.test_at(feed, PARTNER, row, &mut point)
                 {
                     self.feeds.push(feed);
                 }
-            });
+            };
+            match self.searched.get(row.bytes) {
+                Some(found) => self.candidates[found.clone()]
+                    .iter()
+                    .copied()
+                    .for_each(visit),
+                None => self.join.matchers[PARTNER].candidates(row, visit),
+            }
         }
         sort_from(&mut self.feeds, first);
         Partners {

@@ -1,0 +1,123 @@
+//! Keeping a feed's totals, so that its rows are added up once, however many come to watch it.
+//!
+//! A feed counts how its totals have changed since it was opened. What they were then, its *base*, comes from whoever
+//! learns it first: a load, which may be on another thread, or the lane that a watcher has come from. Only if someone
+//! needs an update before then are the rows added up in the middle of a batch.
+
+use std::sync::{Arc, OnceLock};
+
+use reprise_store::Tables;
+use reprise_types::{Bytes, Error, probe};
+
+use crate::Budget;
+use crate::live::form::{Form, Tallies};
+use crate::live::{FeedId, Feeds, LiveQuery};
+
+#[derive(Clone)]
+pub(super) struct RunningTotals {
+    pub(super) change: Tallies,
+    base: Arc<OnceLock<Tallies>>,
+    /// At least this many of the feed's holds are for views that are being loaded, until there is a base.
+    pub(super) loading_holds: usize,
+    /// Whether it has ever changed without an update, since all its watchers were waiting for their loads.
+    pub(super) has_kept_quiet: bool,
+}
+
+/// Reads a feed's rows as they were when this was made.
+pub struct Loader {
+    query: LiveQuery,
+    totals: Option<Box<RunningTotals>>,
+}
+
+impl RunningTotals {
+    pub(super) fn new(form: &Form) -> Self {
+        Self {
+            change: form.zeros(),
+            base: Arc::default(),
+            loading_holds: 0,
+            has_kept_quiet: false,
+        }
+    }
+
+    pub(super) fn get(&self) -> Option<Tallies> {
+        Some(self.base.get()?.plus(&self.change))
+    }
+
+    pub(super) fn learn(&self, totals: &Tallies) {
+        self.base.get_or_init(|| totals.minus(&self.change));
+    }
+}
+
+impl Loader {
+    /// As [`LiveQuery::load`]. The tables must be those of its moment.
+    pub fn load(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
+        let Some((running, form)) = self.totals.as_ref().zip(self.query.totals()) else {
+            return self.query.load(tables, budget);
+        };
+        let totals = running
+            .get()
+            .map_or_else(|| self.query.add_up(tables, budget), Ok);
+        self.query.check_seal();
+        let totals = totals.inspect(|it| running.learn(it))?;
+        Ok(form.put(&totals)?.into())
+    }
+}
+
+impl Feeds {
+    /// For a hold that has just been taken for `query`. Its watcher must also be sent the
+    /// [withheld totals](Self::withheld_totals), if a batch passes before the load ends.
+    pub fn loader(&mut self, id: FeedId, query: &LiveQuery) -> Loader {
+        let totals = query
+            .totals()
+            .and_then(|_| self.running_totals(id))
+            .map(|it| {
+                it.loading_holds += 1;
+                Box::new(it.clone())
+            });
+        let query = query.clone();
+        Loader { query, totals }
+    }
+
+    /// A `Put` of a loaded feed's totals, if they may have changed without one. It fails if a sum does not fit.
+    pub fn withheld_totals(&self, id: FeedId) -> Option<Result<Vec<u8>, Error>> {
+        let running = self
+            .derived
+            .totals
+            .get(&id)
+            .filter(|it| it.has_kept_quiet)?;
+        probe::reached("query: totals change while they are loaded");
+        Some(self.open.get(id).query.totals()?.put(&running.get()?))
+    }
+
+    pub(in crate::live) fn known_totals(&self, id: FeedId) -> Option<Tallies> {
+        self.derived
+            .totals
+            .get(&id)
+            .filter(|_| self.open.is_wanted(id))?
+            .get()
+    }
+
+    /// Takes what another lane knew of a feed's totals, at the position that this one is at.
+    pub(in crate::live) fn learn_totals(&mut self, id: FeedId, totals: &Tallies) {
+        self.running_totals(id)
+            .expect("it has totals")
+            .learn(totals);
+    }
+
+    fn running_totals(&mut self, id: FeedId) -> Option<&mut RunningTotals> {
+        let form = self.open.get(id).query.totals()?;
+        Some(
+            self.derived
+                .totals
+                .entry(id)
+                .or_insert_with(|| RunningTotals::new(form)),
+        )
+    }
+
+    /// It is not known whose hold has been given back, so it is taken to be a loading one.
+    pub(in crate::live) fn note_release(&mut self, id: FeedId) {
+        if let Some(running) = self.derived.totals.get_mut(&id) {
+            running.loading_holds = running.loading_holds.saturating_sub(1);
+        }
+    }
+}
