@@ -165,8 +165,10 @@ pub(crate) const MAX_KEPT_OUTBOX_BYTES: usize = 1 << 20;
 /// freed for minutes, so doubling would leave as much again behind.
 pub(crate) const MAX_DOUBLED_DELIVERIES: usize = 2 << 20;
 
-/// The feeds that are fetched into the cache together.
-pub(crate) const PREFETCHED_FEEDS: usize = 16;
+/// A batch's feeds are fetched into the cache beforehand if there are too many to be there already...
+pub(crate) const LEAST_WARMED_FEEDS: usize = 512;
+/// ...unless it has so many changes that they would be pushed out again.
+pub(crate) const MAX_WARMED_CHANGES: usize = 2048;
 
 /// The memory of the least feed, with the rows that a mirror may keep for it.
 pub(crate) const FEED_BYTES: usize = 3 << 10;

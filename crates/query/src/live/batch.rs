@@ -4,12 +4,10 @@
 //! change: no row finds them again, and what had been found for them is thrown away.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use reprise_store::{Change, Tables};
 use reprise_types::protocol::delta::Operation;
 use reprise_types::{Table, TableId, probe};
-use smallvec::SmallVec;
 
 use super::feeds::Watched;
 use super::finder::Finder;
@@ -19,7 +17,7 @@ use super::query::{OUTPUT, PARTNER};
 use super::sorted::{drop_shared, sort_from};
 use super::step::{Event, NetSteps, Step};
 use super::{FeedChanges, FeedId, Feeds};
-use crate::limits::PREFETCHED_FEEDS;
+use crate::limits::{LEAST_WARMED_FEEDS, MAX_WARMED_CHANGES};
 use crate::plan::RowRef;
 
 impl Feeds {
@@ -44,6 +42,7 @@ impl Feeds {
         let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
         let events = || (steps.iter()).filter_map(|it| Some((it.table, it.as_event()?)));
         (self.open.work_budget).begin_batch(net.len() + events().count());
+        self.warm(tables, &net);
         self.charge_for_gates(&steps);
 
         let has_derived = !self.derived.is_empty();
@@ -55,14 +54,11 @@ impl Feeds {
         }
         self.follow_joins(tables, &net);
 
-        let (mut candidates, mut listeners) = (Vec::new(), Vec::new());
+        let mut listeners = Vec::new();
         for (id, event) in events() {
             self.silence();
             let table = tables.schema().table(id);
-            candidates.clear();
-            self.tables[&id].gather(table, Some(event), &self.open, &mut candidates);
-            self.open
-                .select(&candidates, table, Some(event), &mut listeners);
+            self.tables[&id].find(table, Some(event), &mut self.open, &mut listeners);
             self.outbox.send(Operation::Event(event), listeners.iter());
         }
 
@@ -85,6 +81,31 @@ impl Feeds {
         changes
     }
 
+    /// Finding a row's feed misses the cache five times, one after another. So the rows of a batch are first looked up
+    /// in a loop that does nothing else, where they wait for memory together.
+    fn warm(&self, tables: &Tables, net: &NetSteps<'_>) {
+        if self.len() < LEAST_WARMED_FEEDS || net.len() > MAX_WARMED_CHANGES {
+            return;
+        }
+        let mut lookups = Vec::with_capacity(net.len());
+        for (id, steps) in net.by_table() {
+            let (table, finder) = (tables.schema().table(id), &self.tables[&id].plain);
+            let twins = finder.twins.each_ref().map(|it| &it.direct);
+            for row in steps.iter().filter_map(|it| it.after.or(it.before)) {
+                lookups.extend(
+                    twins[0]
+                        .first_exact_hash(RowRef::new(table, row))
+                        .map(|it| (twins, it)),
+                );
+            }
+        }
+        for (twins, hash) in lookups {
+            for feed in twins.iter().filter_map(|it| it.first_under(hash)) {
+                self.open.prefetch(feed);
+            }
+        }
+    }
+
     fn charge_for_gates(&mut self, steps: &[Step<'_>]) {
         let mut counts = BTreeMap::<_, usize>::new();
         (steps.iter()).for_each(|step| *counts.entry(step.table).or_default() += 1);
@@ -103,49 +124,31 @@ impl Feeds {
         }
     }
 
-    /// The candidates of several rows are found before any is tested, so that their feeds are fetched side by side.
-    fn follow_table(&mut self, (id, table): (TableId, &Table), mut steps: &[Step<'_>]) {
-        let (mut had, mut have, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
+    fn follow_table(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>]) {
+        let (mut had, mut have, mut steps) = (Vec::new(), Vec::new(), steps.iter());
         let is_read_by_derived = self.is_read_by_derived(id);
-        while !steps.is_empty() {
+        while steps.len() > 0 {
             self.silence();
             let (watched, open) = (&self.tables[&id], &mut self.open);
             if watched.plain.is_empty() {
                 return;
             }
-            let (tested, mut found) = (
-                watched.tested.columns(),
-                SmallVec::<[_; PREFETCHED_FEEDS]>::new(),
-            );
-            candidates.clear();
-            while let Some(step) = steps.get(found.len())
-                && found.len().max(candidates.len()) < PREFETCHED_FEEDS
+            while !open.is_interrupted()
+                && let Some(step) = steps.next()
             {
-                let mut gather = |row| watched.gather(table, row, open, &mut candidates);
+                watched.find(table, step.after, open, &mut have);
                 // Most updates, such as a move within a chunk, alter nothing that a filter reads.
-                found.push((
-                    step,
-                    gather(step.after),
-                    step.touches(table, tested).then(|| gather(step.before)),
-                ));
-            }
-            for (step, after, before) in found {
-                if open.is_interrupted() {
-                    break;
-                }
-                steps = &steps[1..];
-                open.select(&candidates[after], table, step.after, &mut have);
-                let Some(before) = before else {
+                if step.touches(table, watched.tested.columns()) {
+                    watched.find(table, step.before, open, &mut had);
+                    open.work_budget.count_once(&had, &have);
+                    if is_read_by_derived {
+                        // A rank changes only for those who are overtaken, though the row stays in the range of many more.
+                        drop_shared(&mut had, &mut have, |it| open.get(it).is_only_counted());
+                    }
+                    self.outbox.send_step(table, step, &had, &have);
+                } else {
                     self.outbox.send_step(table, step, &have, &have);
-                    continue;
-                };
-                open.select(&candidates[before], table, step.before, &mut had);
-                open.work_budget.count_once(&had, &have);
-                if is_read_by_derived {
-                    // A rank changes only for those who are overtaken, though the row stays in the range of many more.
-                    drop_shared(&mut had, &mut have, |it| open.get(it).is_only_counted());
                 }
-                self.outbox.send_step(table, step, &had, &have);
             }
         }
     }
@@ -217,44 +220,20 @@ impl Feeds {
 }
 
 impl Watched {
-    /// Appends, sorted, the plain feeds that might want `row`, and says where they are.
-    fn gather(
+    /// Leaves in `feeds`, sorted, the plain feeds that want `row`.
+    fn find(
         &self,
         table: &Table,
         row: Option<&[u8]>,
-        open: &OpenFeeds,
-        feeds: &mut Vec<FeedId>,
-    ) -> Range<usize> {
-        let start = feeds.len();
-        if let Some(row) = row {
-            self.plain
-                .candidates(RowRef::new(table, row), |feed| feeds.push(feed));
-            sort_from(feeds, start);
-            // The tests of a longer list overlap their own fetches.
-            feeds[start..]
-                .iter()
-                .take(2)
-                .for_each(|&it| open.prefetch(it));
-        }
-        start..feeds.len()
-    }
-}
-
-impl OpenFeeds {
-    /// Leaves in `feeds` those of the candidates that want `row`.
-    fn select(
-        &mut self,
-        candidates: &[FeedId],
-        table: &Table,
-        row: Option<&[u8]>,
+        open: &mut OpenFeeds,
         feeds: &mut Vec<FeedId>,
     ) {
-        let (row, mut point) = (RowRef::new(table, row.unwrap_or_default()), None);
         feeds.clear();
-        feeds.extend(
-            candidates
-                .iter()
-                .filter(|&&feed| self.test_at(feed, OUTPUT, row, &mut point)),
-        );
+        if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
+            self.plain.candidates(row, |feed| feeds.push(feed));
+            sort_from(feeds, 0);
+            let mut point = None;
+            feeds.retain(|&feed| open.test_at(feed, OUTPUT, row, &mut point));
+        }
     }
 }

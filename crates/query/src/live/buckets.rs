@@ -119,6 +119,18 @@ impl Buckets {
         visit_all(&self.unanchored);
     }
 
+    /// What a row is looked up by, under the first shape that has no range.
+    #[inline]
+    pub(super) fn first_exact_hash(&self, row: RowRef<'_>) -> Option<u64> {
+        let (shape, _) = self.shapes.iter().find(|it| it.0.ranged.is_none())?;
+        Some(shape.mark(row).hash)
+    }
+
+    #[inline]
+    pub(super) fn first_under(&self, hash: u64) -> Option<FeedId> {
+        self.exact.get(&hash)?.first().copied()
+    }
+
     fn place_of(&self, shape: Shape) -> Option<usize> {
         self.shapes.iter().position(|(other, _)| *other == shape)
     }

@@ -142,10 +142,15 @@ impl History {
         {
             self.forget_segment(table);
         }
+        if self.bytes <= bytes {
+            return;
+        }
+        self.count_bytes();
+        let mut spare = self.in_spare_room(bytes, through);
         while self.bytes > bytes
-            && let Some(table) = self.table_to_forget(bytes, through)
+            && let Some((&table, size @ 1..)) = spare.iter_mut().max_by_key(|it| *it.1)
         {
-            self.forget_segment(table);
+            *size = size.saturating_sub(self.forget_segment(table));
         }
     }
 
@@ -154,14 +159,16 @@ impl History {
         bytes + bytes / (SPARE_HISTORY_DIVISOR - 1)
     }
 
-    fn forget_segment(&mut self, table: TableId) {
+    /// Returns its size.
+    fn forget_segment(&mut self, table: TableId) -> usize {
         let segments = self.tables.get_mut(&table).expect("it was just found");
         let oldest = segments.pop_front().expect("no table is empty");
         if segments.is_empty() {
             self.tables.remove(&table);
         }
         self.forgotten.insert(table, oldest.last_position());
-        self.count_bytes();
+        self.bytes = self.bytes.saturating_sub(oldest.size());
+        oldest.size()
     }
 
     /// What has happened since `from`, in a form that another thread can read while this goes on.
@@ -220,8 +227,8 @@ impl History {
         self.bytes += segment.size();
     }
 
-    /// The one that has most in the spare room of a history of `bytes`, counting nothing after `through`.
-    fn table_to_forget(&self, bytes: usize, through: Position) -> Option<TableId> {
+    /// What each table has in the spare room of a history of `bytes`, counting nothing after `through`.
+    fn in_spare_room(&self, bytes: usize, through: Position) -> BTreeMap<TableId, usize> {
         let mut segments = Vec::new();
         for (&table, own) in &self.tables {
             segments.extend(own.iter().map(|it| (it.last_position(), table, it.size())));
@@ -236,8 +243,7 @@ impl History {
             left = left.saturating_sub(size);
             *spare.entry(table).or_default() += size;
         }
-        let largest = spare.into_iter().max_by_key(|&(_, size)| size);
-        largest.map(|(table, _)| table)
+        spare
     }
 
     /// The segment whose loss costs the fewest positions, as its last position and its table.

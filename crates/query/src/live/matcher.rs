@@ -18,7 +18,7 @@ use crate::plan::{Filter, RowRef};
 /// The feeds that want some of one table's rows.
 pub(super) struct Matcher {
     /// Those that a hidden row can tell nothing.
-    direct: Buckets,
+    pub(super) direct: Buckets,
     /// Gates are numbered as feeds are, apart from them. The narrow ones come first, and then the wide.
     gate_ids: [HashMap<Filter, FeedId, FixedState>; 2],
     gates: Vec<Option<Gate>>,
