@@ -16,3 +16,7 @@ Nor can accounts be spared beyond half of the cost. They may be hostile too, and
 
 **The guests of one address had one standing,** so an older one was closed before the cheap ones beside it. The oldest are now spared within an address too (`nor_an_older_guest_at_their_own_address`).
 The cost: of a crowd of cheap guests at one address, only the newer half is closed at first, as behind a proxy. And as there, a few older guests who make up to half of their address's cost are spared, and its newer ones closed.
+
+**Closed by [dividing and pacing](../../decisions/dividing-views.md).** We were wrong that the node must close the newcomer. Whoever is picked now moves to another thread and misses nothing.
+The same rule still picks who is closed there, but only when one round has 64 times the work, which takes seconds. The tests are `a_thread_of_their_own_bears_cheap_guests_…` and, on real nodes,
+`guests_who_are_too_costly_for_the_view_actor_move_to_another_thread_and_no_one_is_closed`, which replaces the two that waited for someone to be closed.
