@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use reprise_actor::{Effect, Missed, Permit, Reader, Ticket, ToViews, Watch};
-use reprise_query::{Budget, FeedChanges, FeedId, LiveQuery, Past};
+use reprise_query::{Budget, FeedChanges, FeedId, Feeds, LiveQuery, Loader, Past};
 use reprise_types::probe::planted;
 use reprise_types::{Bytes, Position};
 use rustc_hash::FxHashMap;
@@ -42,6 +42,7 @@ struct Task {
     queries: Arc<[LiveQuery]>,
     permit: Permit,
     past: Past,
+    loaders: Vec<Loader>,
     budget: Budget,
 }
 
@@ -70,13 +71,13 @@ impl Resumes {
 
     pub(super) fn begin_round(
         &mut self,
-        round: Vec<(Resume, Past)>,
+        round: Vec<(Resume, Past, Vec<Loader>)>,
         place: &Place,
         reader: &Reader<'_>,
         effects: &mut Vec<Effect>,
     ) {
         let mut tasks = Vec::new();
-        for (resume, past) in round {
+        for (resume, past, loaders) in round {
             let ticket = resume.watch.ticket;
             let factor = resume
                 .watch
@@ -92,6 +93,7 @@ impl Resumes {
                 queries: resume.watch.queries.clone(),
                 permit: resume.permit.clone(),
                 past,
+                loaders,
             });
             (self.backlog).extend(resume.feeds.iter().map(|&feed| (feed, Vec::new())));
             self.running.insert(ticket, resume);
@@ -143,10 +145,17 @@ impl Resumes {
     }
 
     /// Brings what a job found up to the present.
-    pub(super) fn end(&mut self, ticket: Ticket, missed: Missed) -> (Resume, Missed) {
+    pub(super) fn end(&mut self, ticket: Ticket, missed: Missed, open: &Feeds) -> (Resume, Missed) {
         let feeds = &self.running[&ticket].feeds;
-        let join =
-            |(early, feed): (Bytes, _)| Some([&early[..], self.backlog.get(feed)?].concat().into());
+        let join = |(early, feed): (Bytes, &FeedId)| {
+            let later = self.backlog.get(feed)?;
+            let totals = open.withheld_totals(*feed).transpose().ok()?;
+            Some(
+                [&early[..], totals.as_ref().unwrap_or(later)]
+                    .concat()
+                    .into(),
+            )
+        };
         let missed = missed.and_then(|it| it.into_iter().zip(feeds).map(join).collect());
         (self.take_running(ticket).expect("each has one job"), missed)
     }
@@ -158,7 +167,10 @@ fn job(tasks: Vec<Task>, place: Place, reader: &Reader<'_>) -> Effect {
         (reader.world, reader.catalog_version, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
-            let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
+            let read = |left: &mut _| {
+                task.past
+                    .resume_with(&tables, &task.queries, &task.loaders, left)
+            };
             (task.ticket, task.permit.spend(task.budget.clone(), read))
         };
         let views = tasks.iter().map(resume).collect();

@@ -17,7 +17,7 @@ use reprise_actor::{
     Tallied, Ticket, ToGateway, ToViews, Unloaded, Watch, Watching,
 };
 use reprise_query::{
-    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
+    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Loader, Passage, Watcher,
 };
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
@@ -284,14 +284,18 @@ impl Watches {
                 continue;
             };
             match self.open(&watch) {
-                Ok(feeds) => round.push((
-                    Resume {
-                        watch,
-                        permit,
-                        feeds,
-                    },
-                    past,
-                )),
+                Ok(feeds) => {
+                    let loaders = self.loaders(&watch, &feeds);
+                    round.push((
+                        Resume {
+                            watch,
+                            permit,
+                            feeds,
+                        },
+                        past,
+                        loaders,
+                    ))
+                }
                 Err(refusal) => effects.push(watch.ticket.done(reader.world, refused(refusal))),
             }
         }
@@ -315,7 +319,7 @@ impl Watches {
                 feeds,
             },
             missed,
-        ) = self.resumes.end(ticket, missed);
+        ) = self.resumes.end(ticket, missed, &self.feeds);
         // This is asked last, since a doubt may have come while the job was at work.
         let Some(missed) = missed.filter(|_| watch.resume_from > self.doubted) else {
             reached("node: a resume is given up for a reload");
@@ -381,11 +385,7 @@ impl Watches {
         let held = watch.held.clone().filter(|_| has_this_schema);
         let mut load = Load {
             queries: watch.queries.clone(),
-            loaders: feeds
-                .iter()
-                .zip(watch.queries.iter())
-                .map(|(&id, query)| self.feeds.loader(id, query))
-                .collect(),
+            loaders: self.loaders(watch, feeds),
             held,
             past: None,
         };
@@ -394,6 +394,13 @@ impl Watches {
             .filter(|&it| load.held.is_some() && Some(it) > self.doubted);
         load.past = from.and_then(|it| self.recorder.history().since_for(it, &load.on_events()));
         load
+    }
+
+    fn loaders(&mut self, watch: &Watch, feeds: &[FeedId]) -> Vec<Loader> {
+        let holds = feeds.iter().zip(watch.queries.iter());
+        holds
+            .map(|(&id, query)| self.feeds.loader(id, query))
+            .collect()
     }
 
     pub(super) fn on_loaded(

@@ -17,7 +17,7 @@ use super::query::{OUTPUT, PARTNER};
 use super::replay::Replay;
 use super::segment::{Segment, Time};
 use super::step::Step;
-use super::{FeedId, Feeds, History, LiveQuery};
+use super::{FeedId, Feeds, History, LiveQuery, Loader};
 use crate::Budget;
 use crate::limits::MAX_UNSEARCHED_CHANGES;
 use crate::plan::{Filter, RowRef, Selection};
@@ -67,14 +67,26 @@ impl Past {
         queries: &[LiveQuery],
         budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
+        self.resume_with(tables, queries, &[], budget)
+    }
+
+    /// The same with a loader for each query, or none, by which totals are read.
+    pub fn resume_with(
+        &self,
+        tables: &Tables,
+        queries: &[LiveQuery],
+        loaders: &[Loader],
+        budget: &mut Budget,
+    ) -> Option<Vec<Bytes>> {
         let plain: Vec<_> = queries.iter().filter(|it| it.is_plain()).cloned().collect();
         let mut plain = self.resume_plain(tables, &plain, budget)?.into_iter();
         let mut replay = Replay::new(self, tables);
-        let resume = |query: &LiveQuery| match query.is_plain() {
-            true => plain.next(),
-            false => self.resume_derived(tables, query, &mut replay, budget).ok(),
+        let resume = |(place, query): (usize, &LiveQuery)| match loaders.get(place) {
+            _ if query.is_plain() => plain.next(),
+            Some(loader) if query.totals().is_some() => loader.load(tables, budget).ok(),
+            _ => self.resume_derived(tables, query, &mut replay, budget).ok(),
         };
-        let missed = queries.iter().map(resume).collect();
+        let missed = queries.iter().enumerate().map(resume).collect();
         queries.iter().for_each(LiveQuery::check_seal);
         missed
     }
