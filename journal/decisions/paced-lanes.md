@@ -1,5 +1,7 @@
 # Paced lanes for costly watchers
 
+[Dividing live queries](dividing-views.md) has since replaced the nominal budget, the fixed gap between rounds and most closing.
+
 ## The problem
 
 One view actor matched every change for every watcher on its node, and every reply passed through it. At d9a939e4, on a quiet 32-core machine, the players of

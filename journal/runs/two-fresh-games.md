@@ -1,6 +1,6 @@
 # Two games that were written from the manual alone
 
-Both ran on three local nodes and 16 shared cores at 99bae1f1, once at each size and for 10 s, so latencies are noisy. Their totals always matched. Each found a cliff in live queries, and neither cliff is mended yet.
+Both ran on three local nodes and 16 shared cores at 99bae1f1, once at each size and for 10 s, so latencies are noisy. Their totals always matched. Each found a cliff in live queries. [Cheap lists and counts](../decisions/cheap-lists-and-counts.md) has what was done about them.
 
 ## An auction house
 

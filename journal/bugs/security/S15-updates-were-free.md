@@ -50,4 +50,4 @@ And the bound is on an average over all changes to watched tables, so those that
 From 8,192 changes a second it allows more than the ration of 8 million does, and so adds nothing. No fix for that was tried.
 
 **Closed by [dividing and pacing](../../decisions/dividing-views.md).** The rules about updates above have gone, and their tests with them. Nothing need tell a hostile crowd from an honest one, since neither is closed for its updates:
-both move to other threads, where only their own replies wait. Those who share a lane with them wait too until it has divided, which [N30](N30-not-defended-against.md) covers.
+both move to other threads, where only their own replies wait. Those who share a lane with them wait too until it has divided.

@@ -1,0 +1,50 @@
+# Dividing live queries among threads, in place of closing their watchers
+
+It follows [paced lanes](paced-lanes.md). [Cheap lists and counts](cheap-lists-and-counts.md) were made on the same day.
+
+## The problem
+
+[Two fresh games](../runs/two-fresh-games.md) fell over at 3,000 players on a machine that was half idle. Three mechanisms answered for load, and each failed in its own way.
+
+- **Lanes went by nominal costs,** which priced a row that was read at 3 ns. It takes 200 to 500. So the market's view thread was full, and no one moved.
+- **The bound on idle work closed watchers** at 2 million comparisons a second, which is about 2% of a thread. It closed 2,604 of the quiz's players.
+- **A lane always waited 40 ms between rounds.** So moving a watcher cost them their reply time, and lanes could not serve a game in which everyone is about equally costly.
+
+## The design
+
+There is one remedy, which is to move watchers to another lane. A lane that has less time merges more.
+
+| Question | Answer |
+|---|---|
+| When is a lane full? | When matching and changes of view take half of a thread, by the thread's own clock. Nominal costs only share that time out, and stand in for it in the simulator |
+| What if one batch is too much? | The bound stops it as before. The watchers who were picked leave as of the batch's start, and another lane does the batch for them, with 64 times the bound |
+| What if that lane stands somewhere else? | The joiners get feeds of their own for the changes that they lack, and join at the round's end |
+| What if their view was changing? | The change is taken back, and begun again there. That lane borrows the history, so a restoration still gets its events |
+| How soon is the next round? | As soon as the gateways have taken the last. The 40 ms apply only for 5 s after a gateway's turns have taken 50 ms, or to a lane that sends very much |
+| Can a move fail? | Not for memory or for a table's allowance. A feed's lease is shared between its two lanes |
+
+Closing is left for a round that would take seconds, a query that the rows have made impossible, and a gateway that is half a second behind. Some last resort is needed:
+if every change is to a different row, merging saves nothing, and a lane's backlog would grow until the world had to wait for it.
+
+| Not chosen | Why |
+|---|---|
+| Better nominal prices alone | The next game would find the next thing that has no price |
+| The wall clock | A thread that waits for a core would divide its work among more threads that wait. The thread's clock costs two system calls for each batch |
+| Letting a costly batch run to its end, and moving watchers afterwards | One hostile batch can take minutes |
+| Rounds that compare two frozen views, whose cost does not grow with the changes | Not built. It would end the last resort for rows, but not for events |
+
+## The view actor's own work
+
+- **History** is sorted into segments by a job, a megabyte at a time, in a world that changes by over 2 MB a second. Forgetting sorted all segments for each one that went, which was 4% of the thread.
+- **The shared plans** were all dropped whenever there were 16,384, which a large map passes every second. Those in use now stay, so equal queries are mostly one pointer.
+- **A batch's rows are looked up in a loop of their own first,** so that their cache misses overlap.
+- **Not built: private tables' mirror on another thread.** A first view needs those tables at the same position as the rest, and players arrive all the time. So the thread would have to be caught up for each.
+
+## A slow reader
+
+We first guessed that replies let writes past the window. They do not. Pings did: for 3 s after a pong was late, each `Ping` was answered with all the changes that had waited,
+and a client pings whenever a frame is slow to arrive. In the test, a reader who is behind and pings 12 times was sent 14 updates. The pong now goes alone.
+
+## Figures
+
+FIGURES
