@@ -59,7 +59,9 @@ pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
 /// An index that gives the order is tried for one row in this many of those that a narrower index has.
 pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
-/// The narrower one's entries that are counted at first, and its rows that are sorted at first...
+/// An index that gives only the start of an order is looked for with up to this many of its columns.
+pub(crate) const MAX_PARTIAL_ORDER_KEYS: usize = 2;
+/// A narrower index's entries that are counted at first, and its rows that are sorted at first...
 pub(crate) const FIRST_COUNTED_ENTRIES: usize = 256;
 pub(crate) const FIRST_SORTED_ROWS: usize = 32;
 /// ...and how many times as many are taken whenever those were too few.
@@ -109,6 +111,8 @@ pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
 pub const OWN_BATCH_ROWS_WHEN_OVERDRAWN: usize = 256;
 /// ...or such queries have read this many rows for one batch, whatever came of them.
 pub const MAX_DERIVED_BATCH_ROWS: usize = 4 * MAX_JOIN_BATCH_ROWS;
+/// That is this many on a thread that replies wait for.
+pub(crate) const MAX_PROMPT_DERIVED_ROWS: usize = 64_000;
 /// What keeping one total up to date with one change counts as, in comparisons.
 pub(crate) const TOTAL_CHARGE: usize = 4;
 /// This many values that a subquery finds count as a row, even if another query has read them.

@@ -32,7 +32,7 @@ use super::{FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
     ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION,
-    MAX_BATCH_UPDATES, MAX_DERIVED_BATCH_ROWS, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
+    MAX_BATCH_UPDATES, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
     OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE, REBINDING_NS,
     ROW_NS,
 };
@@ -141,7 +141,10 @@ impl Feeds {
 
     /// Begins a batch: binds the feeds that are new, and those that it has put out of date.
     pub(super) fn rebind(&mut self, tables: &Tables, steps: &[Step<'_>]) {
-        self.derived.shared_rows = self.ceiling.rows;
+        self.derived.shared_rows = self
+            .ceiling
+            .rows
+            .min(self.open.work_budget.limits.derived_rows);
         self.derived.rows_read = 0;
         let mut stale = self.fire(tables, steps);
         if stale.0.is_empty() && self.derived.unbound.is_empty() {
@@ -368,8 +371,7 @@ impl Feeds {
         if !ids.iter().any(|&id| self.open.is_wanted(id)) {
             return None;
         }
-        let has_read_too_much =
-            self.derived.rows_read > MAX_DERIVED_BATCH_ROWS * self.open.work_budget.limits.factor;
+        let has_read_too_much = self.derived.rows_read > self.open.work_budget.limits.derived_rows;
         let own_rows = match has_read_too_much || self.open.work_budget.has_blamed() {
             true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
             false => OWN_BATCH_ROWS,

@@ -74,6 +74,8 @@ struct Pass<'a> {
     departed: Vec<(Datum<'a>, RowRef<'a>)>,
     /// Their present forms.
     arrived: FxHashSet<&'a [u8]>,
+    /// The same by join value, if that is their primary key. They then need not be looked up.
+    by_key: FxHashMap<Datum<'a>, RowRef<'a>>,
     /// Where in `candidates` the feeds are that might want each of those rows, if they are many.
     searched: FxHashMap<&'a [u8], Range<usize>>,
     candidates: Vec<FeedId>,
@@ -218,6 +220,7 @@ impl<'a> Pass<'a> {
             },
             departed: Vec::new(),
             arrived: FxHashSet::default(),
+            by_key: FxHashMap::default(),
             searched: FxHashMap::default(),
             candidates: Vec::new(),
             disturbed: BTreeSet::new(),
@@ -265,6 +268,12 @@ impl<'a> Pass<'a> {
                 }
             }
             self.arrived.extend(step.after);
+            let keyed = step.after.filter(|_| table.indexes[0].columns == [column]);
+            self.by_key.extend(
+                keyed
+                    .map(|it| RowRef::new(table, it))
+                    .map(|it| (it.datum(column), it)),
+            );
             let before = step.before.map(|row| RowRef::new(table, row));
             self.departed
                 .extend(before.map(|row| (row.datum(column), row)));

@@ -14,16 +14,18 @@ use super::watchers::Scope;
 use crate::limits::{
     BLAMED_DIVISOR, BLAMINGS_BEFORE_THE_HEAVY, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS,
     BLAMINGS_OF_THE_NEWER, COMPARISON_NS, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES,
-    MAX_BATCH_UPDATES, MAX_PROMPT_BATCH_UPDATES, OWN_THREAD_WORK_FACTOR, PICKS_PER_BLAMING,
-    UPDATE_NS,
+    MAX_BATCH_UPDATES, MAX_DERIVED_BATCH_ROWS, MAX_PROMPT_BATCH_UPDATES, MAX_PROMPT_DERIVED_ROWS,
+    OWN_THREAD_WORK_FACTOR, PICKS_PER_BLAMING, UPDATE_NS,
 };
 
 /// How much work feeds may cause before some are given up on.
 #[derive(Clone, Copy)]
 pub struct WorkLimits {
-    /// It multiplies the bounds on idle comparisons and on rows.
+    /// It multiplies the bounds on idle comparisons and on a join's rows.
     pub(super) factor: usize,
     batch_updates: usize,
+    /// What derived feeds may read for one batch.
+    pub(super) derived_rows: usize,
 }
 
 #[derive(Default)]
@@ -55,11 +57,13 @@ impl WorkLimits {
     pub const PROMPT: Self = Self {
         factor: 1,
         batch_updates: MAX_PROMPT_BATCH_UPDATES,
+        derived_rows: MAX_PROMPT_DERIVED_ROWS,
     };
     /// For a thread that only the feeds' own watchers wait for: some seconds.
     pub const OWN_THREAD: Self = Self {
         factor: OWN_THREAD_WORK_FACTOR,
         batch_updates: MAX_BATCH_UPDATES,
+        derived_rows: MAX_DERIVED_BATCH_ROWS * OWN_THREAD_WORK_FACTOR,
     };
 }
 
@@ -67,6 +71,7 @@ impl Default for WorkLimits {
     fn default() -> Self {
         Self {
             factor: 1,
+            derived_rows: MAX_DERIVED_BATCH_ROWS,
             ..Self::OWN_THREAD
         }
     }

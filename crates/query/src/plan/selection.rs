@@ -5,6 +5,7 @@ use reprise_types::{Error, Schema, TableId};
 
 use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top};
 use crate::Budget;
+use crate::limits::MAX_PARTIAL_ORDER_KEYS;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Selection {
@@ -112,13 +113,48 @@ impl Selection {
         tables: &'a Tables,
         budget: &mut Budget,
     ) -> Result<Vec<RowRef<'a>>, Error> {
-        let access = self.access(tables.schema(), 0, &top.order);
-        if access.is_ordered() {
+        let (access, keys) = self.access_in_order(tables.schema(), top);
+        if keys.len() == top.order.len() {
             return self.read_up_to(count, &access, tables, budget);
         }
-        let mut rows = self.read_up_to(usize::MAX, &access, tables, budget)?;
+        // Rows that tie in those keys come in any order, so all that tie with the last are read.
+        let mut rows = Vec::new();
+        Halt::settle(access.read(tables, budget, |row, budget| {
+            if rows
+                .get(count - 1)
+                .is_some_and(|&last| SortKey::compare(keys, &[last], &[row]).is_ne())
+            {
+                return Err(Halt::Enough);
+            }
+            rows.extend(self.filter.admits(row, budget)?.then_some(row));
+            Ok(())
+        }))?;
         top.keep_first(count, &mut rows);
         Ok(rows)
+    }
+
+    /// The best way to read the first rows, and the leading keys of the order that it gives. An index on
+    /// `(price, level)` gives the order of prices, though not that of the primary key among equal ones.
+    pub(crate) fn access_in_order<'t>(
+        &self,
+        schema: &Schema,
+        top: &'t Top,
+    ) -> (Access, &'t [SortKey]) {
+        let (mut best, mut keys) = (self.access(schema, 0, &top.order), &top.order[..]);
+        for fewer in (1..keys.len().min(MAX_PARTIAL_ORDER_KEYS + 1))
+            .rev()
+            .map(|it| &top.order[..it])
+        {
+            if best.merit.is_unique || best.ordered_narrowness() == Some(best.merit.narrowness) {
+                break;
+            }
+            let access = self.access(schema, 0, fewer);
+            if access.is_direct() && access.ordered_narrowness() > best.ordered_narrowness() {
+                (best, keys) = (access, fewer);
+            }
+        }
+        let keys = if best.is_ordered() { keys } else { &[] };
+        (best, keys)
     }
 
     /// The first `count` rows that come after `edge` in an order, or at it too if `is_inclusive`.

@@ -12,13 +12,17 @@ const CHEAPEST: &str =
 
 /// One index gives the order of prices, and another is narrower for a range of levels.
 fn market(level_of: fn(u64) -> u64) -> Game {
+    market_with(&[1, 3], level_of)
+}
+
+fn market_with(by_price: &[u16], level_of: fn(u64) -> u64) -> Game {
     let columns = ["id", "kind", "level", "price"].map(|it| (it, Type::U64));
     let mut schema = schema();
     (schema.tables).push(table(
         "lot",
         Visibility::Public,
         &columns,
-        &[&[0], &[1, 3], &[1, 2]],
+        &[&[0], by_price, &[1, 2]],
     ));
     let mut game = Game::with_schema(schema);
     (0..LOTS).for_each(|id| game.put("lot", json!([id, 1, level_of(id), id / 2])));
@@ -53,6 +57,15 @@ fn check_cheapest(rows: usize, game: &Game, ids: [u64; 5]) {
 #[test]
 fn a_narrower_index_does_not_take_the_place_of_the_one_that_gives_the_order() {
     check_cheapest(100, &market(|id| id % 60), [10, 11, 12, 13, 14]);
+}
+
+#[test]
+fn nor_of_one_that_has_another_column_after_those_of_the_order() {
+    let game = market_with(&[1, 3, 2], |id| (id % 60) ^ 1);
+    assert_eq!(
+        load_within(100, &game, CHEAPEST),
+        [10, 11, 12, 13, 14].map(|it| format!("put {it}"))
+    );
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub(super) fn can_slide(query: &LiveQuery, tables: &Tables) -> bool {
     let all = query.side(OUTPUT);
     all.filter.subqueries().is_empty()
         && (all.top.as_ref())
-            .is_some_and(|it| all.access(tables.schema(), OUTPUT, &it.order).is_ordered())
+            .is_some_and(|it| all.access_in_order(tables.schema(), it).0.is_ordered())
 }
 
 impl Feeds {

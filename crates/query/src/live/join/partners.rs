@@ -27,7 +27,15 @@ impl<'a> Pass<'a> {
             return Ok(known.clone());
         }
         let start = self.rows.len();
-        self.join.link[PARTNER].collect(self.tables, &value, &mut self.budget, &mut self.rows)?;
+        match self.by_key.get(&value) {
+            Some(&row) => self.budget.spend_rows(1).map(|()| self.rows.push(row))?,
+            None => self.join.link[PARTNER].collect(
+                self.tables,
+                &value,
+                &mut self.budget,
+                &mut self.rows,
+            )?,
+        }
         let after = self.match_rows_from(start, is_matched, far);
 
         let before = if value != Datum::Null && self.disturbed.contains(&value) {

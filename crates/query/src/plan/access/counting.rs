@@ -22,6 +22,11 @@ impl Access {
         is_exact.then(|| self.count_up_to(usize::MAX, tables, budget))
     }
 
+    /// Whether it reads one index, and comes upon no hidden row.
+    pub(crate) fn is_direct(&self) -> bool {
+        self.only_scan().is_some()
+    }
+
     /// The scan, if there is just one and it comes upon no hidden row.
     pub(super) fn only_scan(&self) -> Option<&Scan> {
         let is_direct = self.exceptions.is_empty() && self.rest.is_none() && self.padding == 0;

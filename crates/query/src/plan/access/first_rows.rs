@@ -21,6 +21,7 @@ pub(super) struct Fallback {
     pub(super) narrow: Access,
     /// That of the ordered index, which has no ties.
     order: Vec<SortKey>,
+    ordered_narrowness: u32,
 }
 
 /// Why the ordered index was not read to its end.
@@ -85,8 +86,18 @@ impl Access {
             fallback: Some(Box::new(Fallback {
                 narrow: self,
                 order,
+                ordered_narrowness: fit.merit.narrowness,
             })),
         }
+    }
+
+    /// How narrow the index is that gives the order, if one does.
+    pub(crate) fn ordered_narrowness(&self) -> Option<u32> {
+        let narrowness = self
+            .fallback
+            .as_ref()
+            .map_or(self.merit.narrowness, |it| it.ordered_narrowness);
+        self.is_ordered().then_some(narrowness)
     }
 
     pub(super) fn read_or_fall_back<'a, E: From<Error>>(
