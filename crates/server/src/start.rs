@@ -170,17 +170,13 @@ fn start_threads(
         disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
+    let auth = &settings.config.auth;
     let credentials = Credentials {
         cluster: settings.config.cluster,
         node: settings.config.node,
-        secret: settings.config.auth.secret,
-        other_secret: settings
-            .config
-            .auth
-            .also_accepted
-            .as_ref()
-            .map(|it| it.secret),
-        is_confined: settings.config.auth.is_confined(),
+        secret: auth.secret,
+        other_secret: auth.also_accepted.as_ref().map(|it| it.secret),
+        is_confined: auth.is_confined(),
         tls: settings.defences.peer_tls.clone(),
     };
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {

@@ -27,7 +27,7 @@ impl<'a> Pass<'a> {
             return Ok(known.clone());
         }
         let start = self.rows.len();
-        match self.by_key.get(&value) {
+        match self.by_key.get(&value).filter(|_| value != Datum::Null) {
             Some(&row) => self.budget.spend_rows(1).map(|()| self.rows.push(row))?,
             None => self.join.link[PARTNER].collect(
                 self.tables,
