@@ -20,6 +20,9 @@ Microseconds are from `examples/matching` on the same machine, where a repeat ca
 | An index that gives the order is tried first; a count ignores patches; [lanes by measured time](dividing-views.md) | 66 to 83%, and two lanes; 54% refused | 13%; none closed |
 | A list's end slides; one tree for ranges and boxes; a count gets no patches, and reads only index entries | Without an index for its count, 66 to 77%; 68% refused | 10 to 12%. A score under 3,000 ranks went from 830 to 316 µs |
 | Totals are added up once, by the load | The same, 44 to 49%, and no lane; 3% refused | 7% |
+| An index may give only the start of the order; the prompt lane reads at most 64,000 rows for a batch | With either of the other two sets of indexes, 39 to 44%; none refused in three runs | |
+
+On a quiet machine, before that last change, the first market had no refusal, a reply p99 of 61 ms and a thread 52% busy. The quiz had none, 75 ms and 11%. Their players ran in Node.js, whose own delays are in those times.
 
 - **The order's index.** With no statistics, the planner cannot know whether `(category, price)` or `(category, level)` will do better. So the first is read until it has cost a third of the second, whose entries are counted meanwhile.
   Then the second is read after all. The worst case is 1.5 times the old plan, and is not charged for.
@@ -32,6 +35,8 @@ Microseconds are from `examples/matching` on the same machine, where a repeat ca
 
 - **That the right index would be enough.** It made a list ten times cheaper, and 5,000 a second still filled the thread.
 - **That sliding would then end it.** The rest was the count beside each list. Its first change read all the rows again, in the middle of a batch, and so did every move between lanes. So dividing added load.
+- **That `(category, price, level)` gives the order of prices.** It does for a one-off query, so `EXPLAIN` said so. A live list breaks ties by its primary key, and did not use it: 20% of calls were still refused on the quiet machine.
+  Lanes did not save that run, though cores were idle. We think that one batch bound every new list, and so lowered the bound on rows, but did not measure that by itself.
 - **That counting by entries worked for ranks.** Its test had two conditions. With one, the filter and its region were spelled differently, and every row was read.
 
 ## What is left

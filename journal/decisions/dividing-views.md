@@ -47,4 +47,25 @@ and a client pings whenever a frame is slow to arrive. In the test, a reader who
 
 ## Figures
 
-FIGURES
+One run each, of 8 s, on an otherwise idle machine with 32 EPYC cores, without LTO. The earlier figures are from [another such machine](../runs/figures-at-68209f9b.md), with LTO.
+A figure in brackets counts neither way, since the host stole over 0.5%. No run had a wrong answer. They came before a join's changed row was spared its lookup, and before the prompt lane's reading was bounded at 64,000 rows.
+
+| | Earlier | Now | Target |
+|---|---|---|---|
+| `rankings`: players who missed events | 488 of 1,719 | 0 of 1,667 | Met |
+| Its reply p99 outside the kill, ms | 20.3 | 25.2 | **Missed:** 15 |
+| `boxes`: calls missed | (8,781) | (0), with 7% stolen | |
+| Its reply p50; p99; watcher p99, ms | (43.9; missed; 104) | (18.4; 111; 126) | **Not shown:** 10; 50 |
+| `crowd --boxes`: their watcher p99; the others' reply p99, ms | Could not enter | (84.8; 23.3), with no miss and 4% stolen | 150; **not shown:** 10 |
+| `busy-world`: the view actor's µs an action; reply p99, ms | 9.7; 7.1 | 10.6; 7.2 | **Missed:** 5.9 |
+| `capacity --players 15000`: calls missed | (9,907) | (5,571) | |
+
+In `boxes` one view in 16 was checked, where earlier all were, so its generator was lighter. The fault test held for 40 s with its watchers divided and paced.
+
+- **The view actor is no cheaper at 5,000 players.** The functions that we aimed at have shrunk in its profile, and its total has not. None of these changes was timed by itself, and we have no figure at 15,000 players or more, where they should count most.
+  At 8,000 on a busy machine, and before the last of them, finding feeds was 18% of it, the mirror 14%, loads 6% and forgetting history 4%. The rest is flat.
+- **Dividing `boxes` doubled its work:** 0.82 cores on the view actor and 1.11 in lanes, where one full thread had nearly done. Every lane looks at every change, and its rounds are short.
+  On a busy machine, searching the trees was a sixth of the work, testing what they found an eighth, and looking rows up a tenth. A move now makes 8 searches, where it made 12.
+  Watchers leave by cost, so each lane's boxes cover the whole map. Dividing them by place would let a lane pass most changes by, and is the next thing to try.
+- **We do not know why 488 players missed events.** We never reproduced it. Missed events used to be read on the actor's thread, within 50,000 rows, and were dropped beyond that or in a paced lane.
+  They are now part of the load, which moves to a job. Since then none has been missed in 7,954 restorations, and a probe found none whose history was gone.
