@@ -35,6 +35,7 @@ use reprise_types::{Moment, WorldId};
 
 use self::audit::AuditAllowance;
 use self::following::Following;
+use self::limits::BUDGET_NS_PER_BATCH_UPDATE;
 use self::memory::FeedPools;
 
 /// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
@@ -252,11 +253,15 @@ impl ViewActor {
 
 impl Place {
     fn new_feeds(&self, lane: LaneId, seed: u64) -> Feeds {
-        let limits = match lane {
-            LaneId::PROMPT => WorkLimits::PROMPT,
-            _ => WorkLimits::OWN_THREAD,
-        };
-        let feeds = Feeds::new(seed, self.process.config.tuning.advance_bytes);
+        let (tuning, mut limits) = (&self.process.config.tuning, WorkLimits::OWN_THREAD);
+        if lane == LaneId::PROMPT {
+            let budget = tuning.prompt_view_work.as_nanos() as usize;
+            limits = WorkLimits::PROMPT;
+            limits.batch_updates = limits
+                .batch_updates
+                .min(budget.div_ceil(BUDGET_NS_PER_BATCH_UPDATE));
+        }
+        let feeds = Feeds::new(seed, tuning.advance_bytes);
         feeds.with_memory(self.rooms.clone()).with_limits(limits)
     }
 

@@ -75,6 +75,8 @@ pub(crate) const LOAD_WINDOW: Duration = Duration::from_millis(100);
 /// Some work for each change is the same however few watch, so dividing it gains nothing. A thread's budget
 /// therefore grows in proportion to the changes beyond this many a second.
 pub(crate) const BUDGETED_CHANGES_PER_S: usize = 100_000;
+/// One batch of the prompt lane may yield an update for each this many nanoseconds of `Tuning::prompt_view_work`.
+pub(crate) const BUDGET_NS_PER_BATCH_UPDATE: usize = 500;
 /// The lanes of one view actor beside its own, each of which may keep a thread busy.
 pub(crate) const MAX_LANES: u8 = 6;
 /// A watcher who was too costly for one batch stays out of the prompt lane for this long, and lanes are paced

@@ -23,7 +23,8 @@ use crate::limits::{
 pub struct WorkLimits {
     /// It multiplies the bounds on idle comparisons and on a join's rows.
     pub(super) factor: usize,
-    batch_updates: usize,
+    /// The updates that one batch may yield.
+    pub batch_updates: usize,
     /// What derived feeds may read for one batch.
     pub(super) derived_rows: usize,
 }
