@@ -56,6 +56,10 @@ impl Lanes {
         effects: &mut Vec<Effect>,
     ) {
         views.retain(|it| self.requests_of(Ticket(it.watcher.connection)).is_none());
+        // They stay among the prompt lane's watchers until their gateways release them, and must not leave it twice.
+        let taken = BTreeSet::from_iter(views.iter().map(|it| Ticket(it.watcher.connection)));
+        self.leaving.retain(|it| !taken.contains(it));
+
         let with_others = self.others.iter().filter(|(_, it)| !it.evicted.is_empty());
         let free_id = self
             .free_id()
