@@ -60,7 +60,11 @@ A figure in brackets counts neither way, since the host stole over 0.5%. No run 
 | `busy-world`: the view actor's µs an action; reply p99, ms | 9.7; 7.1 | 10.6; 7.2 | **Missed:** 5.9 |
 | `capacity --players 15000`: calls missed | (9,907) | (5,571) | |
 
-In `boxes` one view in 16 was checked, where earlier all were, so its generator was lighter. The fault test held for 40 s with its watchers divided and paced.
+In `boxes` one view in 16 was checked, where earlier all were, so its generator was lighter.
+
+The fault test now starts most nodes with a tiny budget, so its own players are divided and paced. It catches `paced-reply-overtakes` within 10 s, where it never had.
+The simulator evicted a watcher in 1 seed of 300 until a batch's bound was scaled by that budget, and then in 95 of 400. Only 2 of those joined a lane in the middle of a round.
+With that bound the fault test found a panic that no seed had: a watcher who had been chosen to leave, and was then evicted, was moved twice.
 
 - **The view actor is no cheaper at 5,000 players.** The functions that we aimed at have shrunk in its profile, and its total has not. None of these changes was timed by itself, and we have no figure at 15,000 players or more, where they should count most.
   At 8,000 on a busy machine, and before the last of them, finding feeds was 18% of it, the mirror 14%, loads 6% and forgetting history 4%. The rest is flat.
