@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::live::audit::{check, seal_of};
-use crate::once::Report;
 use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Condition, Select};
 use crate::{LiveQuery, Query, bad_query};
@@ -36,19 +35,20 @@ pub struct Catalog {
 
 #[derive(Debug, Default)]
 struct SharedPlans {
-    by_text: BTreeMap<Box<str>, LiveQuery>,
+    /// Their texts begin alike, so a hash is compared first.
+    by_hash: BTreeMap<u64, (Box<str>, LiveQuery)>,
     /// How many were in use when the others were last dropped.
     in_use: usize,
 }
 
 impl SharedPlans {
     /// Those that feeds have are kept, since a feed is found far sooner by its own plan than by an equal one.
-    fn insert(&mut self, sql: &str, query: LiveQuery) {
-        if self.by_text.len() >= self.in_use + MAX_SHARED_PLANS {
-            self.by_text.retain(|_, it| it.is_shared());
-            self.in_use = self.by_text.len();
+    fn insert(&mut self, hash: u64, sql: &str, query: LiveQuery) {
+        if self.by_hash.len() >= self.in_use + MAX_SHARED_PLANS {
+            self.by_hash.retain(|_, it| it.1.is_shared());
+            self.in_use = self.by_hash.len();
         }
-        self.by_text.insert(sql.into(), query);
+        self.by_hash.insert(hash, (sql.into(), query));
     }
 }
 
@@ -209,34 +209,20 @@ impl Catalog {
             .map(|(query, _)| query)
     }
 
-    /// Also gives the types of its parameters. Only what is no ordinary query is tried as a report.
+    /// Also gives the types of its parameters.
     fn plan(
         &self,
         sql: &str,
         arguments: sql::Arguments<'_>,
         viewer: Identity,
     ) -> Result<(Query, Vec<Type>), Error> {
-        let plan = |select: &Select, report: Option<&sql::ReportSyntax>| {
-            let (scope, filter) = self.bind(select, viewer)?;
-            let report = report
-                .map(|it| Report::bind(it, &scope).map(Box::new))
-                .transpose()?;
-            let mut query = Query::plan(select, &scope, filter)?;
-            query.report = report;
+        let (select, scope) = (sql::parse_select(sql, arguments)?, Scope::new(self, viewer));
+        let query = Query::new(&select, scope.clone())?;
 
-            // One that meets no column is a number of rows.
-            let mut met = scope.parameters.take();
-            let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
-            Ok((query, parameters.collect()))
-        };
-        sql::parse_select(sql, arguments)
-            .and_then(|it| plan(&it, None))
-            .or_else(
-                |error| match viewer.is_owner().then(|| sql::parse_report(sql, arguments)) {
-                    Some(Ok(report)) if report.is_extended() => plan(&report.source, Some(&report)),
-                    _ => Err(error),
-                },
-            )
+        // One that meets no column is a number of rows.
+        let mut met = scope.parameters.take();
+        let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
+        Ok((query, parameters.collect()))
     }
 
     /// What such a query takes and gives.
@@ -254,7 +240,8 @@ impl Catalog {
     /// Plans a query to be kept up to date, over the rows that `viewer` may see.
     pub fn live(&self, sql: &str, viewer: Identity) -> Result<LiveQuery, Error> {
         let shared = self.shared.read().unwrap_or_else(PoisonError::into_inner);
-        if let Some(query) = shared.by_text.get(sql) {
+        let hash = xxhash_rust::xxh3::xxh3_64(sql.as_bytes());
+        if let Some((_, query)) = shared.by_hash.get(&hash).filter(|it| *it.0 == *sql) {
             return Ok(query.clone());
         }
         drop(shared);
@@ -264,7 +251,7 @@ impl Catalog {
         let query = LiveQuery::plan(&self.schema, &select, &scope, filter)?;
         if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {
             let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
-            shared.insert(sql, query.clone());
+            shared.insert(hash, sql, query.clone());
         }
         Ok(query)
     }

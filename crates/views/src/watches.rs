@@ -32,9 +32,9 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, LAP_ROWS, LEAST_HISTORY_BYTES,
-    LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RECORDED_BYTES_PER_INLINE_ROW,
-    RESUMES_PER_LOAD, ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, INLINE_RELOADS_PER_TURN,
+    LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES,
+    MAX_RELOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -53,6 +53,8 @@ pub(super) struct Watches {
     /// How many feeds each gateway holds.
     held: Vec<usize>,
     unindexed: Unindexed,
+    /// How many views have been loaded in place of a resume in this turn.
+    reloads: usize,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
     /// Changes of view that begin again in another lane, once their jobs here have ended.
@@ -78,6 +80,7 @@ impl Watches {
             busy: Duration::ZERO,
             held: vec![0; config.gateways.into()],
             unindexed: Unindexed::default(),
+            reloads: 0,
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
             interrupted: BTreeMap::new(),
@@ -276,11 +279,13 @@ impl Watches {
     /// Begins a round of resumes, if one is due.
     pub(super) fn resume(&mut self, reader: &Reader<'_>, effects: &mut Vec<Effect>) {
         let (mut round, mut size) = (Vec::new(), 0);
+        self.reloads = 0;
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
             let Some(past) = self.recorder.history().since_for(from, &watch.queries) else {
-                size += RESUMES_PER_LOAD;
-                effects.push(self.load(watch, permit, reader));
+                let effect = self.load(watch, permit, reader);
+                size += RESUMES_PER_LOAD * usize::from(!matches!(effect, Effect::Run(_)));
+                effects.push(effect);
                 continue;
             };
             match self.open(&watch) {
@@ -338,6 +343,17 @@ impl Watches {
         }
     }
 
+    /// After a restart there may be no history, and every player's view must be loaded. This thread cannot do
+    /// that for thousands, so jobs do, as long as they leave room for large queries.
+    fn is_one_of_many_reloads(&mut self, watch: &Watch, permit: &Permit) -> bool {
+        self.reloads += usize::from(watch.resume_from.is_some());
+        watch.resume_from.is_some()
+            && self.lane == LaneId::PROMPT
+            && self.reloads > INLINE_RELOADS_PER_TURN
+            && self.loading.len() < MAX_RELOAD_JOBS
+            && permit.check_room_for_job().is_ok()
+    }
+
     /// Loads the rows of feeds that are open.
     fn fill(
         &mut self,
@@ -346,12 +362,14 @@ impl Watches {
         feeds: Vec<FeedId>,
         reader: &Reader<'_>,
     ) -> Effect {
+        let is_for_a_job =
+            self.is_one_of_many_reloads(&watch, &permit) || is_slow_to_plan(&watch.queries);
         let restoring = Restoring::of(&watch);
         let (ticket, load) = (watch.ticket, self.plan_load(&watch, &feeds));
         let loading = Loading::new(watch, feeds, load.past.is_some());
 
         let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
-        if let Some(rows) = (!is_slow_to_plan(&load.queries)).then(inline).flatten() {
+        if let Some(rows) = (!is_for_a_job).then(inline).flatten() {
             let rows = rows.map_err(|it| restoring.refusal(it));
             return self.finish(ticket, loading, rows, reader);
         }
@@ -419,6 +437,10 @@ impl Watches {
         let Some(early) = self.slices.early.remove(&watch.ticket) else {
             return self.open_whole(watch);
         };
+        if early.is_whole(watch, &self.feeds) {
+            self.held[usize::from(watch.ticket.gateway().0)] += watch.queries.len();
+            return Ok(early.into_feeds());
+        }
         let opened = match early.first_of_many_lost(&self.feeds) {
             None => self.open_whole(watch),
             culprit => {

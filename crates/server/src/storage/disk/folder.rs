@@ -8,6 +8,7 @@ use reprise_os::fs::{FileExt, OpenOptionsExt, announce_reader, open_folder, sync
 use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
+use crate::runtime::code_cache;
 
 const PID_FILE: &str = "pid";
 
@@ -93,7 +94,8 @@ fn explain_lock(error: fs::TryLockError) -> io::Error {
     }
 }
 
-fn create_durably(path: &Path) -> io::Result<()> {
+/// Makes a folder that outlasts a power cut.
+pub fn create_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
         return Ok(());
     };
@@ -106,7 +108,8 @@ impl Folder for DataFolder {
     fn free_bytes(&self) -> Option<u64> {
         let disk = reprise_os::machine::disk_space(&self.path)?;
         // A file system that has no size, such as one in memory, says that it has no blocks.
-        (disk.total_bytes > 0).then_some(disk.free_bytes)
+        let free_bytes = (disk.total_bytes > 0).then_some(disk.free_bytes);
+        free_bytes.inspect(|&it| code_cache::give_way(&self.path, it))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
