@@ -98,6 +98,8 @@ pub enum ToGateway {
     LeftLane(Ticket),
     /// A connection's view goes on in another lane.
     JoinedLane(Box<LaneChange>),
+    /// The view actor has no timer, and asks to be sent some mail at this time.
+    WakeViewsAt(Moment),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
 }

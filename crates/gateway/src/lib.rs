@@ -228,6 +228,7 @@ impl Gateway {
             ToGateway::Round(round) => self.on_round(world, &round),
             ToGateway::LeftLane(ticket) => self.on_left_lane(world, ticket),
             ToGateway::JoinedLane(change) => self.on_joined_lane(world, *change),
+            ToGateway::WakeViewsAt(at) => self.rounds.wake_views_at(world, at),
             ToGateway::Listed(directory) => self.on_listed(directory),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(catalog_version, _)

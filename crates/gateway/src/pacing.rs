@@ -80,6 +80,11 @@ impl Lanes {
 }
 
 impl Rounds {
+    /// The prompt lane has no rounds, so asking for one does nothing but wake the view actor.
+    pub(super) fn wake_views_at(&mut self, world: WorldId, at: Moment) {
+        self.resting.insert((world, LaneId::PROMPT), at);
+    }
+
     pub(super) fn deadline(&self, now: Moment) -> Option<Moment> {
         match self.writing.is_empty() {
             true => self.resting.values().min().copied(),

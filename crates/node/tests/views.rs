@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Advance, Awaited, CatalogVersion, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    LaneId, Now, Pending, Process, Purpose, ReplicatorEvent, State, StateGeneration, Ticket,
+    Job, LaneId, Now, Pending, Process, Purpose, ReplicatorEvent, State, StateGeneration, Ticket,
     ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_directory::{Duty, Newcomer, calls};
@@ -236,6 +236,8 @@ enum Heard {
     /// These two come with so many operations.
     JoinedLane(LaneId, usize),
     Round(usize),
+    Closed,
+    WakeAt(Moment),
     Throttled,
     Spoilt(usize),
     ChangesAndReply(Position),
@@ -261,6 +263,8 @@ struct Rig {
     /// As far as the replicator has heard.
     executed: LogIndex,
     jobs: usize,
+    /// While there is a list, lanes' rounds wait in it.
+    slow_rounds: Option<Vec<Job>>,
     viewer: Identity,
     /// Of the connection that asks for views.
     watcher: Ticket,
@@ -312,6 +316,7 @@ impl Rig {
             entries: 0,
             executed: LogIndex(0),
             jobs: 0,
+            slow_rounds: None,
             viewer: Identity::OWNER,
             watcher: ticket(),
             was_paced: false,
@@ -464,6 +469,9 @@ impl Rig {
                 Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Executed(progress))) => {
                     self.executed = progress.index;
                 }
+                Effect::Run(job) if job.is_urgent && self.slow_rounds.is_some() => {
+                    self.slow_rounds.get_or_insert_default().push(job)
+                }
                 Effect::Run(job) => {
                     self.jobs += 1;
                     self.deliver(job.run());
@@ -498,6 +506,8 @@ impl Rig {
                 Heard::KeptWithEvents(it.kept)
             }
             ToGateway::LeftLane(_) => Heard::LeftLane,
+            ToGateway::WakeViewsAt(at) => Heard::WakeAt(at),
+            ToGateway::JoinedLane(it) if it.feeds.is_err() => Heard::Closed,
             ToGateway::JoinedLane(it) => Heard::JoinedLane(
                 it.lane,
                 it.feeds

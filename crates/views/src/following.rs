@@ -157,7 +157,7 @@ impl Following {
         self.hand_out(from, advance, now, effects);
 
         self.lanes
-            .on_changes(&logs, ran.waiting_since, &mut self.watches, now);
+            .on_changes(&logs, ran.waiting_since, &mut self.watches, now, effects);
         logs.iter()
             .for_each(|log| self.watches.remember(log, effects));
         (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
@@ -331,16 +331,15 @@ impl Following {
         self.watches.tell_of_displaced(effects);
     }
 
-    /// Whether the executor's next news must wait for the other lanes. A new schema is for all of a
-    /// gateway's views at once, so each must first have had all the changes before it.
-    pub(super) fn must_defer(&self, news: &FromExecutor) -> bool {
-        match news {
-            FromExecutor::Published(published) => {
-                published.passage.is_some() && !self.lanes.are_current()
-            }
-            FromExecutor::Ran(_) => self.lanes.are_full(),
-            _ => false,
-        }
+    /// Whether the executor's next news must wait for the other lanes.
+    pub(super) fn must_defer(
+        &mut self,
+        news: &FromExecutor,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        matches!(news, FromExecutor::Published(it) if it.passage.is_some())
+            && self.lanes.delay_switch(now, effects)
     }
 
     pub(super) fn poll_lanes(&mut self, is_draining: bool, now: Moment, effects: &mut Vec<Effect>) {

@@ -193,7 +193,7 @@ impl ViewActor {
                 if !matches!(news, FromExecutor::Ran(_)) {
                     following.follow_queued(now, effects);
                 }
-                if following.must_defer(&news) {
+                if following.must_defer(&news, now, effects) {
                     reprise_types::probe::reached("views: news waits for a paced lane");
                     return self.deferred.push_front(news);
                 }

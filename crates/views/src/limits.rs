@@ -98,7 +98,11 @@ pub(crate) const MAX_RETURN_CHANGES: usize = 24_000;
 pub(crate) const RETURN_ROWS: usize = 2000;
 /// A view in another lane may read this many times `Tuning::inline_rows` before it needs a job of its own.
 pub(crate) const LANE_ROWS_FACTOR: usize = 16;
-/// The changes that may wait for a lane's next round, before the world waits too.
+/// The changes that may wait for a lane's next round, before its watchers are closed...
 pub(crate) const MAX_LANE_BACKLOG_BYTES: usize = 64 << 20;
+/// ...where those that come at once, as an import's do, count for no more than this.
+pub(crate) const MAX_COUNTED_LOG_BYTES: usize = MAX_LANE_BACKLOG_BYTES / 4;
+/// An upgrade waits this long for a lane to catch up, and then its watchers are closed.
+pub(crate) const MAX_SWITCH_WAIT: Duration = Duration::from_millis(500);
 /// The changes that have queued for the prompt lane are followed together, up to this many bytes.
 pub(crate) const MAX_MERGED_BYTES: usize = 128 << 10;

@@ -100,6 +100,14 @@ impl Watches {
     /// Goes on under a new schema, and returns the feeds that cannot. Views that were being loaded
     /// or resumed are dropped, for their gateways to ask again.
     pub(super) fn carry_over(&mut self, passage: &Passage, position: Position) -> Vec<FeedId> {
+        self.drop_changes_of_view();
+        self.switched_at = position;
+        self.recorder.history().clear();
+        self.recorder.history().record(position, position, &[], []);
+        self.feeds.carry_over(passage)
+    }
+
+    pub(super) fn drop_changes_of_view(&mut self) {
         for (ticket, loading) in std::mem::take(&mut self.loading) {
             self.release(ticket, &loading.feeds);
         }
@@ -108,10 +116,6 @@ impl Watches {
         }
         self.stop_opening();
         self.interrupted.clear();
-        self.switched_at = position;
-        self.recorder.history().clear();
-        self.recorder.history().record(position, position, &[], []);
-        self.feeds.carry_over(passage)
     }
 
     pub(super) fn doubt(&mut self, through: Position) {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use reprise_actor::{GatewayId, LaneId, Ticket, ToViews, Tuning, ViewEvent};
+use reprise_actor::{Effect, GatewayId, LaneId, Ticket, ToViews, Tuning, ViewEvent};
+use reprise_query::FeedId;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::protocol::{HeldRows, RowsHash};
 
@@ -61,6 +62,39 @@ impl Rig {
             feeds,
         });
         rig
+    }
+
+    fn in_a_slow_round() -> Self {
+        let mut rig = Self::paced();
+        rig.slow_rounds = Some(Vec::new());
+        assert!(matches!(rig.write(1000)[..], [Heard::Reply(_)]));
+        rig
+    }
+
+    fn end_slow_rounds(&mut self) {
+        let rounds = self.slow_rounds.take().unwrap();
+        self.deliver(rounds.into_iter().map(Effect::Run).collect());
+    }
+
+    /// Its watcher has been closed. Its id is used again only once its feed has been released.
+    fn check_that_the_lane_goes(&mut self) {
+        let lane_of_another = |rig: &mut Self, slot| {
+            rig.watch_wastefully(slot);
+            rig.log(vec![note(1000); 25]);
+            rig.catch_up().into_iter().find_map(|it| match it {
+                Heard::JoinedLane(lane, _) => Some(lane),
+                _ => None,
+            })
+        };
+        self.end_slow_rounds();
+        assert_eq!(lane_of_another(self, 1), Some(LaneId(2)));
+        self.tell_views(ToViews::Release {
+            ticket: ticket(),
+            catalog_version: self.catalog.as_ref().unwrap().0,
+            lane: LANE,
+            feeds: vec![FeedId(0)],
+        });
+        assert_eq!(lane_of_another(self, 2), Some(LANE));
     }
 }
 
@@ -124,6 +158,61 @@ fn a_watcher_who_is_too_costly_for_one_batch_gets_that_batch_from_another_lane()
             // The last joins a lane that has yet to send a note which this watcher has had.
             heard = rig.tell_views(ToViews::RoundWritten(LaneId(3), GatewayId(0)));
             assert_eq!(heard, [Heard::Round(26), Heard::JoinedLane(LaneId(3), 25)]);
+        }
+    }
+}
+
+/// A gateway that is told of a second move, with the first lane's feeds, panics.
+#[test]
+fn a_watcher_who_waits_to_leave_and_is_evicted_meanwhile_moves_once() {
+    let mut rig = Rig::with_mischief();
+    rig.watch_wastefully(1);
+    rig.log(vec![note(1000); 25]);
+    assert!(rig.catch_up().contains(&Heard::JoinedLane(LANE, 0)));
+
+    // The second is chosen to leave, for a lane that is waiting for its gateway.
+    rig.watch_wastefully(2);
+    rig.write(1);
+    rig.tell_views(ToViews::GatewayFull);
+    assert!(!rig.write(1).contains(&Heard::LeftLane));
+
+    rig.log(vec![note(1000); 25]);
+    assert!(rig.catch_up().contains(&Heard::LeftLane));
+    assert!(!rig.ask_for_round().contains(&Heard::LeftLane));
+}
+
+#[test]
+fn a_lane_whose_round_does_not_end_is_closed_and_the_world_never_waits_for_it() {
+    let mut rig = Rig::in_a_slow_round();
+    let mut closings = Vec::new();
+    for turn in 0..32 {
+        rig.log(vec![shout(); 50]);
+        let (heard, world) = (rig.catch_up(), rig.executor.world().unwrap());
+        assert!(heard.contains(&Heard::Reply(world.position())), "{turn}");
+        closings.extend(heard.contains(&Heard::Closed).then_some(turn));
+    }
+    assert_eq!(closings, [26], "after 64 MiB");
+    rig.check_that_the_lane_goes();
+}
+
+#[test]
+fn an_upgrade_waits_only_so_long_for_a_lane() {
+    for is_in_time in [true, false] {
+        let mut rig = Rig::in_a_slow_round();
+        let version = |rig: &Rig| rig.catalog.as_ref().unwrap().0;
+        let (old, due) = (version(&rig), rig.now.steady + Duration::from_millis(500));
+        rig.upgrade();
+        assert!(rig.catch_up().contains(&Heard::WakeAt(due)) && version(&rig) == old);
+
+        match is_in_time {
+            true => rig.end_slow_rounds(),
+            false => rig.now.steady = due,
+        }
+        let heard = rig.tell_views(ToViews::RoundWritten(LaneId::PROMPT, GatewayId(0)));
+        assert!(version(&rig) > old);
+        assert_eq!(heard.contains(&Heard::Closed), !is_in_time);
+        if !is_in_time {
+            rig.check_that_the_lane_goes();
         }
     }
 }

@@ -11,6 +11,7 @@
 //! one lane, after that lane's changes up to some position, and then that it has joined another, with
 //! whatever lies between that position and the new lane's. All of this passes through the view actor, in order.
 
+mod ending;
 mod load;
 mod moves;
 mod round;
@@ -28,13 +29,17 @@ pub(crate) use self::round::Request;
 use self::round::{Inbox, Outcome, Round};
 use crate::Place;
 use crate::audit::FeedAudit;
-use crate::limits::{LEAST_STAY, MAX_LANE_BACKLOG_BYTES};
+use crate::limits::{LEAST_STAY, MAX_COUNTED_LOG_BYTES, MAX_LANE_BACKLOG_BYTES};
 use crate::watches::Watches;
 
 pub(crate) struct Lanes {
     place: Place,
     seed: u64,
     others: BTreeMap<LaneId, Lane>,
+    /// Those that have been [given up on](ending), and still hold feeds.
+    ended: BTreeMap<LaneId, Lane>,
+    /// When an upgrade stops waiting for the lanes that are behind.
+    switch_due_at: Option<Moment>,
     prompt_load: PromptLoad,
     /// Watchers of the prompt lane who are to join another as its next round begins.
     leaving: Vec<Ticket>,
@@ -85,6 +90,8 @@ impl Lanes {
             place,
             seed,
             others: BTreeMap::new(),
+            ended: BTreeMap::new(),
+            switch_due_at: None,
             prompt_load: PromptLoad::default(),
             leaving: Vec::new(),
             is_gateway_full: false,
@@ -95,17 +102,11 @@ impl Lanes {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.others.is_empty() && self.leaving.is_empty()
+        self.others.is_empty() && self.ended.is_empty() && self.leaving.is_empty()
     }
 
-    /// Whether every gateway has been sent all the changes that have come.
-    pub(crate) fn are_current(&self) -> bool {
-        (self.others.values()).all(|it| it.watches.is_some() && !it.owes_round())
-    }
-
-    /// Whether so many changes wait for a round that the world must wait too.
-    pub(crate) fn are_full(&self) -> bool {
-        (self.others.values()).any(|it| it.inbox.change_bytes > MAX_LANE_BACKLOG_BYTES)
+    fn find(&mut self, id: LaneId) -> Option<&mut Lane> {
+        self.others.get_mut(&id).or(self.ended.get_mut(&id))
     }
 
     /// Where a connection's changes of view wait, unless it is in the prompt lane.
@@ -118,10 +119,7 @@ impl Lanes {
     }
 
     pub(crate) fn release(&mut self, lane: LaneId, ticket: Ticket, feeds: Vec<FeedId>) {
-        let lane = self
-            .others
-            .get_mut(&lane)
-            .expect("a lane lasts as long as its feeds");
+        let lane = self.find(lane).expect("a lane lasts as long as its feeds");
         lane.inbox.releases.push((ticket, feeds));
     }
 
@@ -132,14 +130,18 @@ impl Lanes {
         waiting_since: Moment,
         prompt: &mut Watches,
         now: Moment,
+        effects: &mut Vec<Effect>,
     ) {
         for lane in self.others.values_mut() {
             for log in changes.iter().filter(|it| !it.is_empty()) {
-                lane.inbox.change_bytes += log.bytes() + size_of::<ChangeLog>();
+                lane.inbox.change_bytes +=
+                    log.bytes().min(MAX_COUNTED_LOG_BYTES) + size_of::<ChangeLog>();
                 lane.inbox.changes.push(log.clone());
                 lane.waiting_since.get_or_insert(waiting_since);
             }
         }
+        self.end(|it| it.inbox.change_bytes > MAX_LANE_BACKLOG_BYTES, effects);
+
         let (mut cost, tuning) = (prompt.cost(), &self.place.process.config.tuning);
         let Some(mut excess) = self
             .prompt_load
@@ -173,7 +175,7 @@ impl Lanes {
 
     /// Passes on what a round came to. Word may also come of a lane that ended with an earlier state.
     pub(crate) fn on_round_ended(&mut self, id: LaneId, effects: &mut Vec<Effect>) {
-        if let Some(lane) = self.others.get_mut(&id)
+        if let Some(lane) = self.find(id)
             && let Some(outcome) = lane
                 .outcome
                 .lock()
@@ -197,7 +199,7 @@ impl Lanes {
             self.review(&mut prompt, now, effects);
             self.move_the_costliest(&prompt, effects);
         }
-        for (&id, lane) in &mut self.others {
+        for (&id, lane) in self.others.iter_mut().chain(&mut self.ended) {
             let is_due = match &lane.watches {
                 None => false,
                 Some(_) if is_draining => lane.owes_round(),
@@ -211,8 +213,10 @@ impl Lanes {
                 effects.push(lane.begin(Round { is_paced, ..round }, prompt.watches));
             }
         }
-        let unused = self.others.extract_if(.., |_, lane| lane.is_unused());
-        effects.extend(unused.map(Effect::discard));
+        for lanes in [&mut self.others, &mut self.ended] {
+            let unused = lanes.extract_if(.., |_, lane| lane.is_unused());
+            effects.extend(unused.map(Effect::discard));
+        }
         self.report(now);
     }
 
@@ -230,7 +234,7 @@ impl Lanes {
         }
     }
 
-    /// As [`Watches::carry_over`], for lanes that [are current](Self::are_current).
+    /// As [`Watches::carry_over`], for lanes that [are current](Lane::is_current).
     pub(crate) fn carry_over(
         &mut self,
         passage: &Passage,
@@ -288,6 +292,11 @@ impl Lane {
 
     fn owes_round(&self) -> bool {
         self.is_behind() || !self.inbox.joining.is_empty()
+    }
+
+    /// Whether its gateways have been sent all the changes that have come.
+    fn is_current(&self) -> bool {
+        self.watches.is_some() && !self.owes_round()
     }
 
     fn is_unused(&self) -> bool {

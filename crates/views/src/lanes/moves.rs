@@ -20,9 +20,10 @@ use crate::limits::{
 
 impl Lanes {
     fn free_id(&self) -> Option<LaneId> {
-        (1..=MAX_LANES)
+        (1..=u8::MAX)
             .map(LaneId)
-            .find(|it| !self.others.contains_key(it))
+            .find(|it| !self.others.contains_key(it) && !self.ended.contains_key(it))
+            .filter(|_| self.others.len() < usize::from(MAX_LANES))
     }
 
     /// Those who leave the prompt lane stand at the present, so they join a lane whose round begins now.
@@ -31,7 +32,9 @@ impl Lanes {
             return;
         }
         let lightest = self.others.iter().min_by_key(|(_, it)| it.matching_rate);
-        let id = lightest.map_or(LaneId(1), |(&id, _)| id);
+        let Some(id) = lightest.map(|(&id, _)| id).or_else(|| self.free_id()) else {
+            return;
+        };
         let new = || Lane::new(&self.place, id, prompt.reader.position, self.seed);
         let lane = self.others.entry(id).or_insert_with(new);
         if !lane.is_ready() {

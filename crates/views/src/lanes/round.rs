@@ -26,6 +26,8 @@ pub(super) struct Inbox {
     pub(super) joining: BTreeMap<usize, Vec<Holdings>>,
     pub(super) releases: Vec<(Ticket, Vec<FeedId>)>,
     pub(super) requests: Vec<Request>,
+    /// Whether the lane has just been given up on.
+    pub(super) has_ended: bool,
 }
 
 /// A step of a change of view.
@@ -81,6 +83,7 @@ impl Inbox {
             && self.joining.is_empty()
             && self.releases.is_empty()
             && self.requests.is_empty()
+            && !self.has_ended
     }
 }
 
@@ -89,6 +92,9 @@ impl Round {
         let mut effects = Vec::new();
         for (ticket, feeds) in inbox.releases {
             watches.release(ticket, &feeds);
+        }
+        if inbox.has_ended {
+            watches.drop_changes_of_view();
         }
         for view in inbox.joining.remove(&0).unwrap_or_default() {
             effects.push(self.adopt(&view, Some(Vec::new()), self.from, watches));
