@@ -169,6 +169,7 @@ fn a_watcher_who_waits_to_leave_and_is_evicted_meanwhile_moves_once() {
     rig.watch_wastefully(1);
     rig.log(vec![note(1000); 25]);
     assert!(rig.catch_up().contains(&Heard::JoinedLane(LANE, 0)));
+    rig.release_view();
 
     // The second is chosen to leave, for a lane that is waiting for its gateway.
     rig.watch_wastefully(2);

@@ -8,7 +8,7 @@ use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Input};
 use reprise_types::{Bytes, Identity, Position};
 
-use super::{EVERY_WORLD, Heard, Rig, note, reading_inline, ticket};
+use super::{EVERY_WORLD, Heard, Rig, note, reading_inline};
 
 /// Different queries with long lists, each of which has the first thousand notes.
 fn long_lists(count: usize) -> Vec<String> {
@@ -40,7 +40,7 @@ impl Rig {
 
     pub(super) fn release_view(&mut self) {
         self.inbox.push_back(ViewEvent::Local(ToViews::Release {
-            ticket: ticket(),
+            ticket: self.watcher,
             catalog_version: self.catalog.as_ref().unwrap().0,
             lane: Default::default(),
             feeds: self.view.drain(..).map(|it| it.0).collect(),

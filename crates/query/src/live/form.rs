@@ -192,10 +192,13 @@ impl Form {
         Ok(tallies)
     }
 
-    /// The columns that its totals read, as in the mask of a patch.
+    /// The columns that its totals read, as in the mask of a patch. A wider table than that has no patches, so
+    /// its further columns share the last bit.
     pub(super) fn totalled_columns(&self) -> u64 {
         let bit = |total: &Total| match total {
-            Total::Count(column) | Total::Sum(column) => 1 << column.place,
+            Total::Count(column) | Total::Sum(column) => {
+                1 << usize::from(column.place).min(MAX_PATCHED_COLUMNS - 1)
+            }
             _ => 0,
         };
         self.totals.iter().fold(0, |mask, total| mask | bit(total))

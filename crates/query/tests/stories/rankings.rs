@@ -247,11 +247,14 @@ fn check_lists(seed: u64, indexes: &[&[u16]], rule: Option<&str>, is_visible: fn
             for operation in told(&changes, *feed) {
                 let (verb, id) = operation.split_once(' ').unwrap();
                 let id = id.parse().unwrap();
-                assert!(if verb == "put" {
-                    view.insert(id)
-                } else {
-                    view.remove(&id)
-                });
+                assert!(
+                    if verb == "put" {
+                        view.insert(id)
+                    } else {
+                        view.remove(&id)
+                    },
+                    "{operation} at {turn}: {sql}, {rule:?}, {indexes:?}"
+                );
             }
             let sorted = BTreeSet::from_iter(visible().filter(wants).map(|it| (key(&it), it[0])));
             let expected = BTreeSet::from_iter(sorted.iter().take(7).map(|it| it.1));
