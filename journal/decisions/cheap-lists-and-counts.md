@@ -30,6 +30,7 @@ On a quiet machine, before that last change, the first market had no refusal, a 
 - **Totals.** A feed counts its changes from when it is opened, and the load supplies what they start from. Later watchers read no row, and a move between lanes carries the totals along.
 - **One tree.** `iset`'s iterator took about 100 ns for each range that it found, and was a quarter of a rank's time. `rstar`'s insertion was over half of moving a box.
   Ours keeps boxes in a fixed order, so a change is one descent. Its search of boxes is no quicker than `rstar`'s was.
+  Those shares are from profiles of the libraries. The tree was never timed by itself: 830 to 316 µs is for all the changes in its row. A test compares it with a plain list.
 
 ## Wrong guesses
 

@@ -73,3 +73,13 @@ With that bound the fault test found a panic that no seed had: a watcher who had
   Watchers leave by cost, so each lane's boxes cover the whole map. Dividing them by place would let a lane pass most changes by, and is the next thing to try.
 - **We do not know why 488 players missed events.** We never reproduced it. Missed events used to be read on the actor's thread, within 50,000 rows, and were dropped beyond that or in a paced lane.
   They are now part of the load, which moves to a job. Since then none has been missed in 7,954 restorations, and a probe found none whose history was gone.
+
+## What a second reading found
+
+- **A lane could stop its world.** A round cannot be interrupted, and may take seconds. The world waited once 64 MiB had queued for a lane, and an upgrade waited for up to two rounds.
+  Such a lane is now given up on, and its watchers are closed. The world never waits, and an upgrade waits half a second, which is two or three times two of `boxes`' slowest rounds.
+  Lowering the running round's bounds would have closed only the costliest, but a join's reading does not look at them. The price is that whoever shares the lane must reconnect too.
+- **A live `SUM` or `COUNT` of a table's 65th column, or a later one, panicked the view actor,** by a shift that overflowed. Any player could ask for one.
+- **The generated tests have too few rows** for long runs of ties. A story now follows five lists and a rank over 900 rows, under five sets of indexes and three rules.
+- **`hostile` hung at its first attack, and no node was at fault.** The benchmarks' URL asks for minor version 2, so `TakesHashes` comes before `Welcome`. The bare guest took that for a refusal,
+  and tried again in silence for two minutes. `overload`'s deaf clients had the same mistake. Both now share one greeting.

@@ -2,6 +2,7 @@
 
 mod alarm;
 mod door;
+mod greeting;
 mod notebook;
 mod socket;
 mod worker;
@@ -20,6 +21,7 @@ use reprise_types::{Bytes, Moment};
 use crate::meter::GeneratorUsage;
 use crate::venue::Venue;
 pub(crate) use door::{Door, Secured};
+pub(crate) use greeting::greet;
 use notebook::Notebook;
 use worker::Worker;
 

@@ -7,15 +7,15 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use reprise_types::input::{Claim, Invocation};
-use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
+use anyhow::{Context, Result};
+use reprise_types::input::Invocation;
+use reprise_types::protocol::{ClientMessage, ServerMessage};
 use reprise_types::{Data, Moment, Sequence, wire};
 use socket2::{Domain, Socket, Type};
 use tungstenite::{Message, WebSocket};
 
 use crate::clock;
-use crate::swarm::{Door, Secured};
+use crate::swarm::{Door, Secured, greet};
 use crate::venue::Venue;
 
 /// The last byte of the loopback address that honest clients come from.
@@ -52,29 +52,23 @@ pub(super) fn dial(venue: &Venue, host: u8, number: usize) -> Result<(String, Se
 
 impl Guest {
     pub(super) fn connect(venue: &Venue, host: u8, number: usize) -> Result<Self> {
-        let attempt = || Self::try_connect(venue, host, number).ok();
-        reprise_harness::wait_for("a guest to be welcomed", TIMEOUT, attempt)
+        let mut failure = String::new();
+        let attempt = || {
+            let guest = Self::try_connect(venue, host, number);
+            guest.map_err(|it| failure = format!("{it:#}")).ok()
+        };
+        reprise_harness::wait_for("a guest to be welcomed", TIMEOUT, attempt).context(failure)
     }
 
     fn try_connect(venue: &Venue, host: u8, number: usize) -> Result<Self> {
         let (url, stream) = dial(venue, host, number)?;
-        let mut guest = Self {
-            socket: tungstenite::client(url, stream)?.0,
-            token: String::new(),
+        let mut socket = tungstenite::client(url, stream)?.0;
+        Ok(Self {
+            token: greet(&mut socket)?.token.context("no token")?,
+            socket,
             latest: Sequence(0),
             unanswered: BTreeSet::new(),
-        };
-        guest.send(&ClientMessage::Hello {
-            version: VERSION,
-            token: None,
-            claim: Claim::Open { nonce: 0 },
-            attachment: 1,
-        })?;
-        match wire::take(&mut &guest.socket.read()?.into_data()[..])? {
-            ServerMessage::Welcome(welcome) => guest.token = welcome.token.context("no token")?,
-            other => bail!("a guest was not welcomed: {other:?}"),
-        }
-        Ok(guest)
+        })
     }
 
     pub(super) fn send(&mut self, message: &ClientMessage) -> Result<()> {

@@ -3,13 +3,12 @@
 use std::net::TcpStream;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, VERSION};
+use anyhow::Result;
+use reprise_types::protocol::{ClientMessage, Subscribe};
 use reprise_types::{QueryId, RequestId, wire};
 use tungstenite::{Message, WebSocket};
 
-use crate::swarm::{Door, Secured};
+use crate::swarm::{Door, Secured, greet};
 use crate::venue::Venue;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,17 +24,8 @@ impl Deaf {
             Door::of(venue)?.open(url, |address| TcpStream::connect(address))?;
         stream.inner().set_read_timeout(Some(TIMEOUT))?;
         let mut deaf = Self(tungstenite::client(url, stream)?.0);
-
-        deaf.send(&ClientMessage::Hello {
-            version: VERSION,
-            token: None,
-            claim: Claim::Open { nonce: 0 },
-            attachment: 1,
-        })?;
-        match wire::take(&mut &deaf.0.read()?.into_data()[..])? {
-            ServerMessage::Welcome(_) => Ok(deaf),
-            other => bail!("a client was not welcomed: {other:?}"),
-        }
+        greet(&mut deaf.0)?;
+        Ok(deaf)
     }
 
     pub(super) fn watch(&mut self, view: Vec<String>) -> Result<()> {

@@ -1,0 +1,29 @@
+//! Beginning a guest's session on a bare WebSocket, for scenarios that cannot use the client library.
+
+use std::io::{Read, Write};
+
+use anyhow::{Result, bail};
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
+use reprise_types::wire;
+use tungstenite::{Message, WebSocket};
+
+pub(crate) fn greet(socket: &mut WebSocket<impl Read + Write>) -> Result<Welcome> {
+    socket.send(Message::binary(wire::encode(&ClientMessage::Hello {
+        version: VERSION,
+        token: None,
+        claim: Claim::Open { nonce: 0 },
+        attachment: 1,
+    })))?;
+    welcome_in(&socket.read()?.into_data())
+}
+
+fn welcome_in(mut frame: &[u8]) -> Result<Welcome> {
+    loop {
+        match wire::take(&mut frame)? {
+            ServerMessage::TakesHashes => {}
+            ServerMessage::Welcome(welcome) => return Ok(*welcome),
+            other => bail!("a guest was not welcomed: {other:?}"),
+        }
+    }
+}
