@@ -179,7 +179,10 @@ fn a_watcher_who_waits_to_leave_and_is_evicted_meanwhile_moves_once() {
 
     rig.log(vec![note(1000); 25]);
     assert!(rig.catch_up().contains(&Heard::LeftLane));
-    assert!(!rig.ask_for_round().contains(&Heard::LeftLane));
+    for lane in [LANE, LaneId(2)] {
+        let heard = rig.tell_views(ToViews::RoundWritten(lane, GatewayId(0)));
+        assert!(!heard.contains(&Heard::LeftLane));
+    }
 }
 
 #[test]
