@@ -77,9 +77,10 @@ With that bound the fault test found a panic that no seed had: a watcher who had
 ## What a second reading found
 
 - **A lane could stop its world.** A round cannot be interrupted, and may take seconds. The world waited once 64 MiB had queued for a lane, and an upgrade waited for up to two rounds.
-  Such a lane is now given up on, and its watchers are closed. The world never waits, and an upgrade waits half a second, which is two or three times two of `boxes`' slowest rounds.
+  Such a lane is now given up on, and its watchers are closed. The world never waits, and an upgrade waits half a second.
   Lowering the running round's bounds would have closed only the costliest, but a join's reading does not look at them. The price is that whoever shares the lane must reconnect too.
 - **A live `SUM` or `COUNT` of a table's 65th column, or a later one, panicked the view actor,** by a shift that overflowed. Any player could ask for one.
-- **The generated tests have too few rows** for long runs of ties. A story now follows five lists and a rank over 900 rows, under five sets of indexes and three rules.
+- **A top list could have the wrong rows among ties.** With an index that gives only the start of the order, reading stopped at the first row whose keys differed. That row might fail the filter,
+  and differ in a key that the filter fixes and the index lacks. The generated tests have too few rows to meet this. It was found by a story that follows eight lists and a rank over 900 rows, under five sets of indexes and three rules.
 - **`hostile` hung at its first attack, and no node was at fault.** The benchmarks' URL asks for minor version 2, so `TakesHashes` comes before `Welcome`. The bare guest took that for a refusal,
   and tried again in silence for two minutes. `overload`'s deaf clients had the same mistake. Both now share one greeting.

@@ -120,13 +120,17 @@ impl Selection {
         // Rows that tie in those keys come in any order, so all that tie with the last are read.
         let mut rows = Vec::new();
         Halt::settle(access.read(tables, budget, |row, budget| {
+            // Only rows that pass are in order, since the filter may fix a key that the index does not have.
+            if !self.filter.admits(row, budget)? {
+                return Ok(());
+            }
             if rows
                 .get(count - 1)
                 .is_some_and(|&last| SortKey::compare(keys, &[last], &[row]).is_ne())
             {
                 return Err(Halt::Enough);
             }
-            rows.extend(self.filter.admits(row, budget)?.then_some(row));
+            rows.push(row);
             Ok(())
         }))?;
         top.keep_first(count, &mut rows);

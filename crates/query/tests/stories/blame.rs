@@ -152,6 +152,23 @@ fn updates_that_are_too_many_for_a_prompt_batch_are_made_on_a_thread_of_their_ow
     }
 }
 
+#[test]
+fn one_change_may_bring_each_guest_of_an_address_thousands_of_rows_of_a_join() {
+    let mut game = Game::new();
+    game.feeds = Feeds::default().with_limits(WorkLimits::OWN_THREAD);
+    (1..=2000).for_each(|it| game.put("location", json!([it, 1, 0, 0])));
+    game.commit();
+    let join = "SELECT l.* FROM location l JOIN location me ON me.chunk = l.chunk";
+    let sql = |n| format!("{join} WHERE me.entity = 0 AND l.x <= {n}");
+    let feeds = Vec::from_iter((0..256).map(|n| watch(&mut game, guest(n, 1), &sql(n))));
+
+    for turn in 0..5 {
+        game.put("location", json!([0, 1 + turn % 2, 0, 0]));
+        let changes = game.advance();
+        assert!(changes.overrun().is_empty() && told(&changes, feeds[255]).len() >= 2000);
+    }
+}
+
 /// Ten megabytes, for everyone.
 #[derive(Clone, Default)]
 struct Scarce(Arc<AtomicUsize>);

@@ -184,7 +184,22 @@ type Lot = [u64; 4];
 /// The end of a query, the lots that it wants, and what they are sorted by before their ids.
 type List = (&'static str, fn(&Lot) -> bool, fn(&Lot) -> [u64; 2]);
 
-const LISTS: [List; 5] = [
+const LISTS: [List; 8] = [
+    (
+        "WHERE level = 3 ORDER BY level, price DESC, id",
+        |it| it[2] == 3,
+        |it| [!it[3], 0],
+    ),
+    (
+        "ORDER BY level DESC, price, id",
+        |_| true,
+        |it| [!it[2], it[3]],
+    ),
+    (
+        "WHERE price IN (1, 4) AND level < 9 ORDER BY level, id DESC",
+        |it| it[3] % 3 == 1 && it[2] < 9,
+        |it| [it[2], !it[0]],
+    ),
     ("ORDER BY price, id", |_| true, |it| [it[3], 0]),
     ("ORDER BY price DESC, id", |_| true, |it| [!it[3], 0]),
     (
@@ -227,7 +242,10 @@ fn check_lists(seed: u64, indexes: &[&[u16]], rule: Option<&str>, is_visible: fn
         } else {
             1 + turn % 7 * (turn % 6)
         } {
-            let shown = views[turn % 5].1.iter().nth(dice.random_range(0..20));
+            let shown = views[turn % LISTS.len()]
+                .1
+                .iter()
+                .nth(dice.random_range(0..20));
             let id = shown.copied().unwrap_or(dice.random_range(0..900));
             let id = if dice.random_bool(0.03) { 0 } else { id };
             let [owner, level, price] = [2, 20, 6].map(|it| dice.random_range(0..it));
