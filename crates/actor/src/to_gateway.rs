@@ -92,12 +92,14 @@ pub enum ToGateway {
     Switched(Arc<Switch>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
-    /// A paced lane has moved on. Its next round waits for [`RoundWritten`](crate::ToViews::RoundWritten).
-    Round(LaneId, Position, Arc<FeedChanges>),
+    /// A lane has moved on. Its next round waits for [`RoundWritten`](crate::ToViews::RoundWritten).
+    Round(Arc<LaneRound>),
     /// This connection is to take no more changes from its lane, and to release its feeds there.
     LeftLane(Ticket),
     /// A connection's view goes on in another lane.
     JoinedLane(Box<LaneChange>),
+    /// The view actor has no timer, and asks to be sent some mail at this time.
+    WakeViewsAt(Moment),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
 }
@@ -186,4 +188,15 @@ pub struct FailedTimersPage {
     pub discarded: u64,
     /// From the oldest on.
     pub timers: Vec<reprise_world::KeptTimer>,
+}
+
+/// What the changes since a lane's last round did to its feeds.
+pub struct LaneRound {
+    pub lane: LaneId,
+    pub position: Position,
+    pub changes: FeedChanges,
+    /// When the first of the changes was handed to the executor.
+    pub waiting_since: Moment,
+    /// Whether there is too little time for sending, so that the lane's watchers are to get fewer updates.
+    pub is_paced: bool,
 }

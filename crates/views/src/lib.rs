@@ -14,6 +14,7 @@ mod lanes;
 mod laps;
 mod limits;
 mod memory;
+mod recorder;
 mod refusals;
 mod resumes;
 mod rows;
@@ -22,15 +23,19 @@ mod watches;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, LaneChange, Now,
-    Process, StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
+    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, LaneChange,
+    LaneId, Now, Process, StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId,
+    ViewEvent,
 };
+use reprise_query::{Feeds, WorkLimits};
 use reprise_types::{Moment, WorldId};
 
 use self::audit::AuditAllowance;
 use self::following::Following;
+use self::limits::BUDGET_NS_PER_BATCH_UPDATE;
 use self::memory::FeedPools;
 
 /// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
@@ -39,8 +44,12 @@ pub struct ViewActors {
     process: Arc<Process>,
     rooms: FeedPools,
     audits: AuditAllowance,
+    thread_clock: Option<ThreadClock>,
     seed: u64,
 }
+
+/// Reads the processor time that the calling thread has had.
+pub type ThreadClock = fn() -> Duration;
 
 /// Serves the views of one world to some of a node's gateways.
 pub struct ViewActor {
@@ -53,7 +62,7 @@ pub struct ViewActor {
     has_ended: bool,
     /// `None` until that state has a module.
     following: Option<Box<Following>>,
-    /// News that waits for the paced lanes. The executor's pings wait with it, which bounds it.
+    /// News that waits for the other lanes. The executor's pings wait with it, which bounds it.
     deferred: VecDeque<FromExecutor>,
 }
 
@@ -65,6 +74,7 @@ struct Place {
     process: Arc<Process>,
     rooms: FeedPools,
     audits: AuditAllowance,
+    thread_clock: Option<ThreadClock>,
 }
 
 impl ViewActors {
@@ -75,7 +85,16 @@ impl ViewActors {
             process,
             rooms,
             audits: AuditAllowance::default(),
+            thread_clock: None,
             seed,
+        }
+    }
+
+    /// Has load measured. Without a clock it is only estimated, which gives the same result on every run.
+    pub fn timed_by(self, clock: ThreadClock) -> Self {
+        Self {
+            thread_clock: Some(clock),
+            ..self
         }
     }
 
@@ -94,6 +113,7 @@ impl ViewActors {
                 process,
                 rooms,
                 audits: self.audits.clone(),
+                thread_clock: self.thread_clock,
             },
             seed: self.seed,
             generation: StateGeneration::default(),
@@ -173,7 +193,7 @@ impl ViewActor {
                 if !matches!(news, FromExecutor::Ran(_)) {
                     following.follow_queued(now, effects);
                 }
-                if following.must_defer(&news) {
+                if following.must_defer(&news, now, effects) {
                     reprise_types::probe::reached("views: news waits for a paced lane");
                     return self.deferred.push_front(news);
                 }
@@ -232,6 +252,19 @@ impl ViewActor {
 }
 
 impl Place {
+    fn new_feeds(&self, lane: LaneId, seed: u64) -> Feeds {
+        let (tuning, mut limits) = (&self.process.config.tuning, WorkLimits::OWN_THREAD);
+        if lane == LaneId::PROMPT {
+            let budget = tuning.prompt_view_work.as_nanos() as usize;
+            limits = WorkLimits::PROMPT;
+            limits.batch_updates = limits
+                .batch_updates
+                .min(budget.div_ceil(BUDGET_NS_PER_BATCH_UPDATE));
+        }
+        let feeds = Feeds::new(seed, tuning.advance_bytes);
+        feeds.with_memory(self.rooms.clone()).with_limits(limits)
+    }
+
     fn gateways(&self) -> impl Iterator<Item = GatewayId> {
         let config = &self.process.config;
         (config.gateway_ids()).filter(|&gateway| config.view_actor_of(gateway) == self.id)

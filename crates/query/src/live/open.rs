@@ -18,29 +18,35 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
+/// What each update reads comes first, so that it lies in two cache lines.
+#[repr(C, align(64))]
 pub(super) struct Feed {
-    pub(super) query: LiveQuery,
-    pub(super) anchors: Option<Anchors>,
-    pub(super) holders: usize,
-    /// How many of those holds each connection has.
-    pub(super) watchers: BTreeMap<u64, u32>,
-    /// It stays in the name of whoever first needed the feed.
-    pub(super) lease: Option<Lease>,
-    /// The derived feeds that come to this one. Each is one of its holders.
-    pub(super) followers: BTreeSet<FeedId>,
+    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
+    /// cache misses.
+    shortcuts: [Shortcut; 2],
+    comparisons: usize,
+    patterns: usize,
+    /// How many of its holds are those of watchers.
+    pub(super) watcher_holds: usize,
+    /// How many of its followers only count its rows.
+    pub(super) counters: u32,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     /// Whether it has missed changes, so that it too only waits to be closed...
     pub(super) is_given_up: bool,
     /// ...and has been taken out of everything by which a row or an equal query would find it.
     pub(super) is_silent: bool,
-    comparisons: usize,
-    patterns: usize,
+    pub(super) holders: usize,
+    pub(super) query: LiveQuery,
+    /// How many holds each connection has.
+    pub(super) watchers: BTreeMap<u64, u32>,
     pub(super) unindexed_comparisons: usize,
-    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
-    /// cache misses.
-    shortcuts: [Shortcut; 2],
-    /// Of those and the anchors.
+    pub(super) anchors: Option<Anchors>,
+    /// It stays in the name of whoever first needed the feed.
+    pub(super) lease: Option<Lease>,
+    /// The derived feeds that come to this one. Each is one of its holders.
+    pub(super) followers: BTreeSet<FeedId>,
+    /// Of the shortcuts and the anchors.
     seal: u64,
 }
 
@@ -115,6 +121,8 @@ impl Feed {
             query,
             anchors,
             holders: 1,
+            watcher_holds: 0,
+            counters: 0,
             followers: BTreeSet::new(),
             watchers: BTreeMap::new(),
             lease: None,
@@ -136,6 +144,12 @@ impl Feed {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         check(seal == self.seal, "anchors");
+    }
+
+    /// Whether no one needs to hear of a change to a row that stays in it.
+    #[inline]
+    pub(super) fn is_only_counted(&self) -> bool {
+        self.watcher_holds == 0 && self.holders == self.counters as usize
     }
 
     /// About the memory that it takes.
@@ -223,6 +237,13 @@ impl OpenFeeds {
         Some(feed)
     }
 
+    /// Starts to fetch what a [test](Self::test) reads and writes.
+    #[inline]
+    pub(super) fn prefetch(&self, id: FeedId) {
+        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 2);
+        reprise_store::prefetch(&self.usage.matching[id.place()]);
+    }
+
     /// Whether a row passes one side of a feed's filter.
     #[inline]
     pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
@@ -285,6 +306,7 @@ impl OpenFeeds {
         let feed = self.get_mut(id);
         if !feed.has_ended && !std::mem::replace(&mut feed.is_given_up, true) {
             self.work_budget.forget(id);
+            self.usage.forget(id);
             self.unsilenced.push(id);
         }
     }
@@ -296,10 +318,10 @@ impl OpenFeeds {
     }
 }
 
-/// What is not a number lies outside every box.
+/// What is not a number lies outside every box, and a very large number only in those that have no upper bound.
 fn coordinate(row: RowRef<'_>, place: u16) -> u128 {
     match row.datum(place) {
-        Datum::Number(number) => number,
+        Datum::Number(number) => number.min(u64::MAX.into()),
         _ => u128::MAX,
     }
 }

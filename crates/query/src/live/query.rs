@@ -11,7 +11,7 @@ use reprise_types::{Bytes, Error, ErrorCode, IndexId, Schema, Table, TableId, Ta
 
 use super::anchor::{Anchors, Detail};
 use super::audit::{check, seal_of};
-use super::form::Form;
+use super::form::{Form, Tallies};
 use super::link::plan_join;
 use super::semijoin::{as_subquery, keeps_secrets, marked, own_narrowness, private_rows};
 use crate::limits::MAX_JOIN_BATCH_ROWS;
@@ -35,11 +35,12 @@ pub struct LiveQuery {
     schema: Arc<Schema>,
     definition: Arc<Definition>,
     footprint: usize,
-    /// These two are asked for many times as a view is opened, and would each take a walk of the plan.
-    intricacy: usize,
-    has_subqueries: bool,
     /// Of the definition.
     seal: u64,
+    /// These follow from the definition. They are asked for at every change of view, and it takes several cache misses to read.
+    intricacy: usize,
+    /// By side, if it is plain.
+    plain_tables: Option<[TableId; 2]>,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -126,14 +127,15 @@ impl LiveQuery {
         if let Some((partner, link)) = &mut definition.join {
             *link = marked(schema, [&definition.output, partner], *link);
         }
-        let sides =
-            || std::iter::once(&definition.output).chain(definition.join.as_ref().map(|it| &it.0));
+        let partner = definition.join.as_ref().map(|it| &it.0);
+        let sides = || [&definition.output].into_iter().chain(partner);
+        let is_plain = definition.form.is_none() && sides().all(Selection::is_resolved);
+        let tables = [&definition.output, partner.unwrap_or(&definition.output)].map(|it| it.table);
         Self {
-            intricacy: sides().map(|side| side.filter.intricacy()).sum(),
-            has_subqueries: sides()
-                .any(|side| side.filter.subqueries().into_iter().next().is_some()),
             schema: Arc::clone(schema),
             seal: seal_of(&definition),
+            intricacy: sides().map(|side| side.filter.intricacy()).sum(),
+            plain_tables: is_plain.then_some(tables),
             definition: Arc::new(definition),
             footprint: 0,
         }
@@ -142,6 +144,11 @@ impl LiveQuery {
     /// For one that has the query's tables just as they were.
     pub(super) fn set_schema(&mut self, schema: &Arc<Schema>) {
         self.schema = Arc::clone(schema);
+    }
+
+    /// Whether anything else has this very plan.
+    pub(crate) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.definition) > 1
     }
 
     pub(super) fn seal(&self) -> u64 {
@@ -178,14 +185,18 @@ impl LiveQuery {
 
     /// Every table that is read to load it, follow it or resume it. One may come more than once.
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
-        let (mut sides, mut tables) = (self.sides(), Vec::new());
-        if self.has_subqueries {
-            sides
-                .by_ref()
-                .for_each(|side| side.list_tables(&mut tables));
+        let mut tables = Vec::new();
+        if !self.is_plain() {
+            self.sides().for_each(|side| side.list_tables(&mut tables));
         }
-        let plain = [sides.next(), sides.next()].map(|side| Some(side?.table));
-        tables.into_iter().chain(plain.into_iter().flatten())
+        let distinct = |[output, partner]: [TableId; 2]| {
+            [output]
+                .into_iter()
+                .chain((partner != output).then_some(partner))
+        };
+        tables
+            .into_iter()
+            .chain(self.plain_tables.into_iter().flat_map(distinct))
     }
 
     /// If it names columns or totals, a table that describes its rows: their columns, and their key.
@@ -204,23 +215,42 @@ impl LiveQuery {
         if self.is_plain() {
             return self.load_plain(tables, budget);
         }
+        if self.side(OUTPUT).top.is_some() {
+            return Ok(self.project(self.load_first(tables, budget)?));
+        }
+        if let Some(form) = self.totals() {
+            return Ok(form.put(&self.add_up(tables, budget)?)?.into());
+        }
         // What could not be done again within a batch is refused now.
-        let within_batch = |budget: &mut Budget| {
+        let resolve = |budget: &mut Budget| self.resolve(&mut Resolver::new(tables, None), budget);
+        let plain = budget.capped(MAX_JOIN_BATCH_ROWS, resolve)?;
+        Ok(self.project(plain.load_plain(tables, budget)?))
+    }
+
+    /// Its form, if it gives totals.
+    pub(super) fn totals(&self) -> Option<&Form> {
+        (!self.is_plain())
+            .then(|| self.form())?
+            .filter(|it| it.is_totals())
+    }
+
+    /// Reads its totals, unless that could not be done again within a batch.
+    pub(super) fn add_up(&self, tables: &Tables, budget: &mut Budget) -> Result<Tallies, Error> {
+        budget.capped(MAX_JOIN_BATCH_ROWS, |budget| {
             let plain = self.resolve(&mut Resolver::new(tables, None), budget)?;
-            let totals = self.form().filter(|form| form.is_totals());
-            let totals = totals.map(|form| form.load_totals(plain.side(OUTPUT), tables, budget));
-            Ok((plain, totals.transpose()?))
-        };
-        match (
-            budget.capped(MAX_JOIN_BATCH_ROWS, within_batch)?,
-            self.form(),
-        ) {
-            ((_, Some(totals)), _) => Ok(totals.into()),
-            ((plain, _), None) => plain.load_plain(tables, budget),
-            ((plain, _), Some(form)) => {
-                let rows = plain.load_plain(tables, budget)?;
-                Ok(form.project(self.schema.table(self.table()), &rows).into())
-            }
+            self.totals()
+                .expect("it gives totals")
+                .add_up(plain.side(OUTPUT), tables, budget)
+        })
+    }
+
+    /// Cuts operations on whole rows down to the columns that it names, if it names any.
+    pub(super) fn project(&self, operations: Bytes) -> Bytes {
+        match self.form() {
+            Some(form) => form
+                .project(self.schema.table(self.table()), &operations)
+                .into(),
+            None => operations,
         }
     }
 
@@ -231,7 +261,7 @@ impl LiveQuery {
     }
 
     pub(super) fn is_plain(&self) -> bool {
-        self.form().is_none() && self.sides().all(Selection::is_resolved)
+        self.plain_tables.is_some()
     }
 
     /// Whether it has events, and no rows.
@@ -350,7 +380,7 @@ impl LiveQuery {
 
 impl PartialEq for LiveQuery {
     fn eq(&self, other: &Self) -> bool {
-        self.definition == other.definition
+        Arc::ptr_eq(&self.definition, &other.definition) || self.definition == other.definition
     }
 }
 
