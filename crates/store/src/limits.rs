@@ -31,11 +31,9 @@ pub(crate) const HINTS: usize = 256;
 
 /// What a processor fetches from memory at once.
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
-/// The places that a [`Trail`](crate::Trail) remembers. A lookup takes up to five.
-pub(crate) const TRAIL_STOPS: usize = 55;
-/// The levels of branches that are so few as to stay in the cache, and that a trail leaves out.
-pub(crate) const WARM_LEVELS: usize = 2;
+/// The lookups that a [`Trail`](crate::Trail) remembers.
+pub(crate) const TRAIL_STOPS: usize = 19;
 /// The most that is fetched of one place: a whole leaf of a usual index.
-pub(crate) const MAX_STOP_BYTES: usize = 2047;
+pub(crate) const MAX_PREFETCH_BYTES: usize = 2047;
 /// A list of changes keeps the room for this many. Otherwise each world would keep what its largest import took.
 pub const KEPT_CHANGES: usize = 1 << 11;

@@ -87,7 +87,7 @@ impl Store {
     /// As [`Tables::get_by`], but leaving a trail, and a hint for the write that may follow.
     #[inline]
     pub fn get_by(&self, table: TableId, index: IndexId, key: &[u8]) -> Option<&[u8]> {
-        (self.tables.table(table)).get_by(index, key, Some(self.aids(table)))
+        (self.tables.table(table)).get_by(index, key, Some(self.aids(table, index)))
     }
 
     /// As [`Tables::scan`], but leaving a trail.
@@ -99,15 +99,16 @@ impl Store {
         range: &KeyRange,
         direction: Direction,
     ) -> Scan<'_> {
-        (self.tables.scan(table, index, range, direction)).with(self.aids(table))
+        (self.tables.scan(table, index, range, direction)).with(self.aids(table, index))
     }
 
     #[inline]
-    fn aids(&self, table: TableId) -> Aids<'_> {
+    fn aids(&self, table: TableId, index: IndexId) -> Aids<'_> {
         let (hints, trail) = (&self.hints, Some(&*self.trail));
         Aids {
             hints,
             table,
+            index,
             trail,
         }
     }
@@ -323,6 +324,7 @@ impl Store {
         let aids = Aids {
             hints: &self.hints,
             table,
+            index: IndexId::PRIMARY,
             trail: None,
         };
         let Some((path, before)) = stored.find_of_size(key, row.len(), Some(aids)) else {

@@ -134,7 +134,13 @@ impl StoredTable {
         let value = self.trees.get(usize::from(index.0))?.get(key, aids)?;
         match index {
             IndexId::PRIMARY => Some(value),
-            _ => self.trees[0].get(value, aids),
+            _ => self.trees[0].get(
+                value,
+                aids.map(|it| Aids {
+                    index: IndexId::PRIMARY,
+                    ..it
+                }),
+            ),
         }
     }
 

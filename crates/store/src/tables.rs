@@ -221,9 +221,12 @@ pub struct Scan<'a> {
 impl<'a> Scan<'a> {
     pub(crate) fn with(mut self, aids: Aids<'a>) -> Self {
         if let Some(((cursor, _), trail)) = self.cursor.as_ref().zip(aids.trail) {
-            cursor.note(trail);
+            trail.note(cursor.stop(aids.table, aids.index));
         }
-        self.aids = Some(aids);
+        self.aids = Some(Aids {
+            index: IndexId::PRIMARY,
+            ..aids
+        });
         self
     }
 

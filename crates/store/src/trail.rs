@@ -1,48 +1,63 @@
-//! Remembering where in memory a transaction read, so that the next one like it need not wait.
+//! Remembering where in the trees a transaction read, so that the next one like it need not wait.
 //!
 //! A lookup in a large table is a chain of cache misses, each of which must end before the next can
-//! begin. But a player's next move reads much the same rows as their last, so all of those lines can
-//! be asked for at once, ahead of time. An address is only ever a hint to the processor: one that has
-//! gone stale fetches something useless, and nothing that can be observed depends on any.
+//! begin. But a player's next move reads much the same rows as their last. So those are fetched while earlier
+//! transactions run, a [`Level`] during each.
+//!
+//! A trail holds paths and not addresses, since every node that is written after a frozen view moves. It is only
+//! ever a hint: a path that has gone stale fetches something useless, and nothing that can be observed depends on any.
 
 use std::cell::Cell;
-use std::ops::Range;
 
-use crate::limits::{CACHE_LINE_BYTES, MAX_STOP_BYTES, TRAIL_STOPS};
+use reprise_types::{IndexId, TableId};
 
-/// The memory that a transaction's first lookups read.
+use crate::Tables;
+use crate::limits::TRAIL_STOPS;
+use crate::tree::Path;
+
+/// The places that a transaction's first lookups read.
+#[derive(Clone, Default)]
 #[repr(C)] // Keeps the length beside the stops that are always used.
 pub struct Trail {
     length: Cell<usize>,
     stops: [Cell<Stop>; TRAIL_STOPS],
 }
 
-/// Some bytes of memory: their address, and under it how many.
+/// A part of the way to a row. To find where it is in memory, the part before it must be read.
 #[derive(Clone, Copy)]
-struct Stop(usize);
+pub enum Level {
+    /// The branch above the leaf.
+    Branch,
+    /// What a search of the leaf reads first.
+    Leaf,
+    /// The row, or the entry of an index.
+    Entry,
+}
 
-impl Default for Trail {
-    fn default() -> Self {
-        Self {
-            length: Cell::new(0),
-            stops: [const { Cell::new(Stop(0)) }; TRAIL_STOPS],
-        }
-    }
+/// The end of one lookup.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stop {
+    /// The start of the path to its leaf, which is all of it in a tree of up to a billion leaves.
+    path: u32,
+    /// The table, and under it the index.
+    tree: u16,
+    /// How many branches are above the leaf.
+    pub(crate) depth: u8,
+    /// That of its key, or [`WHOLE_LEAF`](Self::WHOLE_LEAF).
+    pub(crate) tag: u8,
 }
 
 impl Trail {
-    /// Starts to bring all that was read into the cache.
-    #[inline]
-    pub fn follow(&self) {
-        for stop in &self.stops[..self.length.get()] {
-            stop.get().prefetch();
+    /// Starts to bring one level of all that was read into the cache.
+    #[inline(always)]
+    pub fn follow(&self, tables: &Tables, level: Level) {
+        for stop in self.stops[..self.length.get()].iter().map(Cell::get) {
+            let table = tables.tables.get(usize::from(stop.tree / Stop::INDEXES));
+            let index = usize::from(stop.tree % Stop::INDEXES);
+            if let Some(tree) = table.and_then(|it| it.trees.get(index)) {
+                tree.warm_stop(stop, level);
+            }
         }
-    }
-
-    /// Starts to fetch as much of the trail itself as most transactions use.
-    #[inline]
-    pub fn prefetch(&self) {
-        Stop::new(self, 4 * CACHE_LINE_BYTES).prefetch();
     }
 
     /// Makes room for the next transaction's reads.
@@ -52,101 +67,89 @@ impl Trail {
     }
 
     #[inline]
-    pub(crate) fn note<T: ?Sized>(&self, read: &T) {
-        self.note_from(read, size_of_val(read));
-    }
-
-    /// Notes some bytes from the start of a value.
-    #[inline]
-    pub(crate) fn note_from<T: ?Sized>(&self, first: &T, bytes: usize) {
+    pub(crate) fn note(&self, stop: Stop) {
         if let Some(place) = self.stops.get(self.length.get()) {
-            place.set(Stop::new(first, bytes));
+            place.set(stop);
             self.length.update(|length| length + 1);
         }
     }
 }
 
-/// Starts to bring a value into the cache, without waiting for it.
-#[inline]
-pub fn prefetch<T: ?Sized>(value: &T) {
-    Stop::new(value, size_of_val(value)).prefetch();
-}
-
-/// Starts to bring some cache lines in, from any address.
-#[inline(always)]
-pub(crate) fn prefetch_lines<T>(first: *const T, count: usize) {
-    (0..count).for_each(|line| prefetch_line(first.addr() + line * CACHE_LINE_BYTES));
-}
-
 impl Stop {
-    const LENGTH_BITS: u32 = MAX_STOP_BYTES.ilog2() + 1;
+    /// For a scan, which may look anywhere in its leaf. The few keys that have this tag fetch more than they need.
+    pub(crate) const WHOLE_LEAF: u8 = u8::MAX;
+    const INDEXES: u16 = 32;
 
-    #[inline]
-    fn new<T: ?Sized>(first: &T, bytes: usize) -> Self {
-        let address = std::ptr::from_ref(first).addr();
-        Self(address << Self::LENGTH_BITS | bytes.min(MAX_STOP_BYTES))
-    }
-
-    #[inline]
-    fn addresses(self) -> Range<usize> {
-        let start = self.0 >> Self::LENGTH_BITS;
-        start..start + self.0 % (1 << Self::LENGTH_BITS)
-    }
-
-    #[inline]
-    fn prefetch(self) {
-        let Range { start, end } = self.addresses();
-        let mut line = start - start % CACHE_LINE_BYTES;
-        while line < end {
-            prefetch_line(line);
-            line += CACHE_LINE_BYTES;
+    #[inline(always)]
+    pub(crate) fn new(table: TableId, index: IndexId, path: Path, depth: usize, tag: u8) -> Self {
+        Self {
+            path: path.start(),
+            tree: table.0.wrapping_mul(Self::INDEXES) | u16::from(index.0),
+            depth: depth as u8,
+            tag,
         }
     }
-}
 
-#[inline]
-fn prefetch_line(address: usize) {
-    // SAFETY: a prefetch reads nothing that the program can see, and faults at no address.
-    unsafe {
-        #[cfg(target_arch = "x86_64")]
-        std::arch::asm!("prefetcht0 [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
-        #[cfg(target_arch = "aarch64")]
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    #[inline(always)]
+    pub(crate) fn path(self) -> Path {
+        Path::starting(self.path)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::TableId;
-
     use super::*;
-    use crate::tree::{Aids, Builder, Generation, Hints, Layout};
+    use crate::tree::{Aids, Builder, Edit, Generation, Hints, Layout, Tree};
 
-    #[test]
-    fn a_trail_leads_to_the_first_rows_that_were_read_and_forgets_the_rest() {
-        let mut builder = Builder::new(
-            Layout::Fixed {
-                key_end: 4,
-                value_start: 0,
-            },
-            Generation::RESTORED,
-        );
-        (0..100_000_u32).for_each(|key| builder.push(&key.to_be_bytes()));
+    const LAYOUT: Layout = Layout::Fixed {
+        key_end: 4,
+        value_start: 0,
+    };
+
+    /// A tree of even keys, and the trail of reading every thousandth number.
+    fn read_tree() -> (Tree, Trail) {
+        let mut builder = Builder::new(LAYOUT, Generation::RESTORED);
+        (0..100_000_u32).for_each(|key| builder.push(&(2 * key).to_be_bytes()));
         let (tree, trail) = (builder.finish(), Trail::default());
-
         let aids = Aids {
             hints: &Hints::default(),
             table: TableId(0),
+            index: IndexId::PRIMARY,
             trail: Some(&trail),
         };
-        let read = |key: u32| tree.get(&(key * 1000).to_be_bytes(), Some(aids)).unwrap();
-        let rows: Vec<_> = (0..100).map(read).collect();
-        let leads_to = |row: &[u8]| {
-            let mut stops = trail.stops.iter().map(|stop| stop.get().addresses());
-            stops.any(|addresses| addresses.contains(&row.as_ptr().addr()))
-        };
-        assert!(rows[..10].iter().all(|row| leads_to(row)));
-        assert!(!leads_to(rows[99]));
-        trail.follow();
+        for key in 1..100_u32 {
+            tree.get(&(key * 1000).to_be_bytes(), Some(aids)).unwrap();
+        }
+        (tree, trail)
+    }
+
+    #[test]
+    fn a_trail_leads_to_the_first_rows_that_were_read_even_once_their_leaves_have_been_copied() {
+        let (mut tree, trail) = read_tree();
+        let _frozen = tree.clone();
+        for (key, stop) in (1000_u32..).step_by(1000).zip(&trail.stops) {
+            tree.write(&(key - 2).to_be_bytes(), Generation::RESTORED, |_| {
+                Edit::Remove
+            });
+            assert!(
+                tree.entries_at_stop(stop.get())
+                    .contains(&&key.to_be_bytes()[..])
+            );
+        }
+    }
+
+    #[test]
+    fn a_trail_can_be_followed_once_its_tree_has_shrunk_or_its_table_has_gone() {
+        let (_, trail) = read_tree();
+        let no_tables = crate::Store::new(Default::default()).freeze();
+        for level in [Level::Branch, Level::Leaf, Level::Entry] {
+            Tree::new(LAYOUT).warm_stop(trail.stops[0].get(), level);
+            trail.follow(&no_tables, level);
+        }
+        assert!(
+            Tree::new(LAYOUT)
+                .entries_at_stop(trail.stops[0].get())
+                .is_empty()
+        );
     }
 }

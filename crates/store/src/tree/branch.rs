@@ -7,8 +7,7 @@ use arrayvec::ArrayVec;
 use super::layout::{Probe, compare, head};
 use super::{Generation, Node};
 use crate::limits::{BRANCH_CHILDREN, CACHE_LINE_BYTES};
-use crate::trail::prefetch_lines;
-use crate::{Trail, prefetch};
+use crate::prefetch::{prefetch, prefetch_lines};
 
 /// A search first chooses a group of this many heads, which is a cache line.
 const GROUP: usize = 8;
@@ -98,12 +97,12 @@ impl Branch {
         prefetch(&self.heads);
     }
 
-    /// Notes what a search read on its way to the child at `place`.
+    /// Starts to fetch what a search reads on its way to the child at `place`.
     #[inline]
-    pub(super) fn note(&self, place: usize, trail: &Trail) {
-        trail.note(&self.pivots);
-        trail.note(&self.heads[place]);
-        trail.note(&self.children[place]);
+    pub(super) fn prefetch_way_to(&self, place: usize) {
+        prefetch_lines(&raw const self.pivots, 1);
+        prefetch_lines(self.heads.as_ptr().wrapping_add(place), 1);
+        prefetch_lines(self.children.as_ptr().wrapping_add(place), 1);
     }
 
     fn route_among_ties(&self, mut low: usize, key: &[u8]) -> usize {

@@ -1,13 +1,14 @@
 //! Walking a tree's entries in order, in either direction.
 
 use arrayvec::ArrayVec;
+use reprise_types::{IndexId, TableId};
 
 use super::branch::Branch;
 use super::layout::Probe;
 use super::leaf::Leaf;
-use super::{Node, Tree};
-use crate::Trail;
-use crate::limits::{MAX_DEPTH, WARM_LEVELS};
+use super::{Node, Path, Tree};
+use crate::limits::MAX_DEPTH;
+use crate::trail::Stop;
 
 /// A gap between two entries.
 pub(crate) struct Cursor<'a> {
@@ -31,12 +32,13 @@ impl Tree {
 }
 
 impl<'a> Cursor<'a> {
-    /// Notes what seeking this gap read.
-    pub(crate) fn note(&self, trail: &Trail) {
-        for (branch, place) in self.path.iter().skip(WARM_LEVELS) {
-            branch.note(*place, trail);
-        }
-        self.leaf.note_all(trail);
+    /// Where it is, for a trail.
+    pub(crate) fn stop(&self, table: TableId, index: IndexId) -> Stop {
+        let places = self.path.iter().map(|&(_, place)| place).enumerate();
+        let path = places.fold(Path::default(), |path, (depth, place)| {
+            path.then(depth, place)
+        });
+        Stop::new(table, index, path, self.path.len(), Stop::WHOLE_LEAF)
     }
 
     /// Steps over the entry after the gap.

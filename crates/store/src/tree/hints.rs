@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use reprise_types::TableId;
+use reprise_types::{IndexId, TableId};
 
 use super::layout::{MIX, Probe};
 use crate::Trail;
@@ -32,6 +32,7 @@ pub(crate) struct Aids<'a> {
     pub(crate) hints: &'a Hints,
     /// Whose tree it is, since many tables have the same keys.
     pub(crate) table: TableId,
+    pub(crate) index: IndexId,
     pub(crate) trail: Option<&'a Trail>,
 }
 
@@ -43,6 +44,16 @@ impl Path {
     #[inline(always)]
     pub(super) fn then(self, depth: usize, place: usize) -> Self {
         Self(self.0 | (place as u64) << (depth as u32 * STEP_BITS))
+    }
+
+    #[inline(always)]
+    pub(crate) fn start(self) -> u32 {
+        self.0 as u32
+    }
+
+    #[inline(always)]
+    pub(crate) fn starting(start: u32) -> Self {
+        Self(start.into())
     }
 
     /// Takes off the place of the next child.

@@ -5,8 +5,8 @@ use arrayvec::ArrayVec;
 use super::hints::{Aids, Path};
 use super::layout::Probe;
 use super::{Node, Tree};
-use crate::Trail;
-use crate::limits::{MAX_DEPTH, SCAN_BATCH_ROWS, WARM_LEVELS};
+use crate::limits::{MAX_DEPTH, SCAN_BATCH_ROWS};
+use crate::trail::Stop;
 
 /// An entry, and the way to it. The way is good until an entry is added to the tree or removed.
 pub(crate) type Found<'a> = (Path, &'a [u8]);
@@ -22,20 +22,15 @@ impl Tree {
     #[inline(always)]
     pub(crate) fn find(&self, key: &[u8], aids: Option<Aids<'_>>) -> Option<Found<'_>> {
         let probe = Probe::new(key);
-        let Some(Aids {
-            hints,
-            table,
-            trail,
-        }) = aids
-        else {
+        let Some(aids) = aids else {
             return self.search(probe, None);
         };
-        let hint = hints.of(table, probe);
+        let hint = aids.hints.of(aids.table, probe);
         // What a hint leads to was read a moment ago, and so is on this trail already or is popular.
         if let Some(found) = hint.get().and_then(|path| self.follow(path, probe)) {
             return Some(found);
         }
-        self.search(probe, trail)
+        self.search(probe, Some(aids))
             .inspect(|&(path, _)| hint.set(path))
     }
 
@@ -55,7 +50,7 @@ impl Tree {
             searches.iter().for_each(|(_, node)| node.prefetch());
         }
         for (probe, node) in &searches {
-            node.leaf().prefetch_entry(*probe);
+            node.leaf().prefetch_entry(probe.tag());
         }
         for (key, (probe, node)) in keys.iter_mut().zip(searches) {
             let found = node.leaf().find(self.layout, probe);
@@ -78,7 +73,7 @@ impl Tree {
     }
 
     #[inline(always)]
-    fn search(&self, probe: Probe<'_>, trail: Option<&Trail>) -> Option<Found<'_>> {
+    fn search(&self, probe: Probe<'_>, aids: Option<Aids<'_>>) -> Option<Found<'_>> {
         let (mut node, mut path, mut depth) = (&self.root, Path::default(), 0);
         let leaf = loop {
             match node {
@@ -87,15 +82,20 @@ impl Tree {
                     let place = branch.route(probe);
                     (node, path) = (&branch.children[place], path.then(depth, place));
                     depth += 1;
-                    if let (Some(trail), Node::Leaf(_), true) = (trail, node, depth > WARM_LEVELS) {
-                        branch.note(place, trail);
-                    }
                 }
             }
         };
         assert!(depth <= MAX_DEPTH, "no memory holds so deep a tree");
+        if let Some(Aids {
+            table,
+            index,
+            trail: Some(trail),
+            ..
+        }) = aids
+        {
+            trail.note(Stop::new(table, index, path, depth, probe.tag()));
+        }
         let (place, entry) = leaf.find(self.layout, probe)?;
-        trail.inspect(|trail| leaf.note(entry, trail));
         Some((path.then(depth, place), entry))
     }
 }

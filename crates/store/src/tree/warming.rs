@@ -1,10 +1,11 @@
-//! What a mirror needs of a tree in order to follow many changes quickly.
+//! What a mirror and a trail need of a tree in order to fetch its nodes ahead of time.
 
 use arrayvec::ArrayVec;
 
 use super::hints::Path;
 use super::layout::Probe;
 use super::{Generation, Node, Tree, leaf};
+use crate::trail::{Level, Stop};
 
 /// More searches than this would push each other's nodes out of the cache.
 const MAX_WARMED: usize = 32;
@@ -28,8 +29,46 @@ impl Tree {
             }
         }
         for (probe, node) in &searches {
-            node.leaf().prefetch_entry(*probe);
+            node.leaf().prefetch_entry(probe.tag());
         }
+    }
+
+    /// Starts to fetch one level of the way to a stop, which may be of another tree.
+    #[inline(always)]
+    pub(crate) fn warm_stop(&self, stop: Stop, level: Level) {
+        let depth = stop
+            .depth
+            .saturating_sub(matches!(level, Level::Branch).into());
+        match (level, self.node_at(stop.path(), depth)) {
+            (Level::Branch, Some((Node::Branch(branch), mut rest))) => {
+                branch.prefetch_way_to(rest.take_child());
+            }
+            (Level::Leaf, Some((Node::Leaf(leaf), _))) => leaf.prefetch(),
+            (Level::Entry, Some((Node::Leaf(leaf), _))) => match stop.tag {
+                Stop::WHOLE_LEAF => leaf.prefetch_all(),
+                tag => leaf.prefetch_entry(tag),
+            },
+            _ => {}
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn entries_at_stop(&self, stop: Stop) -> Vec<&[u8]> {
+        let leaves = self.node_at(stop.path(), stop.depth).into_iter();
+        Vec::from_iter(leaves.flat_map(|(node, _)| node.leaf().entries_tagged(stop.tag)))
+    }
+
+    /// The node that is so far along a path, and the rest of the path.
+    #[inline(always)]
+    fn node_at(&self, mut path: Path, depth: u8) -> Option<(&Node, Path)> {
+        let mut node = &self.root;
+        for _ in 0..depth {
+            let Node::Branch(branch) = node else {
+                return None;
+            };
+            node = branch.children.get(path.take_child())?;
+        }
+        Some((node, path))
     }
 
     /// As [`unwritten_bytes`](Self::unwritten_bytes), for the leaf at the end of a path.

@@ -5,6 +5,7 @@ mod begin;
 mod call;
 mod dated;
 mod keyed;
+mod look_ahead;
 mod republish;
 mod restore;
 mod revise;
@@ -20,6 +21,7 @@ use reprise_sandbox::HostFault;
 use reprise_types::Trigger;
 use reprise_types::input::Input;
 
+use self::look_ahead::LookAhead;
 pub(crate) use self::revise::known;
 pub(crate) use self::tick::Spent;
 use crate::game::timers::ALL_TIMERS;
@@ -40,13 +42,19 @@ impl World {
         });
         self.sessions.expect(calls.clone());
 
-        let mut ahead = calls;
-        ahead.next().inspect(|call| self.sessions.warm(call));
+        let (mut calls, mut ahead, mut last_session) = (calls, LookAhead::default(), None);
+        let mut look_further = |world: &Self| {
+            // What a pipeline's last call read is still in the cache.
+            let next =
+                (calls.next()).filter(|it| last_session.replace(it.session) != Some(it.session));
+            ahead.push(next.and_then(|it| world.sessions.warm(it)), world.tables());
+        };
+        (0..LookAhead::CALLS).for_each(|_| look_further(self));
         for (done, input) in inputs.iter().enumerate() {
             if out.is_full() {
                 return Ok(done);
             }
-            ahead.next().inspect(|call| self.sessions.warm(call));
+            look_further(self);
             self.apply_input(input, out)?;
             if self.clock.unfinished_tick.is_some() {
                 return Ok(done);

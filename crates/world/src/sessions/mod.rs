@@ -23,11 +23,12 @@ pub(crate) use session::{Presence, Session};
 pub(crate) use trails::Trails;
 
 /// The most calls that can be expected at once.
-pub(crate) const LOOK_AHEAD: usize = 32;
+pub(crate) const LOOK_AHEAD: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
-    by_id: FxHashMap<SessionId, Slot>,
+    /// Boxed, so that the map is small enough to stay in the cache and a slot can be fetched ahead of need.
+    by_id: FxHashMap<SessionId, Box<Slot>>,
     by_opening: BTreeMap<(Identity, u64), SessionId>,
     by_process: BTreeMap<(NodeId, BootId), BTreeSet<SessionId>>,
     by_departure: BTreeSet<(Timestamp, SessionId)>,
@@ -143,17 +144,18 @@ impl Sessions {
         let trails = Trails::default();
         self.by_id.insert(
             id,
-            Slot {
+            Box::new(Slot {
                 session,
                 hash,
                 trails,
-            },
+            }),
         );
     }
 
     /// Takes a session out: for good, or to change anything but its receipts and put it back.
     pub(crate) fn take(&mut self, id: SessionId) -> Session {
-        let Slot { session, hash, .. } = self.by_id.remove(&id).expect("the session was looked up");
+        let Slot { session, hash, .. } =
+            *self.by_id.remove(&id).expect("the session was looked up");
         self.hash = self.hash.wrapping_sub(hash);
         self.holdings.remove(&session);
 
@@ -173,19 +175,19 @@ impl Sessions {
         // With nothing between the lookups, the processor waits for several at once.
         let slot = |call: &'a Call| Some((self.by_id.get(&call.session)?, call));
         let slots: ArrayVec<_, LOOK_AHEAD> = calls.filter_map(slot).collect();
+        slots.iter().for_each(|(slot, _)| prefetch::<Slot>(slot));
         for (slot, call) in slots {
             prefetch(&*slot.session);
-            slot.trail(call).inspect(|trail| trail.prefetch());
+            slot.trail(call).inspect(|&trail| prefetch(trail));
         }
     }
 
-    /// Starts to fetch what running the call is likely to read.
+    /// Starts to fetch the receipt that the call is likely to drop, and returns its trail.
     #[inline]
-    pub(crate) fn warm(&self, call: &Call) {
-        if let Some(slot) = self.by_id.get(&call.session) {
-            slot.session.receipts.warm();
-            slot.trail(call).inspect(|trail| trail.follow());
-        }
+    pub(crate) fn warm(&self, call: &Call) -> Option<&Trail> {
+        let slot = self.by_id.get(&call.session)?;
+        slot.session.receipts.warm();
+        slot.trail(call)
     }
 
     /// Lets `work` change the receipts of a session, if it exists and is open.

@@ -2,11 +2,14 @@
 
 use wide::u8x16;
 
-use super::{BYTES_PER_ENTRY, Leaf};
-use crate::limits::LEAF_ENTRIES;
-use crate::trail::prefetch_lines;
+use super::{BYTES_PER_ENTRY, FIXED_BYTES, Leaf};
+use crate::limits::{CACHE_LINE_BYTES, LEAF_ENTRIES};
+use crate::prefetch::{prefetch, prefetch_lines};
 use crate::tree::layout::{Layout, Probe};
-use crate::{Trail, prefetch};
+
+/// The cache lines of a full leaf's header, tags and slots.
+const FRONT_LINES: usize =
+    (FIXED_BYTES + BYTES_PER_ENTRY * LEAF_ENTRIES).div_ceil(CACHE_LINE_BYTES);
 
 impl Leaf {
     /// The entry with this key, and its place.
@@ -55,7 +58,7 @@ impl Leaf {
             return high;
         }
         // Otherwise each step of the search would wait for memory in turn.
-        prefetch(&*self.0);
+        self.prefetch_all();
         high -= 1;
         while low < high {
             let middle = (low + high) / 2;
@@ -70,30 +73,27 @@ impl Leaf {
     /// Starts to fetch the header, the tags and the slots.
     #[inline]
     pub(in crate::tree) fn prefetch(&self) {
-        let front = &self.0.slice[..self.0.slice.len().min(BYTES_PER_ENTRY * LEAF_ENTRIES)];
-        prefetch(&self.0.header);
-        prefetch(front);
+        prefetch_lines(&raw const self.0.header, FRONT_LINES);
     }
 
-    /// Starts to fetch the entry that probably has this key.
+    /// Starts to fetch the entries that may have the key with this tag.
     #[inline]
-    pub(in crate::tree) fn prefetch_entry(&self, probe: Probe<'_>) {
-        let places = self.tagged(probe.tag());
-        if places != 0 {
-            prefetch(self.entry(places.trailing_zeros() as usize));
-        }
+    pub(in crate::tree) fn prefetch_entry(&self, tag: u8) {
+        self.entries_tagged(tag).for_each(prefetch);
     }
 
-    /// Notes what finding one of its entries read.
-    #[inline]
-    pub(in crate::tree) fn note(&self, entry: &[u8], trail: &Trail) {
-        let front_bytes = size_of_val(&self.0.header) + BYTES_PER_ENTRY * self.len();
-        trail.note_from(&self.0.header, front_bytes);
-        trail.note(entry);
+    /// Starts to fetch all of it, for a search that may look anywhere.
+    pub(in crate::tree) fn prefetch_all(&self) {
+        prefetch(&*self.0);
     }
 
-    /// Notes the whole leaf, for a search that may look anywhere in it.
-    pub(in crate::tree) fn note_all(&self, trail: &Trail) {
-        trail.note(&*self.0);
+    #[inline(always)]
+    pub(in crate::tree) fn entries_tagged(&self, tag: u8) -> impl Iterator<Item = &[u8]> {
+        let mut places = self.tagged(tag);
+        std::iter::from_fn(move || {
+            let place = (places != 0).then(|| places.trailing_zeros() as usize)?;
+            places &= places - 1;
+            Some(self.entry(place))
+        })
     }
 }
