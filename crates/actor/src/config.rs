@@ -99,9 +99,9 @@ pub struct Tuning {
     pub heartbeat_interval: Duration,
     /// How long a client may take to read a write and say so, before it is sent merged updates.
     pub read_timeout: Duration,
-    /// How long after its commit a change waits, for each write to a client that waits in its gateway...
+    /// How long after its commit a change waits, for each write to a client that waits on its node.
     pub write_gap: Duration,
-    /// ...or for each that waits in any of the node's gateways, if that comes to more.
+    /// The same while the node is batching. `write_gap` then counts only the writes of one gateway.
     pub node_write_gap: Duration,
     /// The longest that it waits.
     pub write_delay: Duration,

@@ -18,6 +18,7 @@ mod limits;
 mod outbox;
 mod pacing;
 mod planning;
+mod prefetch;
 mod progress;
 mod queries;
 mod retraction;
@@ -163,6 +164,7 @@ impl Actor for Gateway {
         }
         for _ in 0..UNHURRIED_WRITES_PER_POLL {
             if let Some(slot) = self.schedule.take_due(self.now) {
+                self.prefetch_later_writes();
                 self.write(slot);
             }
         }
@@ -249,7 +251,10 @@ impl Gateway {
                 self.on_invited(world, to, invitation, &left)
             }
             ToGateway::Upgrade(standing) => self.with_api(|api| api.on_upgrade(world, standing)),
-            ToGateway::Advanced(advance) => self.on_advance(world, &advance),
+            ToGateway::Advanced(advance) => {
+                self.prefetch_recipients(&advance.notices);
+                self.on_advance(world, &advance);
+            }
             ToGateway::Done(ticket, Done::Watching(result)) => {
                 self.on_watching(world, ticket, result);
             }

@@ -79,6 +79,12 @@ impl Outbox {
         reprise_store::prefetch(self);
     }
 
+    /// Starts to fetch what the next frame will be made from.
+    #[inline]
+    pub(super) fn prefetch_contents(&self) {
+        reprise_store::prefetch(&self.delta[..]);
+    }
+
     /// Each query gets its own copy of a change, so a view can multiply it a thousand times.
     #[inline]
     pub(super) fn has_room_for_changes(&self) -> bool {

@@ -4,8 +4,8 @@
 //! law about one write is then made in each gap, or fewer. So with few watchers nobody waits, and with
 //! more of them each write carries more changes, while the work stays the same until the bound.
 //!
-//! There is a gap for the gateway's own writes, which keeps its thread free for replies, and a shorter
-//! one for the whole node's, which spares the machine. The longer of the two waits applies.
+//! The writes of all a node's gateways count, which spares the machine. A node that is batching has many small
+//! worlds, whose watchers get too few changes to gain much by waiting, so there the other gateways' count for less.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -79,9 +79,11 @@ impl Schedule {
     fn delay(&self) -> Duration {
         let here = self.later.len() as u32 + 1;
         let on_node = here + self.waiting_elsewhere as u32;
+        if !self.is_batching {
+            return (self.gap * on_node).min(self.longest_delay);
+        }
         let delay = (self.gap * here).max(self.node_gap * on_node);
-        let least = self.batching_delay * u32::from(self.is_batching);
-        delay.max(least).min(self.longest_delay)
+        delay.max(self.batching_delay).min(self.longest_delay)
     }
 
     /// The next slot that has a reply.
@@ -93,6 +95,11 @@ impl Schedule {
     pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
         let mut due = || self.later.pop_front_if(|(due, _)| *due <= now);
         (self.lonely.pop_front()).or_else(|| Some(due()?.1))
+    }
+
+    /// The slot that has so many before it, of those that wait for their turn.
+    pub(super) fn waiting_at(&self, place: usize) -> Option<usize> {
+        self.later.get(place).map(|&(_, slot)| slot)
     }
 
     /// A little after the next write is due. A busy gateway is woken before then by something else,
@@ -170,8 +177,11 @@ mod tests {
             schedule.compare_loads(GatewayId(1), &node);
             schedule.delay()
         };
-        assert_eq!(delay_beside(999), tuning.node_write_gap * 1000);
+        assert_eq!(delay_beside(999), tuning.write_gap * 1000);
         assert_eq!(delay_beside(100_000), tuning.write_delay);
         assert_eq!(delay_beside(0), tuning.write_gap);
+
+        node.set_batching(true);
+        assert_eq!(delay_beside(1999), tuning.node_write_gap * 2000);
     }
 }

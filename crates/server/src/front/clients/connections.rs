@@ -141,6 +141,12 @@ impl Connections {
         }
     }
 
+    /// Lookups that follow each other wait for memory together, as those between system calls cannot.
+    pub(super) fn prefetch(&self, id: ConnectionId) {
+        let is_idle = |it: &Connection| it.stage == Stage::Open && !it.is_backlogged();
+        std::hint::black_box(self.open.get(&id).map(is_idle));
+    }
+
     /// A ping that follows the message shares its write, which costs far more than the bytes in it.
     pub(super) fn send(&mut self, id: ConnectionId, message: &[u8], adds_ping: bool) {
         let frames = [(websocket::BINARY, message), (websocket::PING, &[])];

@@ -188,6 +188,11 @@ impl GatewayPart {
                 _ = responder.send(answer);
             }
         };
+        for effect in &self.effects {
+            if let Effect::SendClient(connection, _) = effect {
+                self.connections.prefetch(*connection);
+            }
+        }
         let mut effects = self.effects.drain(..).peekable();
         while let Some(effect) = effects.next() {
             match effect {
