@@ -231,19 +231,25 @@ pub(crate) const BUSY_TRANSACTIONS_PER_S: f64 = 50_000.0;
 pub(crate) const BUSY_THREAD_SHARE: f64 = 0.6;
 /// ...and this much of either is enough to keep it.
 pub(crate) const STILL_BUSY: f64 = 0.8;
-/// Its view actors and the replicator then want one if they run for this share of the time.
-pub(crate) const BUSY_STAGE_SHARE: f64 = 0.3;
+/// Its view actors, the replicator and the gateways then want one if they run for this share of the time.
+pub(crate) const BUSY_STAGE_SHARE: f64 = 0.1;
+/// The processor's pause instructions between two polls, which come to some microseconds.
+pub(crate) const PAUSES_PER_POLL: u32 = 400;
 /// A stage that has not repeated its need for this long no longer has one.
 pub(crate) const NEED_LIFETIME: Duration = Duration::from_millis(1500);
 /// How idle the cores that the other threads share must be left for a stage to take one, and to keep it.
 pub(crate) const IDLE_SHARE_TO_TAKE: f64 = 0.15;
 pub(crate) const IDLE_SHARE_TO_KEEP: f64 = 0.06;
-/// They always keep this many, and at least half of the node's.
+/// They keep this many, and at least half of the node's, for as long as the gateways are among them...
 pub(crate) const LEAST_SHARED_CORES: usize = 3;
+/// ...and after that one in this many.
+pub(crate) const SHARED_CORES_DIVISOR: usize = 8;
 /// A stage with a core never gives up its thread, so the pools must keep some for the other worlds.
 pub(crate) const MAX_PINNED_THREADS: usize = EXECUTOR_THREADS.1 / 2;
-/// A world gives its core back if it has had it for less than this share of the time.
-pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
+/// A stage gives its core back if it has waited for it for this share of the time...
+pub(crate) const MAX_CORE_WAIT_SHARE: f64 = 0.3;
+/// ...and does not ask for another for this long.
+pub(crate) const CROWDED_OUT_PAUSE: Duration = Duration::from_secs(2);
 /// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// One address or token reads on at most one in this many of them.

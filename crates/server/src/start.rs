@@ -16,7 +16,7 @@ use crate::front::http::Front;
 use crate::front::metrics::Gauges;
 use crate::limits;
 use crate::peers::{Credentials, Network, ReplicatorPart};
-use crate::runtime::cores::Cores;
+use crate::runtime::cores::{Cores, follow_replicator};
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
 use crate::runtime::pool::Pool;
@@ -134,7 +134,7 @@ fn start_threads(
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
-    let cores = Cores::from_environment();
+    let cores = Cores::default();
     let job_width = threads(limits::JOB_THREADS);
     let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {
@@ -166,6 +166,7 @@ fn start_threads(
     let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
     let scrubber = disk::Scrubber::start(&supervisor)?;
     supervisor.spawn("log", move || {
+        follow_replicator();
         disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 

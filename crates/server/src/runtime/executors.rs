@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 
 use crate::limits::EXECUTOR_SLICE;
 use crate::runtime::clock;
-use crate::runtime::cores::{Claim, Cores};
+use crate::runtime::cores::{Claim, Cores, Stage};
 use crate::runtime::load::{Load, TurnTimer};
 use crate::runtime::pool::{Pool, spin};
 use crate::runtime::router::{Addresses, Router};
@@ -86,7 +86,7 @@ impl Executors {
             router: Router::of_world(world, load.clone(), addresses.clone()),
             events: VecDeque::new(),
             effects: Vec::new(),
-            claim: self.cores.claim_for_executor(),
+            claim: self.cores.claim(Stage::Executor),
         }));
         let inbox = Mutex::new(Inbox {
             events: VecDeque::new(),
@@ -120,8 +120,8 @@ impl Executors {
         self.pool.waiting()
     }
 
-    pub(crate) fn pinned_cores(&self) -> usize {
-        self.cores.taken()
+    pub(crate) fn cores(&self) -> &Cores {
+        &self.cores
     }
 
     pub(crate) fn post(

@@ -32,6 +32,9 @@ pub(crate) trait Inbox: Send + Sync {
 
     fn has_mail(&self) -> bool;
 
+    /// Whether it has no mail, no turn and no summons.
+    fn is_empty(&self) -> bool;
+
     fn take_turns(&self) -> Vec<Turn>;
 
     /// While a shard has no room for turns, they go straight to their pools.
@@ -41,6 +44,12 @@ pub(crate) trait Inbox: Send + Sync {
     fn summon(&self);
 
     fn take_summons(&self) -> bool;
+}
+
+impl<T> State<T> {
+    fn is_empty(&self) -> bool {
+        self.mail.is_empty() && self.turns.is_empty() && !self.is_summoned
+    }
 }
 
 impl<T> Mailbox<T> {
@@ -98,7 +107,7 @@ impl<T> Mailbox<T> {
 impl<T: Send> Inbox for Mailbox<T> {
     fn prepare_to_sleep(&self) -> bool {
         let mut state = self.state.lock();
-        state.is_asleep = state.mail.is_empty() && state.turns.is_empty() && !state.is_summoned;
+        state.is_asleep = state.is_empty();
         state.is_asleep
     }
 
@@ -108,6 +117,10 @@ impl<T: Send> Inbox for Mailbox<T> {
 
     fn has_mail(&self) -> bool {
         self.waiting() > 0
+    }
+
+    fn is_empty(&self) -> bool {
+        self.state.lock().is_empty()
     }
 
     fn take_turns(&self) -> Vec<Turn> {

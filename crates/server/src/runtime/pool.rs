@@ -16,7 +16,7 @@ use std::thread::{self, Thread, ThreadId};
 use parking_lot::Mutex;
 use reprise_types::Moment;
 
-use crate::limits::{IDLE_THREAD_LIFETIME, OVERRUN, OVERRUNS_BEFORE_DEMOTION};
+use crate::limits::{IDLE_THREAD_LIFETIME, OVERRUN, OVERRUNS_BEFORE_DEMOTION, PAUSES_PER_POLL};
 use crate::runtime::{clock, cores};
 
 /// Returns whether it wants another turn, after the tasks that are waiting.
@@ -216,8 +216,13 @@ impl Pool {
 pub(crate) fn spin(flag: &AtomicBool, until: Moment) {
     while !flag.load(Relaxed) && clock::steady() < until {
         Pool::note_turn();
-        std::hint::spin_loop();
+        pause();
     }
+}
+
+/// Waits for a moment between two polls, in a way that leaves the physical core to its other hardware thread.
+pub(crate) fn pause() {
+    (0..PAUSES_PER_POLL).for_each(|_| std::hint::spin_loop());
 }
 
 impl State {

@@ -11,6 +11,7 @@ use reprise_types::Moment;
 use crate::limits;
 use crate::runtime::clock;
 use crate::runtime::mailbox::{Inbox, Mailbox};
+use crate::runtime::pool::pause;
 
 /// The token of the mailbox and the alarm, which only need to end the wait.
 const WAKE: Token = Token(usize::MAX);
@@ -42,10 +43,14 @@ pub(crate) struct Handle {
 impl Handle {
     /// Polls until the reactor has news or mail, or the deadline has come. No one has to wake the thread meanwhile.
     pub(crate) fn spin(&self, deadline: Option<Moment>) -> io::Result<()> {
-        while !self.inbox.has_mail()
+        while self.inbox.is_empty()
             && deadline.is_some_and(|it| clock::steady() < it)
             && wait_for_any(&[self], Some(Moment(0)))?.is_empty()
-        {}
+        {
+            // The log's thread may be waiting for this core.
+            std::thread::yield_now();
+            pause();
+        }
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::limits::EXECUTOR_SLICE;
 use crate::runtime::clock;
-use crate::runtime::cores::{Claim, Cores};
+use crate::runtime::cores::{Claim, Cores, Stage};
 use crate::runtime::load::{Load, TurnTimer};
 use crate::runtime::pool::{Pool, spin};
 use crate::runtime::router::{Addresses, Router};
@@ -119,7 +119,7 @@ impl Views {
                 router: Router::of_world(world, load.clone(), addresses.clone()),
                 events: VecDeque::new(),
                 effects: Vec::new(),
-                claim: self.cores.claim_for_stage(),
+                claim: self.cores.claim(Stage::ViewActor),
             }));
             let events = VecDeque::new();
             Mutex::new(Inbox { events, idle })

@@ -59,6 +59,10 @@ const CORES: Family = Family(
     "reprise_pinned_cores",
     "The cores that busy worlds have to themselves.",
 );
+const POLLING: Family = Family(
+    "reprise_polling_seconds_total",
+    "The processor time that threads on those cores have spent waiting for work.",
+);
 const PEER: Family = Family("reprise_peer_up", "Whether another node is within reach.");
 const EVENTS: Family = Family(
     "reprise_events_total",
@@ -172,7 +176,10 @@ impl Gauges {
         ] {
             page.add(QUEUE, &[("queue", queue)], length);
         }
-        page.add(CORES, &[], threads.executors.pinned_cores());
+        page.add(CORES, &[], threads.executors.cores().taken());
+        for (thread, micros) in threads.executors.cores().polled_us() {
+            page.add_micros(POLLING, &[("thread", thread)], micros);
+        }
         page.to_string()
     }
 

@@ -10,27 +10,34 @@ use parking_lot::Mutex;
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
-use crate::limits::{CORE_REVIEW, LEAST_CORE_SHARE};
+use crate::limits::{CORE_REVIEW, MAX_CORE_WAIT_SHARE};
 use crate::runtime::stopwatch::thread_time;
 
 /// Whoever changes a thread's cores holds this lock meanwhile.
 static LAYOUT: Mutex<Layout> = Mutex::new(Layout {
     pinned: Vec::new(),
     reserved: Vec::new(),
+    followers: Vec::new(),
+    replicator_core: None,
 });
 
 struct Layout {
     pinned: Vec<Pid>,
     /// The cores that every other thread is kept off.
     reserved: Vec<usize>,
+    /// The threads that share the replicator's core while it has one.
+    followers: Vec<Pid>,
+    replicator_core: Option<usize>,
 }
 
 /// Keeps the present thread on one core, until it is dropped.
 pub(super) struct Pinned {
     thread: Pid,
     core: usize,
-    /// The time, and the thread's own, when its share was last taken.
+    /// When it was last asked whether it is crowded out, and its [`run_queue_time`] then.
     measured: (Instant, Duration),
+    /// The thread's own clock, when its time was last taken.
+    had_run: Duration,
 }
 
 /// Keeps every node of the machine from taking a core, until it is dropped.
@@ -50,13 +57,18 @@ pub(crate) fn leave_reserved_cores() {
     confine(gettid(), &layout.shared_cores());
 }
 
+/// From now on the present thread runs on the replicator's core, whenever that has one.
+pub(crate) fn follow_replicator() {
+    LAYOUT.lock().followers.push(gettid());
+}
+
 /// Keeps every thread that is not pinned off these cores, and lets it back onto all others.
-pub(super) fn keep_threads_off(reserved: &[usize]) {
+pub(super) fn keep_threads_off(reserved: &[usize], replicator_core: Option<usize>) {
     let mut layout = LAYOUT.lock();
-    if layout.reserved == reserved {
+    if layout.reserved == reserved && layout.replicator_core == replicator_core {
         return;
     }
-    layout.reserved = reserved.to_vec();
+    (layout.reserved, layout.replicator_core) = (reserved.to_vec(), replicator_core);
     let (cores, tasks) = (layout.shared_cores(), std::fs::read_dir("/proc/self/task"));
     let names = tasks
         .into_iter()
@@ -64,7 +76,9 @@ pub(super) fn keep_threads_off(reserved: &[usize]) {
         .flatten()
         .map(|it| it.file_name());
     for thread in names.filter_map(|it| Pid::from_raw(it.to_str()?.parse().ok()?)) {
-        if thread != getpid() && !layout.pinned.contains(&thread) {
+        if let Some(core) = replicator_core.filter(|_| layout.followers.contains(&thread)) {
+            confine(thread, &[core]);
+        } else if thread != getpid() && !layout.pinned.contains(&thread) {
             confine(thread, &cores);
         }
     }
@@ -96,7 +110,8 @@ impl Pinned {
             Self {
                 thread,
                 core,
-                measured: (Instant::now(), thread_time()),
+                measured: (Instant::now(), run_queue_time()),
+                had_run: thread_time(),
             }
         })
     }
@@ -105,15 +120,22 @@ impl Pinned {
         self.core
     }
 
-    /// Whether the thread has had its core for too little of the time since this was last asked.
+    /// The processor time that the thread has had on its core since this was last asked.
+    pub(super) fn take_time(&mut self) -> Duration {
+        let had_run = std::mem::replace(&mut self.had_run, thread_time());
+        self.had_run.saturating_sub(had_run)
+    }
+
+    /// Whether the thread has waited for its core for too much of the time since this was last asked.
     pub(super) fn is_crowded_out(&mut self) -> bool {
         // Moving to the core may have been most of a shorter time.
         if self.measured.0.elapsed() < CORE_REVIEW / 2 {
             return false;
         }
-        let (then, had_run) =
-            std::mem::replace(&mut self.measured, (Instant::now(), thread_time()));
-        self.measured.1.saturating_sub(had_run) < (self.measured.0 - then).mul_f64(LEAST_CORE_SHARE)
+        let (then, had_waited) =
+            std::mem::replace(&mut self.measured, (Instant::now(), run_queue_time()));
+        let (now, has_waited) = self.measured;
+        has_waited.saturating_sub(had_waited) > (now - then).mul_f64(MAX_CORE_WAIT_SHARE)
     }
 }
 
@@ -155,6 +177,13 @@ fn name_of(core: usize) -> String {
     format!("reprise-core-{first}")
 }
 
+/// How long the present thread has been ready to run while another had its core. It is zero if the kernel does not say.
+fn run_queue_time() -> Duration {
+    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let nanoseconds = counts.split(' ').nth(1).and_then(|it| it.parse().ok());
+    Duration::from_nanos(nanoseconds.unwrap_or(0))
+}
+
 fn cores_of(thread: Pid) -> Vec<usize> {
     let set = sched_getaffinity(Some(thread)).unwrap_or_default();
     (0..CpuSet::MAX_CPU).filter(|&it| set.is_set(it)).collect()
@@ -190,7 +219,7 @@ mod tests {
         let [core, _, ..] = all[..] else { return };
         let own_cores = || cores_of(gettid());
         let story = move || {
-            keep_threads_off(&[core]);
+            keep_threads_off(&[core], None);
             assert_eq!(own_cores(), all[1..]);
 
             let pinned = Pinned::to(core).unwrap();
@@ -199,10 +228,16 @@ mod tests {
                 own_cores()
             });
             assert_eq!(child.join().unwrap(), all[1..]);
-            keep_threads_off(&[]);
+            keep_threads_off(&[], None);
             assert_eq!(own_cores(), [core]);
 
             drop(pinned);
+            assert_eq!(own_cores(), all);
+
+            follow_replicator();
+            keep_threads_off(&[core], Some(core));
+            assert_eq!(own_cores(), [core]);
+            keep_threads_off(&[], None);
             assert_eq!(own_cores(), all);
         };
         thread::spawn(story).join().unwrap();

@@ -8,16 +8,17 @@ use parking_lot::Mutex;
 
 use super::affinity::{self, Reservation};
 use super::idle::{Idle, IdleTimes};
-use super::{Need, Shared};
+use super::{Need, Shared, Stage};
 use crate::limits::{
     CORE_REVIEW, IDLE_SHARE_TO_KEEP, IDLE_SHARE_TO_TAKE, LEAST_SHARED_CORES, MAX_PINNED_THREADS,
-    NEED_LIFETIME,
+    NEED_LIFETIME, SHARED_CORES_DIVISOR,
 };
 use crate::runtime::clock;
 
 struct Grant {
     need: Weak<Mutex<Need>>,
-    is_executor: bool,
+    stage: Stage,
+    core: usize,
     _reservation: Reservation,
 }
 
@@ -27,8 +28,10 @@ struct Spare {
     cores: Vec<usize>,
     /// How many idle cores they come to.
     idle: f64,
-    /// The fewest that must be left.
+    /// The fewest that must be left while they run the gateways...
     least: usize,
+    /// ...and once those have cores of their own.
+    least_beside_gateways: usize,
 }
 
 pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
@@ -47,7 +50,7 @@ fn keep(shared: &Shared) {
         if listed.is_empty() {
             // The lock keeps the next keeper from starting until this one has tidied up.
             shared.taken.store(0, Relaxed);
-            return affinity::keep_threads_off(&[]);
+            return affinity::keep_threads_off(&[], None);
         }
         let needs = Vec::from_iter(listed.iter().filter_map(if_current));
         drop(listed);
@@ -58,8 +61,9 @@ fn keep(shared: &Shared) {
         }
         shared.taken.store(grants.len(), Relaxed);
         let mut reserved = affinity::allowed();
-        reserved.retain(|&it| shared.reserves && !grants.is_empty() && Reservation::exists(it));
-        affinity::keep_threads_off(&reserved);
+        reserved.retain(|&it| !grants.is_empty() && Reservation::exists(it));
+        let replicator = grants.iter().find(|it| it.stage == Stage::Replicator);
+        affinity::keep_threads_off(&reserved, replicator.map(|it| it.core));
     }
 }
 
@@ -72,35 +76,34 @@ fn if_current(need: &Weak<Mutex<Need>>) -> Option<Arc<Mutex<Need>>> {
 /// Executors get cores first, and give them back last.
 fn review(grants: &mut Vec<Grant>, mut needs: Vec<Arc<Mutex<Need>>>, idle: &Idle) {
     let mut spare = Spare::of(&affinity::allowed(), Reservation::exists, idle);
-    grants.sort_by_key(|it| !it.is_executor);
-    if affinity::is_under_quota() || grants.first().is_some_and(|it| !it.is_executor) {
+    grants.sort_by_key(|it| it.stage);
+    if affinity::is_under_quota() || grants.first().is_some_and(|it| it.stage != Stage::Executor) {
         return grants.clear();
     }
     if spare.is_short() {
         return drop(grants.pop());
     }
 
-    needs.sort_by_key(|it| !it.lock().is_executor);
-    for need in needs {
-        let Need {
-            is_executor,
-            share,
-            core,
-            ..
-        } = *need.lock();
-        if core.is_none()
-            && (is_executor || !grants.is_empty())
-            && let Some((core, _reservation)) = spare.take(share, Reservation::of)
+    needs.retain(|it| it.lock().core.is_none());
+    needs.sort_by_key(|it| it.lock().stage);
+    for (place, need) in needs.iter().enumerate() {
+        let Need { stage, share, .. } = *need.lock();
+        let least = spare.least_left_by(stage, needs.len() - place - 1);
+        if (stage == Stage::Executor || !grants.is_empty())
+            && let Some((core, _reservation)) = spare.take(share, least, Reservation::of)
         {
             // Its sibling hardware threads are reserved with it.
             let siblings = spare.cores.extract_if(.., |it| Reservation::exists(*it));
             spare.idle -= siblings.count() as f64;
             need.lock().core = Some(core);
             grants.push(Grant {
-                need: Arc::downgrade(&need),
-                is_executor,
+                need: Arc::downgrade(need),
+                stage,
+                core,
                 _reservation,
             });
+        } else {
+            return;
         }
     }
 }
@@ -122,6 +125,16 @@ impl Spare {
             cores,
             least: (LEAST_SHARED_CORES.max(allowed.len() / 2))
                 .max(allowed.len().saturating_sub(MAX_PINNED_THREADS)),
+            least_beside_gateways: allowed.len().div_ceil(SHARED_CORES_DIVISOR),
+        }
+    }
+
+    /// The fewest cores that a stage must leave, if so many more are waiting for one.
+    /// A gateway takes one only if the others can too, or they would be left with too few.
+    fn least_left_by(&self, stage: Stage, waiting: usize) -> usize {
+        match stage {
+            Stage::Gateway => self.least_beside_gateways + waiting,
+            _ => self.least,
         }
     }
 
@@ -131,10 +144,15 @@ impl Spare {
     }
 
     /// Reserves the idlest core that it can for a stage, which takes `share` of a core with it from the rest.
-    fn take<T>(&mut self, share: f64, reserve: impl Fn(usize) -> Option<T>) -> Option<(usize, T)> {
+    fn take<T>(
+        &mut self,
+        share: f64,
+        least: usize,
+        reserve: impl Fn(usize) -> Option<T>,
+    ) -> Option<(usize, T)> {
         loop {
             let (left, idle) = (self.cores.len().checked_sub(1)?, self.idle + share - 1.0);
-            if left < self.least || idle < left as f64 * IDLE_SHARE_TO_TAKE {
+            if left < least || idle < left as f64 * IDLE_SHARE_TO_TAKE {
                 return None;
             }
             self.idle = idle;
@@ -154,7 +172,7 @@ mod tests {
     fn granted(idle: &[f64], elsewhere: &[usize]) -> Vec<usize> {
         let allowed = Vec::from_iter(0..idle.len());
         let mut spare = Spare::of(&allowed, |it| elsewhere.contains(&it), &Idle::of_each(idle));
-        Vec::from_iter((0..3).filter_map(|_| Some(spare.take(0.7, Some)?.0)))
+        Vec::from_iter((0..3).filter_map(|_| Some(spare.take(0.7, spare.least, Some)?.0)))
     }
 
     #[test]
@@ -178,6 +196,18 @@ mod tests {
     fn busy_worlds_leave_threads_for_the_others_however_many_cores_there_are() {
         let taken = Vec::from_iter(1..MAX_PINNED_THREADS);
         assert_eq!(granted(&[1.0; 128], &taken).len(), 1);
+    }
+
+    #[test]
+    fn gateways_get_cores_only_if_all_of_them_can_and_one_is_left_for_the_other_threads() {
+        let granted = |cores: usize, gateways: usize| {
+            let (allowed, idle) = (Vec::from_iter(0..cores), Idle::of_each(&vec![0.6; cores]));
+            let mut spare = Spare::of(&allowed, |it| it < 3, &idle);
+            let mut take =
+                |waiting| spare.take(0.5, spare.least_left_by(Stage::Gateway, waiting), Some);
+            (0..gateways).rev().map_while(&mut take).count()
+        };
+        assert_eq!([granted(8, 4), granted(7, 4), granted(7, 3)], [4, 0, 3]);
     }
 
     #[test]

@@ -1,9 +1,8 @@
-//! Gives each serial stage of a busy world a processor core of its own, while the node has cores to spare.
+//! Gives each stage of a busy world a processor core of its own, while the node has cores to spare.
 //!
-//! The stages are the world's executor, its view actors and the replicator. A thread that sleeps wakes with
-//! cold caches, costs its waker a system call, and may then wait behind another thread. So each stage is pinned
-//! to a core and polls there, and the node's other threads are kept off that core.
-//! By default only the executor is pinned, and no thread is kept off: see [`Cores::from_environment`].
+//! A thread that sleeps wakes with cold caches, costs its waker a system call, and may then wait behind another
+//! thread. So each [`Stage`] is pinned to a core and polls there, and the node's other threads are kept off that core.
+//! The log's thread shares the replicator's, so that no flush waits behind a snapshot.
 //!
 //! Polling uses all of a core. So a stage only states its need, in a [`Claim`]. The *keeper*, a thread that
 //! runs while there is any need, grants the cores, and takes them back when the world or the machine changes.
@@ -15,7 +14,7 @@ mod idle;
 #[cfg(target_os = "linux")]
 mod keeper;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,9 +22,10 @@ use parking_lot::Mutex;
 use reprise_types::{Moment, Position};
 
 use self::affinity::Pinned;
-pub(crate) use self::affinity::leave_reserved_cores;
+pub(crate) use self::affinity::{follow_replicator, leave_reserved_cores};
 use crate::limits::{
-    BUSY_STAGE_SHARE, BUSY_THREAD_SHARE, BUSY_TRANSACTIONS_PER_S, CORE_REVIEW, STILL_BUSY,
+    BUSY_STAGE_SHARE, BUSY_THREAD_SHARE, BUSY_TRANSACTIONS_PER_S, CORE_REVIEW, CROWDED_OUT_PAUSE,
+    STILL_BUSY,
 };
 
 /// The cores that one process has taken, and the stages that want one.
@@ -37,13 +37,22 @@ struct Shared {
     /// The keeper runs for as long as this is not empty.
     needs: Mutex<Vec<Weak<Mutex<Need>>>>,
     taken: AtomicUsize,
-    /// Whether every stage gets a core, and other threads are kept off those.
-    reserves: bool,
+    /// By stage, the microseconds for which pinned threads have had nothing to do.
+    polled_us: [AtomicU64; Stage::ALL.len()],
+}
+
+/// What a core can be given to, in the order of who gets one first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    Executor,
+    ViewActor,
+    Replicator,
+    Gateway,
 }
 
 /// What a busy stage and the keeper tell each other. The stage drops it when it is no longer busy.
 struct Need {
-    is_executor: bool,
+    stage: Stage,
     /// The share of the time that the stage ran for, and when it last said so.
     share: f64,
     stated_at: Moment,
@@ -54,11 +63,13 @@ struct Need {
 /// One stage's need of a core, and the core if it has one. While it does, it must stay on its thread.
 pub(crate) struct Claim {
     cores: Cores,
-    is_executor: bool,
+    stage: Stage,
     period: Period,
     position: Position,
     pinned: Option<Pinned>,
     need: Option<Arc<Mutex<Need>>>,
+    /// It has had to share its last core with another program, and asks for none until then.
+    paused_until: Moment,
 }
 
 /// The time since the last review.
@@ -68,40 +79,49 @@ struct Period {
     position: Position,
     /// Polling is no part of this.
     running: Duration,
+    /// The part of that for which it held a core.
+    running_pinned: Duration,
+}
+
+impl Stage {
+    const ALL: [Self; 4] = [
+        Self::Executor,
+        Self::ViewActor,
+        Self::Replicator,
+        Self::Gateway,
+    ];
+
+    fn thread_name(self) -> &'static str {
+        match self {
+            Self::Executor => "executor",
+            Self::ViewActor => "views",
+            Self::Replicator => "replicator",
+            Self::Gateway => "gateway",
+        }
+    }
 }
 
 impl Cores {
-    /// `REPRISE_RESERVE_CORES=1` gives every stage a core. The world's thread then wakes no one, and no stage waits
-    /// for a core. It is off because, with three nodes and their players on one machine, it took three more cores
-    /// and had a far worse tail. Try it where a node has its cores to itself.
-    /// See `journal/decisions/cores-for-three-stages.md`.
-    pub(crate) fn from_environment() -> Self {
-        Self::new(std::env::var("REPRISE_RESERVE_CORES").is_ok_and(|it| it == "1"))
-    }
-
-    fn new(reserves: bool) -> Self {
-        Self(Arc::new(Shared {
-            reserves,
-            ..Shared::default()
-        }))
+    /// For each kind of thread, the microseconds of processor time that it has spent polling.
+    pub(crate) fn polled_us(&self) -> [(&'static str, u64); Stage::ALL.len()] {
+        Stage::ALL.map(|it| {
+            (
+                it.thread_name(),
+                self.0.polled_us[it as usize].load(Relaxed),
+            )
+        })
     }
 
     pub(crate) fn taken(&self) -> usize {
         self.0.taken.load(Relaxed)
     }
 
-    pub(crate) fn claim_for_executor(&self) -> Claim {
-        Claim {
-            is_executor: true,
-            ..self.claim_for_stage()
-        }
-    }
-
-    /// For the replicator or a view actor, which gets a core only while some executor has one.
-    pub(crate) fn claim_for_stage(&self) -> Claim {
+    /// The other stages get cores only while some executor has one.
+    pub(crate) fn claim(&self, stage: Stage) -> Claim {
         Claim {
             cores: self.clone(),
-            is_executor: false,
+            stage,
+            paused_until: Moment(0),
             period: Period::default(),
             position: Position(0),
             pinned: None,
@@ -151,21 +171,31 @@ impl Claim {
 
     /// The stage has run for so long.
     pub(crate) fn on_turn(&mut self, length: Duration, now: Moment) {
+        self.period.running_pinned += length * u32::from(self.pinned.is_some());
         self.period.running += length;
         if now < self.review_at() {
             return;
         }
         let share = (self.period.running).div_duration_f64(now.since(self.period.began_at));
+        if let Some(pinned) = &mut self.pinned {
+            let polled = pinned
+                .take_time()
+                .saturating_sub(self.period.running_pinned);
+            self.cores.0.polled_us[self.stage as usize]
+                .fetch_add(polled.as_micros() as u64, Relaxed);
+        }
         // A pinned thread cannot step aside for whatever else has been put on its core.
-        let is_crowded_out = self.pinned.as_mut().is_some_and(Pinned::is_crowded_out);
-        if !self.is_busy(now) || is_crowded_out {
+        if self.pinned.as_mut().is_some_and(Pinned::is_crowded_out) {
+            self.paused_until = now + CROWDED_OUT_PAUSE;
+        }
+        if !self.is_busy(now) || now < self.paused_until {
             self.need = None;
         } else if let Some(need) = &self.need {
             let mut need = need.lock();
             (need.share, need.stated_at) = (share, now);
         } else {
             self.need = self.cores.add(Need {
-                is_executor: self.is_executor,
+                stage: self.stage,
                 share,
                 stated_at: now,
                 core: None,
@@ -174,7 +204,7 @@ impl Claim {
         self.period = Period {
             began_at: now,
             position: self.position,
-            running: Duration::ZERO,
+            ..Period::default()
         };
     }
 
@@ -182,10 +212,8 @@ impl Claim {
         let seconds = now.since(self.period.began_at).as_secs_f64();
         let needed = seconds * if self.need.is_some() { STILL_BUSY } else { 1.0 };
         let running = self.period.running.as_secs_f64();
-        if !self.is_executor {
-            return self.cores.0.reserves
-                && self.cores.taken() > 0
-                && running >= needed * BUSY_STAGE_SHARE;
+        if self.stage != Stage::Executor {
+            return self.cores.taken() > 0 && running >= needed * BUSY_STAGE_SHARE;
         }
         let transactions = self.position.0.saturating_sub(self.period.position.0) as f64;
         transactions >= needed * BUSY_TRANSACTIONS_PER_S || running >= needed * BUSY_THREAD_SHARE
@@ -199,12 +227,18 @@ mod affinity {
 
     pub(crate) fn leave_reserved_cores() {}
 
+    pub(crate) fn follow_replicator() {}
+
     impl Pinned {
         pub(super) fn to(_: usize) -> Option<Self> {
             None
         }
 
         pub(super) fn core(&self) -> usize {
+            match *self {}
+        }
+
+        pub(super) fn take_time(&mut self) -> std::time::Duration {
             match *self {}
         }
 
@@ -233,12 +267,12 @@ mod tests {
 
     #[test]
     fn a_world_is_busy_with_many_transactions_or_long_ones_and_stays_so_with_a_little_less() {
-        let it = &mut Cores::default().claim_for_executor();
+        let it = &mut Cores::default().claim(Stage::Executor);
         assert!(!is_busy(it, 36_000, 450) && !is_busy(it, 45_000, 100));
         assert!(is_busy(it, 60_000, 100) && is_busy(it, 1000, 700));
 
         it.need = Some(Arc::new(Mutex::new(Need {
-            is_executor: true,
+            stage: Stage::Executor,
             share: 0.7,
             stated_at: Moment(0),
             core: None,
@@ -248,11 +282,11 @@ mod tests {
 
     #[test]
     fn the_replicator_of_a_fleet_wants_no_core_however_full_it_is() {
-        let cores = Cores::new(true);
-        let it = &mut cores.claim_for_stage();
+        let cores = Cores::default();
+        let it = &mut cores.claim(Stage::Replicator);
         assert!(!is_busy(it, 0, 900));
 
         cores.0.taken.store(1, Relaxed);
-        assert!(is_busy(it, 0, 400) && !is_busy(it, 0, 100));
+        assert!(is_busy(it, 0, 400) && !is_busy(it, 0, 50));
     }
 }

@@ -16,7 +16,7 @@ use crate::limits::{
     LEAST_AWAKE_SHARE, PASS_INTERVAL, SHARD_OVERRUN, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS,
 };
 use crate::runtime::clock;
-use crate::runtime::cores::Claim;
+use crate::runtime::cores::{Claim, Stage};
 use crate::runtime::pool::Pool;
 use crate::runtime::reactor::{self, Handle};
 use crate::runtime::stopwatch::thread_time;
@@ -146,8 +146,7 @@ impl Shard {
     fn run(mut self: Box<Self>) -> Result<(), End> {
         let stand = self.shards.watchdog.stand();
         self.had_run = thread_time();
-        let is_lone_replicator = matches!(&self.members[..], [it] if it.number == REPLICATOR);
-        let mut claim = is_lone_replicator.then(|| self.shards.cores.claim_for_stage());
+        let mut claim = None;
         let mut began_at = clock::steady();
         loop {
             Pool::note_turn();
@@ -155,12 +154,21 @@ impl Shard {
             let now = clock::steady();
             self = self.review(now).ok_or(End::HandedOver)?;
 
-            claim.take_if(|_| self.members.len() > 1);
+            claim = (self.stage()).map(|it| claim.unwrap_or_else(|| self.shards.cores.claim(it)));
             (claim.iter_mut()).for_each(|it| it.on_turn(now.since(began_at), now));
             self.wait(claim.as_mut().is_some_and(Claim::hold), now)
                 .map_err(|it| End::Failed(it.into()))?;
             began_at = clock::steady();
             (self.members.iter_mut()).for_each(|it| it.looked_at = began_at);
+        }
+    }
+
+    /// What it may claim a core as. The gateways of a node that batches serve many small worlds, and claim none.
+    fn stage(&self) -> Option<Stage> {
+        match &self.members[..] {
+            [only] if only.number == REPLICATOR => Some(Stage::Replicator),
+            [_] if !self.shards.node.is_batching() => Some(Stage::Gateway),
+            _ => None,
         }
     }
 
