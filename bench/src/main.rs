@@ -140,7 +140,8 @@ struct Options {
     /// Keeps every player on the node that is primary at the start
     #[arg(long, global = true)]
     primary_only: bool,
-    /// Holds each node to this many cores of its own, and the players to the rest
+    /// Holds each node to this many cores of its own, and the players to the rest [default: in
+    /// `capacity`, an equal share if that is 8 or more]
     #[arg(long, global = true, value_name = "N", conflicts_with = "url", value_parser = clap::value_parser!(u32).range(1..))]
     node_cores: Option<u32>,
     /// Deals the nodes out among this many zones

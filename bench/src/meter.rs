@@ -41,7 +41,7 @@ pub(crate) struct Meter {
 struct CopyUsage {
     busy_s: Option<f64>,
     rows: Option<RowCounts>,
-    /// The processor time of the node's threads for each of the [`STAGES`].
+    /// The processor time of the node's threads for each of the [`STAGES`], less their polling.
     stages: [Option<Duration>; STAGES.len()],
 }
 
@@ -140,7 +140,11 @@ impl CopyUsage {
         Self {
             busy_s: busy_s.or_else(|| Some(thread_time(venue, node, "executor")?.as_secs_f64())),
             rows: counts(),
-            stages: STAGES.map(|name| thread_time(venue, node, name)),
+            stages: STAGES.map(|name| {
+                let polling = metric(&page, "reprise_polling_seconds_total", &[("thread", name)]);
+                let polling = Duration::from_secs_f64(polling.unwrap_or(0.0));
+                Some(thread_time(venue, node, name)?.saturating_sub(polling))
+            }),
         }
     }
 }
@@ -198,7 +202,7 @@ impl Costs {
         self.report_stages(actions_per_s, report);
     }
 
-    /// Processor time for an action, with any that a thread spends polling.
+    /// Processor time for an action, without the nodes' polling. The generator's own is counted.
     fn report_stages(&self, actions_per_s: f64, report: &mut Report) {
         let micros = |cores: Option<f64>| cores.map(|it| 1e6 * it / actions_per_s).into();
         let generator = ("generator", &vec![self.generator_cores]);

@@ -13,6 +13,8 @@ use crate::Options;
 use crate::backup::Backup;
 
 pub(crate) const STANDARD_NODES: usize = 3;
+/// With these, each stage of a busy world can have a core of its own.
+const LEAST_NODE_CORES: usize = 8;
 pub(crate) const PLAYERS_PER_THREAD: usize = 625;
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -39,6 +41,9 @@ pub(crate) struct GeneratorSetup {
     pub(crate) processes: Option<u32>,
     pub(crate) elsewhere: Vec<String>,
     pub(crate) check_one_in: u32,
+    /// The cores that the players have to themselves, if they do. Each gets one thread, which never sleeps.
+    pub(crate) cores: Vec<usize>,
+    pub(crate) seconds: Option<u64>,
 }
 
 /// All that a guest needs to know to find a world.
@@ -56,6 +61,8 @@ impl GeneratorSetup {
             processes: options.processes,
             elsewhere: options.generators.clone(),
             check_one_in: options.check_one_in.unwrap_or(1),
+            seconds: options.seconds,
+            cores: Vec::new(),
         }
     }
 }
@@ -121,8 +128,10 @@ impl Venue {
         arguments.extend(node_arguments.iter().map(String::as_str));
         arguments.extend(backup.iter().flat_map(Backup::node_arguments));
         let mut local = LocalCluster::up(binary(options)?, nodes, STANDARD_FLUSH, &arguments)?;
+        let mut generator = GeneratorSetup::of(options);
         if let Some(each) = options.node_cores {
-            divide_cores(&mut local, each as usize)?;
+            generator.cores = divide_cores(&mut local, each as usize)?;
+            generator.cores.retain(|_| options.threads.is_none());
         }
         Ok(Self {
             cluster: Cluster::clone(&local),
@@ -130,7 +139,7 @@ impl Venue {
             local: Some(local),
             backup,
             threads: threads(options),
-            generator: GeneratorSetup::of(options),
+            generator,
             is_typescript: options.is_typescript(),
             only_node: None,
             is_one_of_many: false,
@@ -171,6 +180,8 @@ impl Venue {
                 processes: None,
                 elsewhere: Vec::new(),
                 check_one_in: self.generator.check_one_in,
+                seconds: self.generator.seconds,
+                cores: Vec::new(),
             },
             only_node: None,
             backup: None,
@@ -242,8 +253,14 @@ pub(crate) fn cores() -> usize {
     *CORES
 }
 
-/// Gives each node so many cores, and keeps this process and its children to the others.
-fn divide_cores(local: &mut LocalCluster, each: usize) -> Result<()> {
+/// A node's cores when the nodes and the players have equal shares, unless that is too few to be worth having.
+pub(crate) fn equal_share_of_cores(options: &Options) -> Option<u32> {
+    let each = cores() / (STANDARD_NODES + options.readers + 1);
+    (each >= LEAST_NODE_CORES).then_some(each as u32)
+}
+
+/// Gives each node so many cores, and keeps this process and its children to the others, which it returns.
+fn divide_cores(local: &mut LocalCluster, each: usize) -> Result<Vec<usize>> {
     static ALL: LazyLock<Vec<usize>> = LazyLock::new(|| allowed_cores().unwrap_or_default());
     let (nodes, all) = (local.urls.len(), cores().min(ALL.len()));
     ensure!(
@@ -254,7 +271,8 @@ fn divide_cores(local: &mut LocalCluster, each: usize) -> Result<()> {
     for (node, cores) in theirs.chunks(each).enumerate() {
         local.confine(node, cores)?;
     }
-    keep_to_cores(ours)
+    keep_to_cores(ours)?;
+    Ok(ours.to_vec())
 }
 
 fn threads(options: &Options) -> usize {

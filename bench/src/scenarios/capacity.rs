@@ -10,7 +10,7 @@ use crate::Options;
 use crate::findings::Findings;
 use crate::lanternfall::{Game, Size, USUAL_PACE, WARM_UP};
 use crate::report::{Report, Row};
-use crate::venue::Venue;
+use crate::venue::{Venue, equal_share_of_cores};
 
 /// The most that each figure may be, for a size to hold.
 const LIMITS: [(&str, f64); 6] = [
@@ -74,6 +74,7 @@ pub(crate) fn run(search: &Search, options: &Options, seed: u64) -> Result<Repor
         // The generator's threads are counted from this.
         let sized = Options {
             players: Some(players),
+            node_cores: options.node_cores.or(equal_share_of_cores(options)),
             ..busy_world::lean(options)
         };
         let venue = Venue::open(&sized, "lanternfall")?;

@@ -2,6 +2,7 @@
 
 mod alarm;
 mod door;
+mod frames;
 mod notebook;
 mod socket;
 mod worker;
@@ -41,8 +42,13 @@ pub(crate) trait Bot: Send + 'static {
     fn act(&mut self, core: &mut Core, now: Moment);
 
     /// Sees each frame before its client does, and may spare it some of the work.
-    fn screen(&self, frame: Bytes) -> Bytes {
-        frame
+    fn screen(&self, frame: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(frame)
+    }
+
+    /// Is offered each frame before that. If it does all that the frame calls for, its client never sees it.
+    fn absorb(&mut self, _frame: &[u8], _notes: &mut Self::Notes) -> bool {
+        false
     }
 
     /// Whether its thread should nap while it is busy, in place of being woken for each frame.
@@ -77,17 +83,18 @@ struct Control {
 
 impl<B: Bot> Swarm<B> {
     pub(crate) fn start(venue: &Venue, bots: impl IntoIterator<Item = B>) -> Result<Self> {
-        Self::start_at(&Door::of(venue)?, venue.threads, bots)
+        Self::start_at(&Door::of(venue)?, &vec![None; venue.threads], bots)
     }
 
+    /// Each of the `threads` may have a core of its own.
     pub(crate) fn start_at(
         door: &Door,
-        threads: usize,
+        threads: &[Option<usize>],
         bots: impl IntoIterator<Item = B>,
     ) -> Result<Self> {
-        let mut shares: Vec<Vec<B>> = (0..threads).map(|_| Vec::new()).collect();
+        let mut shares: Vec<Vec<B>> = threads.iter().map(|_| Vec::new()).collect();
         for (number, bot) in bots.into_iter().enumerate() {
-            shares[number % threads].push(bot);
+            shares[number % threads.len()].push(bot);
         }
 
         let mut swarm = Self {
@@ -96,12 +103,12 @@ impl<B: Bot> Swarm<B> {
             threads: Vec::new(),
             bots: PhantomData,
         };
-        for bots in shares {
+        for (bots, &core) in shares.into_iter().zip(threads) {
             let worker = Worker::new(bots, door.clone(), swarm.control.clone())?;
             let notes = Arc::<Mutex<Notebook<B::Notes>>>::default();
             swarm.notes.push(notes.clone());
             let thread = std::thread::Builder::new().name("bots".to_owned());
-            (swarm.threads).push(thread.spawn(move || worker.run(&notes))?);
+            (swarm.threads).push(thread.spawn(move || worker.run(core, &notes))?);
         }
         Ok(swarm)
     }

@@ -12,16 +12,25 @@ use tungstenite::handshake::MidHandshake;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Error, HandshakeError, Message, WebSocket};
 
+use super::frames::{Frames, Received};
 use super::{Door, Secured};
-
-/// Most frames are far smaller, and the library clears this much before each read.
-const READ_BUFFER_BYTES: usize = 2048;
 
 type Handshake = ClientHandshake<Secured<Stream>>;
 
 pub(super) struct Socket {
     link: LinkId,
     state: State,
+    frames: Frames,
+    /// Whether the library holds bytes that the system would not take.
+    has_unsent: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pumped {
+    pub(super) bytes: u64,
+    pub(super) frames: u64,
+    /// Whether the core was told anything but that the node is alive.
+    pub(super) has_news: bool,
 }
 
 enum State {
@@ -39,11 +48,15 @@ impl Socket {
         core: &mut Core,
         now: Moment,
     ) -> Self {
-        let state = State::Broken;
-        let mut socket = Self { link, state };
+        let mut socket = Self {
+            link,
+            state: State::Broken,
+            frames: Frames::default(),
+            has_unsent: false,
+        };
         match door.open(url, |address| Stream::connect(address, registry, token)) {
             Ok((url, stream)) => {
-                let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+                let config = WebSocketConfig::default().read_buffer_size(0);
                 let step = tungstenite::client::client_with_config(url, stream, Some(config));
                 socket.shake_hands(step.map(|(open, _)| open), core, now);
             }
@@ -52,48 +65,82 @@ impl Socket {
         socket
     }
 
-    /// Does all that the socket is ready for, and returns how many bytes it read. Each frame
-    /// passes through `screen`.
+    /// Does all that the socket is ready for, and says what came of that. Each frame
+    /// passes through `screen`, which may keep it from the core.
     pub(super) fn pump(
         &mut self,
         ready: &Event,
         core: &mut Core,
-        mut screen: impl FnMut(Bytes) -> Bytes,
+        buffer: &mut [u8],
+        mut screen: impl FnMut(&[u8]) -> Option<Bytes>,
         now: Moment,
-    ) -> u64 {
+    ) -> Pumped {
+        let mut pumped = Pumped::default();
         match std::mem::replace(&mut self.state, State::Broken) {
             State::Opening(opening) => {
+                pumped.has_news = true;
                 self.shake_hands(opening.handshake().map(|(open, _)| open), core, now);
             }
             other => self.state = other,
         }
         let State::Open(open) = &mut self.state else {
-            return 0;
+            return pumped;
         };
 
         open.get_mut().inner().wake(ready);
-        let end = loop {
-            match open.read() {
-                Ok(Message::Binary(frame)) => core.handle_frame(self.link, screen(frame), now),
-                Ok(_) => {}
-                Err(error) => break error,
+        let is_open = loop {
+            let length = match open.get_mut().read(buffer) {
+                Ok(0) => break false,
+                Ok(length) => length,
+                Err(error) => break error.kind() == ErrorKind::WouldBlock,
+            };
+            let read = self
+                .frames
+                .read(&buffer[..length], |received| match received {
+                    Received::Message(frame) => {
+                        pumped.frames += 1;
+                        if let Some(frame) = screen(frame) {
+                            pumped.has_news = true;
+                            core.handle_frame(self.link, frame, now);
+                        }
+                    }
+                    Received::Ping(payload) => {
+                        let pong = Message::Pong(Bytes::copy_from_slice(payload));
+                        self.has_unsent = open.send(pong).is_err();
+                    }
+                });
+            if read.is_err() {
+                break false;
             }
         };
-        if !would_block(&end) || open.flush().is_err_and(|error| !would_block(&error)) {
+        let flushed = if self.has_unsent {
+            open.flush()
+        } else {
+            Ok(())
+        };
+        self.has_unsent = flushed.is_err();
+        if !is_open || flushed.is_err_and(|error| !would_block(&error)) {
+            pumped.has_news = true;
             core.handle_closed(self.link);
         }
 
-        let bytes = std::mem::take(&mut open.get_mut().inner().bytes_read);
-        if bytes > 0 {
+        pumped.bytes = std::mem::take(&mut open.get_mut().inner().bytes_read);
+        if pumped.bytes > 0 {
             core.handle_progress(self.link, now);
         }
-        bytes
+        pumped
+    }
+
+    pub(super) fn prefetch(&self) {
+        if let State::Open(open) = &self.state {
+            reprise_store::prefetch(open.get_ref());
+        }
     }
 
     /// What does not fit is kept for later. If the socket is broken, reading will find that out.
     pub(super) fn send(&mut self, frame: Vec<u8>) {
         if let State::Open(open) = &mut self.state {
-            drop(open.send(Message::binary(frame)));
+            self.has_unsent = open.send(Message::binary(frame)).is_err();
         }
     }
 

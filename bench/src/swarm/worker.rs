@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use mio::{Events, Poll, Token};
 use reprise_client::{Core, Event, Output};
+use reprise_store::prefetch;
 use reprise_types::Moment;
 
 use super::alarm::Alarm;
@@ -20,21 +21,28 @@ use crate::clock;
 
 /// Sockets read between two looks at the timers, so that a flood of updates delays no action.
 const SOCKETS_PER_TURN: usize = 32;
+const READ_BYTES: usize = 64 << 10;
 /// How soon an idle thread notices that it should stop.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 /// A thread that sleeps in `epoll` is woken by the node's `send`, at the node's cost, as no player on
 /// another machine is. So a busy thread naps for this long instead, which adds to the times measured.
 const NAP: Duration = Duration::from_micros(100);
 
+/// The least time between the polls of a thread that has a core. Each takes a lock that a node's `send` needs.
+const POLL_GAP: Duration = Duration::from_micros(50);
+
 pub(super) struct Worker<B> {
     seats: Vec<Seat<B>>,
     /// When to look at which seat. An entry counts only while it is the seat's `wake_at`.
     timers: BinaryHeap<Reverse<(Moment, usize)>>,
     poll: Poll,
+    polled_at: Moment,
     alarm: Alarm,
     door: Door,
     control: Arc<Control>,
     phase: Phase,
+    /// What each socket is read into in turn.
+    buffer: Vec<u8>,
 }
 
 struct Seat<B> {
@@ -66,13 +74,22 @@ impl<B: Bot> Worker<B> {
             timers: BinaryHeap::new(),
             alarm: Alarm::new(poll.registry())?,
             poll,
+            polled_at: Moment(0),
             door,
             control,
             phase: Phase::Starting,
+            buffer: vec![0; READ_BYTES],
         })
     }
 
-    pub(super) fn run(mut self, notebook: &Mutex<Notebook<B::Notes>>) -> Result<()> {
+    pub(super) fn run(
+        mut self,
+        core: Option<usize>,
+        notebook: &Mutex<Notebook<B::Notes>>,
+    ) -> Result<()> {
+        if let Some(core) = core {
+            reprise_harness::keep_to_cores(&[core])?;
+        }
         let mut events = Events::with_capacity(SOCKETS_PER_TURN);
         loop {
             let mut notebook = notebook.lock().expect("nothing else panics with the notes");
@@ -85,11 +102,27 @@ impl<B: Bot> Worker<B> {
             if self.phase != Phase::Playing && self.seats.iter().all(|it| it.core.is_none()) {
                 return Ok(());
             }
-            match self.wait(&mut events) {
+            let waited = match core {
+                Some(_) => self.spin(&mut events),
+                None => self.wait(&mut events),
+            };
+            match waited {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
             }
         }
+    }
+
+    /// As [`wait`](Self::wait), for a thread that has a core to itself. No node ever has to wake it.
+    fn spin(&mut self, events: &mut Events) -> io::Result<()> {
+        if events.iter().count() < SOCKETS_PER_TURN {
+            let until = self.polled_at + POLL_GAP;
+            while clock::now() < until {
+                (0..64).for_each(|_| std::hint::spin_loop());
+            }
+        }
+        self.polled_at = clock::now();
+        self.poll.poll(events, Some(Duration::ZERO))
     }
 
     /// Replaces the last turn's events with the next turn's.
@@ -122,16 +155,22 @@ impl<B: Bot> Worker<B> {
 
     fn read_sockets(&mut self, events: &Events, notes: &mut B::Notes) {
         let (mut bytes, mut frames) = (0, 0);
+        (events.iter().filter_map(|it| self.seats.get(it.token().0))).for_each(Seat::prefetch);
         for ready in events.iter().filter(|it| it.token() != Alarm::TOKEN) {
             let Token(place) = ready.token();
             let seat = &mut self.seats[place];
             if let (Some(socket), Some(core)) = (&mut seat.socket, &mut seat.core) {
-                let screen = |frame| {
-                    frames += 1;
-                    seat.bot.screen(frame)
+                // Once the client has a frame to read, no later one may overtake it.
+                let (now, mut is_absorbing) = (clock::now(), true);
+                let screen = |frame: &[u8]| {
+                    is_absorbing = is_absorbing && seat.bot.absorb(frame, notes);
+                    (!is_absorbing).then(|| seat.bot.screen(frame))
                 };
-                bytes += socket.pump(ready, core, screen, clock::now());
-                self.serve(place, notes);
+                let pumped = socket.pump(ready, core, &mut self.buffer, screen, now);
+                (bytes, frames) = (bytes + pumped.bytes, frames + pumped.frames);
+                if pumped.has_news {
+                    self.serve(place, notes);
+                }
             }
         }
         (self.control.bytes_received).fetch_add(bytes, Ordering::Relaxed);
@@ -152,6 +191,8 @@ impl<B: Bot> Worker<B> {
 
     /// Lets a bot and its client do all that they can, and sets a timer for what they do next.
     fn serve(&mut self, place: usize, notes: &mut B::Notes) {
+        prefetch(&self.seats[place].core);
+        self.seats[place].prefetch();
         self.carry_out(place, notes);
         while self.seats[place].take_turn(self.phase) {
             self.carry_out(place, notes);
@@ -197,6 +238,12 @@ impl<B: Bot> Worker<B> {
 }
 
 impl<B: Bot> Seat<B> {
+    /// A thread has too many seats for the cache.
+    fn prefetch(&self) {
+        prefetch(&self.bot);
+        self.socket.iter().for_each(Socket::prefetch);
+    }
+
     /// Does whatever is due, and says whether anything was.
     fn take_turn(&mut self, phase: Phase) -> bool {
         if phase != Phase::Playing {

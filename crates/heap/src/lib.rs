@@ -44,6 +44,9 @@ pub fn tend() -> io::Result<()> {
     let after_our_turn = (FAST_RELEASE_INTERVAL * 4).as_millis() as libc::c_long;
     // SAFETY: the option is a number that the allocator reads each time that it frees a page.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, after_our_turn) };
+    // A release that was scheduled before this would take all that is freed until it is due.
+    // SAFETY: it may be called from any thread, at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
     #[cfg(target_os = "linux")]
     ahead::allow_huge_pages(IS_FAST.load(Relaxed));
     let builder = thread::Builder::new().name("heap".to_owned());

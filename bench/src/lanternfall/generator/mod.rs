@@ -15,9 +15,9 @@ use anyhow::{Context, Result};
 use reprise_types::Moment;
 use serde::{Deserialize, Serialize};
 
-use super::Size;
 use super::dials::Burst;
 use super::notes::Notes;
+use super::{Size, WARM_UP};
 use crate::clock::{self, SentMoment};
 use crate::meter::GeneratorUsage;
 use crate::venue::{Directions, Venue};
@@ -32,6 +32,10 @@ const PLAYERS_PER_PROCESS: u32 = 5000;
 pub(crate) const ARRIVAL_GAP: Duration = Duration::from_millis(1);
 /// ...and the least in the whole world.
 const LEAST_ARRIVAL_GAP: Duration = Duration::from_micros(400);
+
+/// About what is written down of each player in a second, and for how long a game that is made ready.
+const NOTE_BYTES_PER_PLAYER_S: u64 = 3000;
+const MOST_NOTED_SECONDS: u64 = 60;
 
 pub(super) struct Generator {
     /// When the first player was due to arrive.
@@ -50,6 +54,8 @@ struct Assignment {
     shares: u32,
     /// Another machine chooses for itself.
     threads: Option<usize>,
+    /// If there are any, it has a thread on each instead.
+    cores: Vec<usize>,
     check_one_in: u32,
     #[serde(with = "SentMoment")]
     opening: Moment,
@@ -86,6 +92,8 @@ enum Request {
     /// Its clock, in microseconds.
     Time,
     ShiftClock(i64),
+    /// As [`touch_memory`].
+    TouchMemory(u64),
     Start(Box<Assignment>),
     Obey(Order),
     /// A [`Progress`].
@@ -102,14 +110,39 @@ impl Generator {
         let setup = &venue.generator;
         let here = match (setup.processes, setup.elsewhere.is_empty()) {
             (Some(processes), _) => processes,
-            (None, true) => size.players.div_ceil(PLAYERS_PER_PROCESS).max(1),
+            (None, true) => processes(size.players, setup.cores.len() as u32),
             (None, false) => 1,
         };
         let children = (1..here).map(|_| Remote::spawn());
         let machines = setup.elsewhere.iter().map(|it| Remote::connect(it));
         let mut others: Vec<_> = children.chain(machines).collect::<Result<_>>()?;
 
+        if !setup.cores.is_empty() {
+            let seconds = setup
+                .seconds
+                .unwrap_or(MOST_NOTED_SECONDS)
+                .min(MOST_NOTED_SECONDS);
+            let each = NOTE_BYTES_PER_PLAYER_S * (seconds + 2 * WARM_UP.as_secs());
+            let bytes = each * u64::from(size.players) / (1 + others.len() as u64);
+            let children = &mut others[..here as usize - 1];
+            (children.iter_mut()).try_for_each(|it| it.send(&Request::TouchMemory(bytes)))?;
+            touch_memory(bytes);
+            children.iter_mut().try_for_each(Remote::receive::<()>)?;
+        }
+
+        let each = setup.cores.len() / here as usize;
+        let cores = |number: u32| {
+            Vec::from_iter(
+                setup
+                    .cores
+                    .iter()
+                    .copied()
+                    .skip(each * number as usize)
+                    .take(each),
+            )
+        };
         let assignment = Assignment {
+            cores: cores(0),
             directions: venue.directions(),
             size,
             number: 0,
@@ -122,6 +155,7 @@ impl Generator {
         for (number, other) in (1..).zip(&mut others) {
             other.ask::<()>(&Request::Start(Box::new(Assignment {
                 number,
+                cores: cores(number),
                 threads: assignment.threads.filter(|_| number < here),
                 ..assignment.clone()
             })))?;
@@ -187,8 +221,35 @@ impl Generator {
     }
 }
 
+/// Each process has as many players as the others, so it needs as many of the cores, if those are given.
+fn processes(players: u32, cores: u32) -> u32 {
+    let fewest = players.div_ceil(PLAYERS_PER_PROCESS).max(1);
+    let even = (fewest..=cores).find(|&it| cores.is_multiple_of(it));
+    even.unwrap_or(fewest)
+}
+
+/// Leaves the heap with this much memory that has been used before. The first use of a page can hold a virtual
+/// core up for milliseconds, and a thread that is pinned there would charge that to the nodes.
+fn touch_memory(bytes: u64) {
+    const BLOCK_BYTES: usize = 8 << 20;
+    let blocks = (0..bytes / BLOCK_BYTES as u64).map(|_| vec![1_u8; BLOCK_BYTES]);
+    std::hint::black_box(Vec::from_iter(blocks));
+}
+
 impl Assignment {
     fn arrival(&self, seat: u32) -> Moment {
         self.opening + LEAST_ARRIVAL_GAP.max(ARRIVAL_GAP / self.shares) * seat
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processes_share_their_cores_evenly() {
+        let on_eight_cores = [500, 10_000, 15_000, 25_000, 45_000].map(|it| processes(it, 8));
+        assert_eq!(on_eight_cores, [1, 2, 4, 8, 9]);
+        assert_eq!(processes(15_000, 0), 3);
     }
 }

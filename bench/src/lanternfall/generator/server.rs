@@ -44,6 +44,10 @@ fn serve_run(mut channel: Channel) -> Result<()> {
                 clock::shift(micros);
                 answer(channel, Ok(()))
             }
+            Request::TouchMemory(bytes) => {
+                super::touch_memory(bytes);
+                answer(channel, Ok(()))
+            }
             Request::Start(assignment) => {
                 let started = Share::start(&assignment);
                 answer(channel, started.map(|it| share = Some(it)))

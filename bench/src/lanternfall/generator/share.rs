@@ -80,7 +80,11 @@ impl Share {
 
         let needed = players.len().div_ceil(PLAYERS_PER_THREAD);
         let threads = (assignment.threads).unwrap_or(needed.clamp(1, venue::cores()));
-        let swarm = Swarm::start_at(&Door::to(&assignment.directions)?, threads, players)?;
+        let threads = match &assignment.cores[..] {
+            [] => vec![None; threads],
+            cores => cores.iter().copied().map(Some).collect(),
+        };
+        let swarm = Swarm::start_at(&Door::to(&assignment.directions)?, &threads, players)?;
         Ok(Self { swarm, commons })
     }
 

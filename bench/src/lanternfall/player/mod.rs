@@ -74,6 +74,8 @@ struct Guest {
     /// `None` for a guest who keeps only their own rows.
     sample_at: Option<Moment>,
     node: Node,
+    /// The latest update that they have read. Their client may not have been told of it.
+    seen: Position,
     /// It has lost its node, and its view has yet to be restored.
     is_adrift: bool,
     /// Whether that is only because another node invited them.
@@ -101,6 +103,7 @@ impl Guest {
             chats_heard: Some(0),
             sample_at: is_checked.then(|| arrival + draw_sample_gap(commons, random)),
             node: Node::default(),
+            seen: Position::default(),
             is_adrift: false,
             was_invited: false,
         }
@@ -128,6 +131,18 @@ impl Guest {
         if let Some(position) = lapse {
             notes.lapses.push((self.visit, position));
             self.leaves_at = now;
+        }
+    }
+
+    fn sight(&mut self, position: Position, notes: &mut Notes, at: Moment) {
+        let visit = self.visit;
+        self.seen = position;
+        if visit.is_timed() {
+            notes.sightings.push(Sighting {
+                visit,
+                position,
+                at,
+            });
         }
     }
 
@@ -231,13 +246,7 @@ impl Player {
                 *heard += 1;
             }
         }
-        if visit.is_timed() {
-            notes.sightings.push(Sighting {
-                visit,
-                position,
-                at,
-            });
-        }
+        guest.sight(position, notes, at);
 
         // While a change of view is out, this update may be the one that makes it.
         let is_due = guest.sample_at.is_some_and(|due| due <= at) && guest.next_centres.is_empty();
@@ -281,9 +290,8 @@ impl Player {
     }
 
     fn closed(&mut self, error: Option<Error>, core: &Core, notes: &mut Notes, now: Moment) {
-        notes
-            .turns
-            .push(self.guest.turn(core.position(), None, now));
+        let position = core.position().max(self.guest.seen);
+        notes.turns.push(self.guest.turn(position, None, now));
         if self.guest.centre.is_some() {
             self.commons.present.fetch_sub(1, Ordering::Relaxed);
         }
@@ -339,12 +347,25 @@ impl Bot for Player {
     }
 
     /// A frame that cannot be read is left for the client to complain of.
-    fn screen(&self, frame: Bytes) -> Bytes {
-        let is_own = |query: QueryId| (query.0 as usize) < OWN_TABLES.len();
-        match self.guest.sample_at {
-            Some(_) => frame,
-            None => skim::skim(&frame, is_own).unwrap_or(frame),
+    fn screen(&self, frame: &[u8]) -> Bytes {
+        let skimmed = (self.guest.sample_at.is_none()).then(|| skim::skim(frame, is_needed).ok());
+        skimmed
+            .flatten()
+            .unwrap_or_else(|| Bytes::copy_from_slice(frame))
+    }
+
+    /// A client that waits for nothing, and would keep nothing of a frame, need not hear of it.
+    fn absorb(&mut self, frame: &[u8], notes: &mut Notes) -> bool {
+        let guest = &mut self.guest;
+        let has_view = guest.centre.is_some() && guest.next_centres.is_empty() && !guest.is_adrift;
+        if guest.sample_at.is_some() || !has_view || !guest.calls.is_empty() {
+            return false;
         }
+        let Some(position) = skim::only_position(frame, is_needed) else {
+            return false;
+        };
+        guest.sight(position, notes, crate::clock::now());
+        true
     }
 
     fn naps(&self) -> bool {
@@ -406,6 +427,11 @@ impl Bot for Player {
     fn is_settled(&self) -> bool {
         self.guest.calls.is_empty()
     }
+}
+
+/// Whether a query is of the player's own rows that their [`Habits`] look at.
+fn is_needed(query: QueryId) -> bool {
+    matches!(OWN_TABLES.get(query.0 as usize), Some(&("item" | "offer")))
 }
 
 /// The gap between two events that come at random.

@@ -1,7 +1,7 @@
 //! Reading a frame without keeping other people's rows, which is most of what a client costs.
 
 use reprise_types::protocol::{ServerMessage, delta};
-use reprise_types::{Bytes, Malformed, QueryId, wire};
+use reprise_types::{Bytes, Malformed, Position, QueryId, wire};
 
 /// Parses every message and every operation, and returns the frame with only some queries' changes.
 pub(super) fn skim(frame: &[u8], keeps: impl Fn(QueryId) -> bool) -> Result<Bytes, Malformed> {
@@ -23,6 +23,17 @@ pub(super) fn skim(frame: &[u8], keeps: impl Fn(QueryId) -> bool) -> Result<Byte
     Ok(out.into())
 }
 
+/// Parses a frame in the same way. If it is one update of which nothing would be kept, returns its position.
+pub(super) fn only_position(mut frame: &[u8], keeps: impl Fn(QueryId) -> bool) -> Option<Position> {
+    match wire::take(&mut frame).ok()? {
+        ServerMessage::Update { position, delta } if frame.is_empty() => skim_delta(&delta, keeps)
+            .ok()?
+            .is_empty()
+            .then_some(position),
+        _ => None,
+    }
+}
+
 fn skim_delta(changes: &[u8], keeps: impl Fn(QueryId) -> bool) -> Result<Bytes, Malformed> {
     let mut kept = Vec::new();
     for section in delta::sections(changes) {
@@ -37,7 +48,6 @@ fn skim_delta(changes: &[u8], keeps: impl Fn(QueryId) -> bool) -> Result<Bytes, 
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::Position;
     use reprise_types::protocol::delta::Operation;
 
     use super::*;
@@ -61,5 +71,19 @@ mod tests {
         let (whole, cut_short) = ([(5, &put[..]), (0, &put)], [(5, &put[..3])]);
         assert_eq!(skimmed(&whole), Ok(frame(&[(0, &put)]).into()));
         assert!(skimmed(&cut_short).is_err());
+    }
+
+    #[test]
+    fn a_frame_is_only_a_position_if_it_is_one_sound_update_of_other_peoples_rows() {
+        let mut put = Vec::new();
+        Operation::Put(b"a row").write(&mut put);
+        let only = |frame: &[u8]| only_position(frame, |query| query == QueryId(0));
+        let without_pong = |sections| only(frame(sections).split_last().unwrap().1);
+
+        let (others, own, cut_short) = ([(5, &put[..])], [(0, &put[..])], [(5, &put[..3])]);
+        assert_eq!(without_pong(&others), Some(Position(7)));
+        assert_eq!(without_pong(&own), None);
+        assert_eq!(without_pong(&cut_short), None);
+        assert_eq!(only(&frame(&others)), None);
     }
 }
