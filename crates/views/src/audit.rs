@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use reprise_query::Feeds;
 use reprise_types::Moment;
 
-use crate::limits::{FEED_AUDIT_SLICE, FEED_AUDIT_WORK_PER_MS, FEED_AUDIT_WORLDS};
+use crate::limits::{FEED_AUDIT_SLICE, FEED_AUDIT_TURN, FEED_AUDIT_WORK_PER_MS, FEED_AUDIT_WORLDS};
 
 /// The checking that all of a node's view actors may do as their worlds change, as of a moment.
 #[derive(Clone, Default)]
@@ -68,7 +68,7 @@ impl FeedAudit {
 
     /// Does a slice of what is owed, and says the same.
     pub(super) fn go_on(&mut self, feeds: &Feeds) -> bool {
-        let mut work = FEED_AUDIT_SLICE;
+        let mut work = FEED_AUDIT_TURN;
         while self.ends_owed > 0 && work > 0 {
             work = self.step(feeds, work);
         }

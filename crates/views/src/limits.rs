@@ -67,6 +67,8 @@ pub(crate) const FEED_AUDIT_SLICE: isize = 10_000;
 pub(crate) const FEED_AUDIT_WORK_PER_MS: isize = 100;
 /// All of a node's view actors together earn this many times that, however many worlds it has.
 pub(crate) const FEED_AUDIT_WORLDS: isize = 2;
+/// What an audit of every feed checks between two looks at the mail. A busy world's replies wait for that.
+pub(crate) const FEED_AUDIT_TURN: isize = 1500;
 
 /// What watchers cost is added up over this long before any is moved to another lane.
 pub(crate) const LOAD_WINDOW: Duration = Duration::from_millis(100);
