@@ -84,7 +84,7 @@ impl Stop {
     pub(crate) fn new(table: TableId, index: IndexId, path: Path, depth: usize, tag: u8) -> Self {
         Self {
             path: path.start(),
-            tree: table.0.wrapping_mul(Self::INDEXES) | u16::from(index.0),
+            tree: table.0.wrapping_mul(Self::INDEXES) | index.0,
             depth: depth as u8,
             tag,
         }

@@ -25,7 +25,7 @@ struct Layout {
     pinned: Vec<Pid>,
     /// The cores that every other thread is kept off.
     reserved: Vec<usize>,
-    /// The threads that share the replicator's core while it has one.
+    /// The threads that share the replicator's core while few others are left.
     followers: Vec<Pid>,
     replicator_core: Option<usize>,
 }
@@ -57,7 +57,7 @@ pub(crate) fn leave_reserved_cores() {
     confine(gettid(), &layout.shared_cores());
 }
 
-/// From now on the present thread runs on the replicator's core, whenever that has one.
+/// From now on the present thread runs on the replicator's core, whenever the keeper says so.
 pub(crate) fn follow_replicator() {
     LAYOUT.lock().followers.push(gettid());
 }

@@ -63,6 +63,8 @@ fn keep(shared: &Shared) {
         let mut reserved = affinity::allowed();
         reserved.retain(|&it| !grants.is_empty() && Reservation::exists(it));
         let replicator = grants.iter().find(|it| it.stage == Stage::Replicator);
+        let are_few_left = affinity::allowed().len() < reserved.len() + LEAST_SHARED_CORES;
+        let replicator = replicator.filter(|_| are_few_left);
         affinity::keep_threads_off(&reserved, replicator.map(|it| it.core));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A thread that sleeps wakes with cold caches, costs its waker a system call, and may then wait behind another
 //! thread. So each [`Stage`] is pinned to a core and polls there, and the node's other threads are kept off that core.
-//! The log's thread shares the replicator's, so that no flush waits behind a snapshot.
+//! If few cores are left, the log's thread shares the replicator's, so that no flush waits behind a snapshot.
 //!
 //! Polling uses all of a core. So a stage only states its need, in a [`Claim`]. The *keeper*, a thread that
 //! runs while there is any need, grants the cores, and takes them back when the world or the machine changes.
