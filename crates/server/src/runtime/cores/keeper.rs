@@ -83,7 +83,9 @@ fn review(grants: &mut Vec<Grant>, mut needs: Vec<Arc<Mutex<Need>>>, idle: &Idle
         return grants.clear();
     }
     if spare.is_short() {
-        return drop(grants.pop());
+        // One gateway alone would get too little of the few cores that it then shared.
+        grants.pop();
+        return grants.retain(|it| it.stage != Stage::Gateway);
     }
 
     needs.retain(|it| it.lock().core.is_none());
