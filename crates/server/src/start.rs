@@ -16,7 +16,7 @@ use crate::front::http::Front;
 use crate::front::metrics::Gauges;
 use crate::limits;
 use crate::peers::{Credentials, Network, ReplicatorPart};
-use crate::runtime::cores::{Cores, follow_replicator};
+use crate::runtime::cores::Cores;
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
 use crate::runtime::pool::Pool;
@@ -166,7 +166,6 @@ fn start_threads(
     let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
     let scrubber = disk::Scrubber::start(&supervisor)?;
     supervisor.spawn("log", move || {
-        follow_replicator();
         disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 

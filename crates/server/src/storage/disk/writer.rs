@@ -25,6 +25,7 @@ pub(crate) fn write_log(
     scrubber: &Scrubber,
     gauges: &LogGauges,
 ) -> Result<()> {
+    crate::runtime::cores::follow_replicator();
     loop {
         let timeout = match log.is_rewriting() {
             true => limits::LOG_REWRITE_PAUSE,
