@@ -240,7 +240,9 @@ pub(crate) const NEED_LIFETIME: Duration = Duration::from_millis(1500);
 /// How idle the cores that the other threads share must be left for a stage to take one, and to keep it.
 pub(crate) const IDLE_SHARE_TO_TAKE: f64 = 0.15;
 pub(crate) const IDLE_SHARE_TO_KEEP: f64 = 0.06;
-/// They keep this many, and at least half of the node's, for as long as the gateways are among them...
+/// However full they are, gateways keep their cores unless a foreground thread wants one for this share of the time.
+pub(crate) const PRESSING_THREAD_SHARE: f64 = 0.5;
+/// The other threads keep this many, and at least half of the node's, for as long as the gateways are among them...
 pub(crate) const LEAST_SHARED_CORES: usize = 3;
 /// ...and after that one in this many.
 pub(crate) const SHARED_CORES_DIVISOR: usize = 8;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
+use super::demand::ThreadTimes;
 use crate::limits::{CORE_REVIEW, MAX_CORE_WAIT_SHARE};
 use crate::runtime::stopwatch::thread_time;
 
@@ -19,6 +20,7 @@ static LAYOUT: Mutex<Layout> = Mutex::new(Layout {
     reserved: Vec::new(),
     followers: Vec::new(),
     replicator_core: None,
+    is_stale: false,
 });
 
 struct Layout {
@@ -28,6 +30,8 @@ struct Layout {
     /// The threads that share the replicator's core while few others are left.
     followers: Vec<Pid>,
     replicator_core: Option<usize>,
+    /// Whether a core has been given up since the other threads were last confined.
+    is_stale: bool,
 }
 
 /// Keeps the present thread on one core, until it is dropped.
@@ -65,23 +69,31 @@ pub(crate) fn follow_replicator() {
 /// Keeps every thread that is not pinned off these cores, and lets it back onto all others.
 pub(super) fn keep_threads_off(reserved: &[usize], replicator_core: Option<usize>) {
     let mut layout = LAYOUT.lock();
-    if layout.reserved == reserved && layout.replicator_core == replicator_core {
+    if !std::mem::take(&mut layout.is_stale)
+        && layout.reserved == reserved
+        && layout.replicator_core == replicator_core
+    {
         return;
     }
     (layout.reserved, layout.replicator_core) = (reserved.to_vec(), replicator_core);
-    let (cores, tasks) = (layout.shared_cores(), std::fs::read_dir("/proc/self/task"));
-    let names = tasks
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(|it| it.file_name());
-    for thread in names.filter_map(|it| Pid::from_raw(it.to_str()?.parse().ok()?)) {
+    let cores = layout.shared_cores();
+    for thread in threads() {
         if let Some(core) = replicator_core.filter(|_| layout.followers.contains(&thread)) {
             confine(thread, &[core]);
         } else if thread != getpid() && !layout.pinned.contains(&thread) {
             confine(thread, &cores);
         }
     }
+}
+
+pub(super) fn unpinned_threads() -> Vec<Pid> {
+    let pinned = LAYOUT.lock().pinned.clone();
+    threads().filter(|it| !pinned.contains(it)).collect()
+}
+
+/// Whether they are the same, or hardware threads of one physical core.
+pub(super) fn are_siblings(core: usize, other: usize) -> bool {
+    name_of(core) == name_of(other)
 }
 
 /// Whether the node may use less processor time than its cores have. Polling would use that up for nothing.
@@ -143,6 +155,9 @@ impl Drop for Pinned {
     fn drop(&mut self) {
         let mut layout = LAYOUT.lock();
         layout.pinned.retain(|&it| it != self.thread);
+        // The thread may stay where it is, since the shared cores may be full.
+        layout.reserved.retain(|&it| it != self.core);
+        layout.is_stale = true;
         confine(self.thread, &layout.shared_cores());
     }
 }
@@ -177,11 +192,13 @@ fn name_of(core: usize) -> String {
     format!("reprise-core-{first}")
 }
 
-/// How long the present thread has been ready to run while another had its core. It is zero if the kernel does not say.
 fn run_queue_time() -> Duration {
-    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    let nanoseconds = counts.split(' ').nth(1).and_then(|it| it.parse().ok());
-    Duration::from_nanos(nanoseconds.unwrap_or(0))
+    ThreadTimes::read("/proc/thread-self".as_ref()).waiting
+}
+
+fn threads() -> impl Iterator<Item = Pid> {
+    let tasks = std::fs::read_dir("/proc/self/task").into_iter().flatten();
+    tasks.filter_map(|it| Pid::from_raw(it.ok()?.file_name().to_str()?.parse().ok()?))
 }
 
 fn cores_of(thread: Pid) -> Vec<usize> {

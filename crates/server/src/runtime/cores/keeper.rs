@@ -7,6 +7,7 @@ use std::{io, mem, thread};
 use parking_lot::Mutex;
 
 use super::affinity::{self, Reservation};
+use super::demand::Demand;
 use super::idle::{Idle, IdleTimes};
 use super::{Need, Shared, Stage};
 use crate::limits::{
@@ -42,6 +43,7 @@ pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
 fn keep(shared: &Shared) {
     affinity::leave_reserved_cores();
     let (mut grants, mut times) = (Vec::new(), IdleTimes::read());
+    let mut demand = Demand::read();
     loop {
         thread::sleep(CORE_REVIEW);
         let earlier = mem::replace(&mut times, IdleTimes::read());
@@ -57,7 +59,9 @@ fn keep(shared: &Shared) {
 
         grants.retain(|it: &Grant| if_current(&it.need).is_some());
         if !needs.is_empty() {
-            review(&mut grants, needs, &times.since(&earlier));
+            let earlier_demand = mem::replace(&mut demand, Demand::read());
+            let is_pressing = demand.is_pressing_since(&earlier_demand);
+            review(&mut grants, needs, &times.since(&earlier), is_pressing);
         }
         shared.taken.store(grants.len(), Relaxed);
         let mut reserved = affinity::allowed();
@@ -76,13 +80,33 @@ fn if_current(need: &Weak<Mutex<Need>>) -> Option<Arc<Mutex<Need>>> {
 }
 
 /// Executors get cores first, and give them back last.
-fn review(grants: &mut Vec<Grant>, mut needs: Vec<Arc<Mutex<Need>>>, idle: &Idle) {
-    let mut spare = Spare::of(&affinity::allowed(), Reservation::exists, idle);
+fn review(
+    grants: &mut Vec<Grant>,
+    mut needs: Vec<Arc<Mutex<Need>>>,
+    idle: &Idle,
+    is_pressing: bool,
+) {
+    let allowed = affinity::allowed();
+    let mut spare = Spare::of(&allowed, Reservation::exists, idle);
     grants.sort_by_key(|it| it.stage);
     if affinity::is_under_quota() || grants.first().is_some_and(|it| it.stage != Stage::Executor) {
         return grants.clear();
     }
-    if spare.is_short() {
+    // Where nodes share their cores, so does much else, and gateways do better if they can move.
+    let is_ours = |core| {
+        grants
+            .iter()
+            .any(|it| affinity::are_siblings(it.core, core))
+    };
+    if !allowed
+        .iter()
+        .all(|&it| spare.cores.contains(&it) || is_ours(it))
+    {
+        grants.retain(|it| it.stage != Stage::Gateway);
+        needs.retain(|it| it.lock().stage != Stage::Gateway);
+    }
+    let has_gateways = grants.last().is_some_and(|it| it.stage == Stage::Gateway);
+    if spare.is_short() && (is_pressing || !has_gateways) {
         // One gateway alone would get too little of the few cores that it then shared.
         grants.pop();
         return grants.retain(|it| it.stage != Stage::Gateway);

@@ -10,6 +10,8 @@
 #[cfg(target_os = "linux")]
 mod affinity;
 #[cfg(target_os = "linux")]
+mod demand;
+#[cfg(target_os = "linux")]
 mod idle;
 #[cfg(target_os = "linux")]
 mod keeper;
