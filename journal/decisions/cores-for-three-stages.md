@@ -22,3 +22,5 @@ It lost, so it is behind `REPRISE_RESERVE_CORES=1`. By default only the executor
 
 The cause is not known, and that run also had shards and twice the gateways, so it does not show what the cores cost by themselves. Unlike the prototype, this could not keep the generator off the nine reserved cores, and a pinned thread cannot step aside.
 The stages' time fell from 9.0 cores to 7.8 during the run, so some did give their cores back. The next trial should give each node and the generator a cpuset.
+
+[That trial](cores-for-every-stage.md) reversed this choice, and the switch is gone.

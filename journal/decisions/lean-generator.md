@@ -28,3 +28,12 @@ With 20,000 players, 8 cores for each node and 4 gateways, replies were slower t
 
 The generator's floor is about 30 µs. The kernel's part alone is over that, at 4.8 reads and one write for each action. With 20,000 players the nodes took 16.5 cores and the players 9.2, of 32 hardware threads.
 Fewer threads that never nap are the next thing to try, since 12% of the samples were in switching and waking.
+
+## The second attempt
+
+With 8 cores for each node, the players have only 8, so the leaner reads went in after all. `capacity` now divides the cores by default, and the generator has one pinned thread on each of its own.
+Those poll every 50 µs, so no node pays for waking one. An unchecked player keeps only the rows that its choices depend on. We did not measure these one by one.
+Its lag at the p99 with 15,000 players fell from 8.0 ms to 0.3 and 0.4. Its processor time now includes polling; by a profile at 17,500 on the faster machine, the work is about 54 µs an action.
+
+A pinned thread cannot dodge a page fault, and the notes need new memory all the time. So each process touches that memory before the game. At first that worked in only two processes of four.
+The likely cause was a release that the allocator had scheduled before its delay was set. With that flushed, a profile of 28 s had no such stall.

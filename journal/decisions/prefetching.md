@@ -77,3 +77,13 @@ We feared that trails would cost something where they cannot help. One binary wi
 Lookups are still a fifth of the time at 20 GB. Timers have no trail, and a reducer that a player seldom calls has a
 stale one. On a lightly loaded virtual machine the thread wakes to cold caches at every flush, and two rough readings
 put an action at 27 and 44 µs, views included; the figures above are for a thread that is kept busy.
+
+## Paths in place of addresses
+
+In a node, lookups were still 16% of the thread, most of it waiting for a leaf's tags or an entry. Every snapshot, audit and new mirror makes the world copy each leaf that it writes, which leaves all addresses stale.
+A trail now holds each lookup's path and tag, which survive that. It is followed in three steps, during the three calls before its own. Sessions' slots are boxed, and a pipeline's calls follow no trail.
+
+We expected a tenth. With one old node beside two new ones, under the same 17,500 players, lookups fell from 709 samples to 530, but following cost what that saved: the thread was 53% busy, against 56 and 53%.
+About one lookup in ten was then fetching another entry with the same tag. That is mended, but was not measured alone. We kept paths since a trail takes 160 bytes where it took 448.
+
+[Fetching a mirror's index entries ahead](mirror-indexes.patch) moved 683 samples to 662 in the same run, and was dropped.
