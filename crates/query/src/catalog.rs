@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::live::audit::{check, seal_of};
-use crate::once::Report;
 use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Condition, Select};
 use crate::{LiveQuery, Query, bad_query};
@@ -31,7 +30,8 @@ pub struct Catalog {
     seal: u64,
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
     /// ones, and when a node is lost its players all ask for their whole views at once.
-    shared: RwLock<BTreeMap<Box<str>, LiveQuery>>,
+    /// Their texts begin alike, so a hash is compared first.
+    shared: RwLock<BTreeMap<u64, (Box<str>, LiveQuery)>>,
 }
 
 /// The types of a query's arguments and of its results.
@@ -191,34 +191,20 @@ impl Catalog {
             .map(|(query, _)| query)
     }
 
-    /// Also gives the types of its parameters. Only what is no ordinary query is tried as a report.
+    /// Also gives the types of its parameters.
     fn plan(
         &self,
         sql: &str,
         arguments: sql::Arguments<'_>,
         viewer: Identity,
     ) -> Result<(Query, Vec<Type>), Error> {
-        let plan = |select: &Select, report: Option<&sql::ReportSyntax>| {
-            let (scope, filter) = self.bind(select, viewer)?;
-            let report = report
-                .map(|it| Report::bind(it, &scope).map(Box::new))
-                .transpose()?;
-            let mut query = Query::plan(select, &scope, filter)?;
-            query.report = report;
+        let (select, scope) = (sql::parse_select(sql, arguments)?, Scope::new(self, viewer));
+        let query = Query::new(&select, scope.clone())?;
 
-            // One that meets no column is a number of rows.
-            let mut met = scope.parameters.take();
-            let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
-            Ok((query, parameters.collect()))
-        };
-        sql::parse_select(sql, arguments)
-            .and_then(|it| plan(&it, None))
-            .or_else(
-                |error| match viewer.is_owner().then(|| sql::parse_report(sql, arguments)) {
-                    Some(Ok(report)) if report.is_extended() => plan(&report.source, Some(&report)),
-                    _ => Err(error),
-                },
-            )
+        // One that meets no column is a number of rows.
+        let mut met = scope.parameters.take();
+        let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
+        Ok((query, parameters.collect()))
     }
 
     /// What such a query takes and gives.
@@ -236,7 +222,8 @@ impl Catalog {
     /// Plans a query to be kept up to date, over the rows that `viewer` may see.
     pub fn live(&self, sql: &str, viewer: Identity) -> Result<LiveQuery, Error> {
         let shared = self.shared.read().unwrap_or_else(PoisonError::into_inner);
-        if let Some(query) = shared.get(sql) {
+        let hash = xxhash_rust::xxh3::xxh3_64(sql.as_bytes());
+        if let Some((_, query)) = shared.get(&hash).filter(|it| *it.0 == *sql) {
             return Ok(query.clone());
         }
         drop(shared);
@@ -249,7 +236,7 @@ impl Catalog {
             if shared.len() >= MAX_SHARED_PLANS {
                 shared.clear();
             }
-            shared.insert(sql.into(), query.clone());
+            shared.insert(hash, (sql.into(), query.clone()));
         }
         Ok(query)
     }

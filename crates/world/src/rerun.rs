@@ -19,12 +19,20 @@ impl World {
     /// inputs meet the same sessions and draw the same random numbers. Returns what became of the
     /// tables, if it had a module.
     pub fn substitute(&mut self, module: &Bytes) -> Result<Option<Arc<Plan>>, LoadError> {
+        self.game.assumes_accounts = true;
         self.game.substitute(module, &self.clock)
     }
 
     /// Readies the world to be restored together with another, whose history had `old_nonce`.
     pub fn rebind(&mut self, old_nonce: u64, new: &reprise_types::outside::Address) {
         self.game.outside_mut().rebind(old_nonce, new);
+    }
+
+    /// Changes a setting outside any log, in a state that is about to be restored.
+    pub fn set_setting(&mut self, name: &str, value: String) -> Result<(), String> {
+        let order = reprise_types::outside::Order::Setting(name.to_owned(), Some(value));
+        *self.game.outside_mut() = self.game.outside.configured(&order)?;
+        Ok(())
     }
 
     /// Brings the world back into step with its log, after another module's timers have taken more

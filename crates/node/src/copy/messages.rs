@@ -45,7 +45,7 @@ impl WorldCopy {
             Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
             Message::NoCopy { has_left: false } => self.group.forget(from),
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
-            Message::ShutOut => {}
+            Message::ShutOut | Message::Relayed { .. } => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.note_forwarded(!inputs.is_empty(), context);
                 self.courier.on_checks(&checks);
@@ -76,6 +76,7 @@ impl WorldCopy {
                 self.system_inputs
                     .on_standing_wait(wait, None, &mut self.intake, context)
             }
+            Message::Replaying => self.service.comeback.on_replaying_peer(context),
             Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
                 let left = Arc::new(AtomicUsize::new(invitation.players));

@@ -242,6 +242,7 @@ impl World {
                     at: self.clock.time,
                 },
                 receipts: Receipts::default(),
+                account: None,
             });
         }
     }
