@@ -37,7 +37,8 @@ In `perf` samples we looked for runs of one rare function, which finds a stall e
 | 15,000 | 0.2; 9 | No cores for gateways | 5.4, 11.9, 15.7 | 46.9 | 7.6 | 81 | 0.40 |
 | 17,500 | 0.2; 9 | Default | 5.5, 11.2, 29.2 | 46.7 | 7.3 | 63 | 0.02 |
 | 15,000 | 1; 30 | Default | 5.6, 17.3, 34.5 | 49.0 | 8.0 | 74 | 0.28 |
-LATER
+
+All of those came before the cure for the gateways losing their cores, which has not been measured.
 
 An earlier set, at 20,000 players and with none of the cures but the first, collapsed or missed in all five runs that ended. A sixth timed out with no output, probably while building its module. Gateways floated in one, slept on their cores in one, and polled in three.
 The world's thread took 7.9 to 8.3 µs and was over 90% busy, the view actor and the gateways were 80 to 90% busy, and the generator lagged by 20 ms.
