@@ -40,7 +40,7 @@ export const enter = reducer({
   run(tx, { name, x, y }) {
     ensure(fits(name, MAX_NAME_BYTES), "bad name");
     const { chunk } = tile(x, y);
-    const id = players.by.identity.get(tx.caller)?.id ?? register(tx.caller, name, STARTING_GOLD);
+    const id = players.by.identity.get(tx.caller)?.id ?? welcome(tx, name, x, y);
 
     ensure(!locations.get(id), "already here");
     locations.insert({ id, chunk, x, y });
@@ -50,6 +50,11 @@ export const enter = reducer({
     return id;
   },
 });
+
+function welcome(tx: Tx, name: string, x: number, y: number): bigint {
+  console.log(`${name} has come to Lanternfall, at ${x}, ${y}`);
+  return register(tx.caller, name, STARTING_GOLD);
+}
 
 /** Makes the rows of a new player, and returns their id. */
 export function register(owner: Identity, name: string, gold: bigint): bigint {
