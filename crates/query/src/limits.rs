@@ -56,6 +56,15 @@ pub(crate) const MAX_LEVELS: u128 = 128;
 pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
+/// An index that gives the order is tried for one row in this many of those that a narrower index has.
+pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
+/// An index that gives only the start of an order is looked for with up to this many of its columns.
+pub(crate) const MAX_PARTIAL_ORDER_KEYS: usize = 2;
+/// A narrower index's entries that are counted at first, and its rows that are sorted at first...
+pub(crate) const FIRST_COUNTED_ENTRIES: usize = 256;
+pub(crate) const FIRST_SORTED_ROWS: usize = 32;
+/// ...and how many times as many are taken whenever those were too few.
+pub(crate) const GROWTH_FACTOR: usize = 4;
 
 /// Comparisons, in all, in one table's live queries that have to be tried on every change.
 pub const MAX_UNINDEXED_COMPARISONS: usize = 128;
@@ -68,6 +77,10 @@ pub(crate) const MAX_COMBINED_ANCHORS: usize = 128;
 /// Combinations of columns that one table's live queries are indexed by. Past this, a new query
 /// is indexed by a single column.
 pub(crate) const MAX_COMBINED_SHAPES: usize = 16;
+/// The boxes in a node of an R-tree of live queries. A search has a bit for each, so it is under 64.
+pub(crate) const BOXES_PER_NODE: usize = 20;
+/// A batch with no more changes to a table than this is read whole, since choosing what to look for takes longer.
+pub(crate) const MAX_UNSEARCHED_CHANGES: usize = 24;
 /// The ways that a visibility rule is taken apart into.
 pub(crate) const MAX_WAYS: usize = 8;
 /// A way is narrow if it is at least as narrow as a range with two ends.
@@ -87,6 +100,9 @@ pub const JOIN_ROWS_PER_CHANGE: usize = 64;
 pub const JOIN_ROWS_PER_OPERATION: usize = 8;
 /// The most that a live join reads for one batch, beyond those rows for each change.
 pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
+/// A join keeps the feeds that it has found for a changed row if they are this many, up to so many in a batch.
+pub(crate) const LEAST_KEPT_CANDIDATES: usize = 3;
+pub(crate) const MAX_KEPT_CANDIDATES: usize = 4 << 20;
 /// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
 /// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
 pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
@@ -94,6 +110,8 @@ pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
 pub const OWN_BATCH_ROWS_WHEN_OVERDRAWN: usize = 256;
 /// ...or such queries have read this many rows for one batch, whatever came of them.
 pub const MAX_DERIVED_BATCH_ROWS: usize = 4 * MAX_JOIN_BATCH_ROWS;
+/// That is this many on a thread that replies wait for.
+pub(crate) const MAX_PROMPT_DERIVED_ROWS: usize = 64_000;
 /// What keeping one total up to date with one change counts as, in comparisons.
 pub(crate) const TOTAL_CHARGE: usize = 4;
 /// This many values that a subquery finds count as a row, even if another query has read them.
@@ -119,18 +137,10 @@ pub(crate) const MAX_KINSHIP_BYTES: usize = 2 << 10;
 /// Updates that one batch may yield, counting one for each feed that gets it. One row's may pass this, so
 /// it is short of the power of two at which their list would double...
 pub const MAX_BATCH_UPDATES: usize = 16_000_000;
-/// ...and that a second may, while changes wait too long to be followed.
-pub const MAX_UPDATES_WHEN_BEHIND: usize = 8 << 20;
-/// While they wait, each change may on average reach this many queries of one player or address...
-pub(crate) const MODEST_REACH: usize = 1024;
-/// ...or this many for each of its connections...
-pub(crate) const MODEST_REACH_PER_CONNECTION: usize = 16;
-/// ...or a second's changes this many between them.
-pub const LEAST_GREEDY_UPDATES: usize = 256 << 10;
-/// A machine that stalls is no one's fault, so a connection may have this many instead...
-pub(crate) const PASSING_REACH_PER_CONNECTION: usize = 256;
-/// ...until changes have also waited in each of this many seconds before. One stall may fall in two.
-pub(crate) const LASTING_LATE_SECONDS: usize = 2;
+/// ...and that one may on a thread that replies wait for.
+pub const MAX_PROMPT_BATCH_UPDATES: usize = 1 << 20;
+/// Feeds that have a thread to themselves may do this many times the idle work, and read as many times the rows.
+pub(crate) const OWN_THREAD_WORK_FACTOR: usize = 64;
 /// Finding an update counts as one more for each this many comparisons.
 pub(crate) const COMPARISONS_PER_UPDATE: usize = 8;
 /// When a budget runs out, the costliest are given up on until that saves one part in this many...
@@ -158,6 +168,11 @@ pub(crate) const MAX_KEPT_OUTBOX_BYTES: usize = 1 << 20;
 /// freed for minutes, so doubling would leave as much again behind.
 pub(crate) const MAX_DOUBLED_DELIVERIES: usize = 2 << 20;
 
+/// A batch's feeds are fetched into the cache beforehand if there are too many to be there already...
+pub(crate) const LEAST_WARMED_FEEDS: usize = 512;
+/// ...unless it has so many changes that they would be pushed out again.
+pub(crate) const MAX_WARMED_CHANGES: usize = 2048;
+
 /// The memory of the least feed, with the rows that a mirror may keep for it.
 pub(crate) const FEED_BYTES: usize = 3 << 10;
 /// That of an anchor with its place in two matchers, of a gate, and of a pattern.
@@ -167,7 +182,7 @@ pub(crate) const PATTERN_PLAN_BYTES: usize = 256;
 /// A view whose feeds take no more than this is modest.
 pub(crate) const MODEST_VIEW_BYTES: usize = 512 << 10;
 
-/// The plans of live queries that a catalog remembers, and the longest text that one may have.
+/// The plans of live queries that a catalog remembers beside those in use, and the longest text that one may have.
 pub(crate) const MAX_SHARED_PLANS: usize = 16 << 10;
 pub(crate) const MAX_SHARED_PLAN_TEXT: usize = 160;
 
@@ -197,6 +212,9 @@ pub(crate) const AUDIT_BYTES_PER_WORK: usize = 32;
 /// About how many nanoseconds it takes to find an update, to make a comparison that leads to none...
 pub(crate) const UPDATE_NS: usize = 30;
 pub(crate) const COMPARISON_NS: usize = 3;
+/// ...to read a row through an index, to bind a derived feed afresh...
+pub(crate) const ROW_NS: usize = 200;
+pub(crate) const REBINDING_NS: usize = 10_000;
 /// ...and to copy a feed's operations to one watcher, which counts for less since several gateways share it...
 pub(crate) const COPY_NS: usize = 5;
 /// ...beside the time for their bytes.

@@ -14,9 +14,10 @@ use super::finder::Finder;
 use super::join::{Join, PartialSteps};
 use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
-use super::sorted::sort_from;
+use super::sorted::{drop_shared, sort_from};
 use super::step::{Event, NetSteps, Step};
 use super::{FeedChanges, FeedId, Feeds};
+use crate::limits::{LEAST_WARMED_FEEDS, MAX_WARMED_CHANGES};
 use crate::plan::RowRef;
 
 impl Feeds {
@@ -41,7 +42,7 @@ impl Feeds {
         let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
         let events = || (steps.iter()).filter_map(|it| Some((it.table, it.as_event()?)));
         (self.open.work_budget).begin_batch(net.len() + events().count());
-        self.open.blame_the_greedy();
+        self.warm(tables, &net);
         self.charge_for_gates(&steps);
 
         let has_derived = !self.derived.is_empty();
@@ -80,6 +81,31 @@ impl Feeds {
         changes
     }
 
+    /// Finding a row's feed misses the cache five times, one after another. So the rows of a batch are first looked up
+    /// in a loop that does nothing else, where they wait for memory together.
+    fn warm(&self, tables: &Tables, net: &NetSteps<'_>) {
+        if self.len() < LEAST_WARMED_FEEDS || net.len() > MAX_WARMED_CHANGES {
+            return;
+        }
+        let mut lookups = Vec::with_capacity(net.len());
+        for (id, steps) in net.by_table() {
+            let (table, finder) = (tables.schema().table(id), &self.tables[&id].plain);
+            let twins = finder.twins.each_ref().map(|it| &it.direct);
+            for row in steps.iter().filter_map(|it| it.after.or(it.before)) {
+                lookups.extend(
+                    twins[0]
+                        .first_exact_hash(RowRef::new(table, row))
+                        .map(|it| (twins, it)),
+                );
+            }
+        }
+        for (twins, hash) in lookups {
+            for feed in twins.iter().filter_map(|it| it.first_under(hash)) {
+                self.open.prefetch(feed);
+            }
+        }
+    }
+
     fn charge_for_gates(&mut self, steps: &[Step<'_>]) {
         let mut counts = BTreeMap::<_, usize>::new();
         (steps.iter()).for_each(|step| *counts.entry(step.table).or_default() += 1);
@@ -100,6 +126,7 @@ impl Feeds {
 
     fn follow_table(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>]) {
         let (mut had, mut have, mut steps) = (Vec::new(), Vec::new(), steps.iter());
+        let is_read_by_derived = self.is_read_by_derived(id);
         while steps.len() > 0 {
             self.silence();
             let (watched, open) = (&self.tables[&id], &mut self.open);
@@ -114,6 +141,10 @@ impl Feeds {
                 if step.touches(table, watched.tested.columns()) {
                     watched.find(table, step.before, open, &mut had);
                     open.work_budget.count_once(&had, &have);
+                    if is_read_by_derived {
+                        // A rank changes only for those who are overtaken, though the row stays in the range of many more.
+                        drop_shared(&mut had, &mut have, |it| open.get(it).is_only_counted());
+                    }
                     self.outbox.send_step(table, step, &had, &have);
                 } else {
                     self.outbox.send_step(table, step, &have, &have);

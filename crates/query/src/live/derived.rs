@@ -8,15 +8,20 @@
 //! Opening a feed reads no table, so it is first bound in the next batch, as of that batch's start.
 
 mod passing;
+mod sliding;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
 use reprise_types::{Error, probe};
+use rustc_hash::FxHashMap;
 
+pub use self::totals::Loader;
+use self::totals::RunningTotals;
 use super::audit::check;
-use super::form::Tallies;
+use super::form::Form;
 use super::kin::{Kinship, Leaders};
 use super::open::{Feed, OpenFeeds};
 use super::replay::Replay;
@@ -27,17 +32,18 @@ use super::{FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
     ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION,
-    MAX_BATCH_UPDATES, MAX_DERIVED_BATCH_ROWS, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
-    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE,
+    MAX_BATCH_UPDATES, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
+    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE, REBINDING_NS,
+    ROW_NS,
 };
-use crate::plan::Dependency;
+use crate::plan::{Dependency, Edge};
 
 pub(super) struct Derived {
     pub(super) bound: BTreeMap<FeedId, Binding>,
     unbound: BTreeSet<FeedId>,
     pub(super) triggers: Triggers,
-    /// The running totals of those that have some, from the first batch that touched their rows.
-    tallies: BTreeMap<FeedId, Tallies>,
+    /// The running totals of those that have some.
+    totals: FxHashMap<FeedId, RunningTotals>,
     /// Those whose operations in this batch are not those of their plain feeds.
     replayed: BTreeSet<FeedId>,
     /// The rows that they may still read in this batch, beyond what each has to itself.
@@ -49,6 +55,10 @@ pub(super) struct Derived {
 pub(super) struct Binding {
     pub(super) plain: FeedId,
     pub(super) kinship: Option<Kinship>,
+    /// Where its first rows end, if that can [slide](sliding).
+    edge: Option<Edge>,
+    /// Whether the feed only counts rows.
+    pub(super) is_count: bool,
     /// Sorted.
     triggers: Vec<TriggerId>,
 }
@@ -65,7 +75,7 @@ impl Derived {
             bound: BTreeMap::new(),
             unbound: BTreeSet::new(),
             triggers: Triggers::new(hasher),
-            tallies: BTreeMap::new(),
+            totals: FxHashMap::default(),
             replayed: BTreeSet::new(),
             shared_rows: 0,
             rows_read: 0,
@@ -131,7 +141,10 @@ impl Feeds {
 
     /// Begins a batch: binds the feeds that are new, and those that it has put out of date.
     pub(super) fn rebind(&mut self, tables: &Tables, steps: &[Step<'_>]) {
-        self.derived.shared_rows = self.ceiling.rows;
+        self.derived.shared_rows = self
+            .ceiling
+            .rows
+            .min(self.open.work_budget.limits.derived_rows);
         self.derived.rows_read = 0;
         let mut stale = self.fire(tables, steps);
         if stale.0.is_empty() && self.derived.unbound.is_empty() {
@@ -171,6 +184,9 @@ impl Feeds {
             let (query, old) = (self.query(id), self.derived.bound[&id].plain);
             self.open.get_mut(old).holders += 1;
             held.push((old, id));
+            if self.slide(id, replay, tables) {
+                continue;
+            }
 
             let new = self.follow_kin(id, &fired, &mut leaders).or_else(|| {
                 let before = self.open.work_budget.idle_work(id);
@@ -225,7 +241,26 @@ impl Feeds {
             let rest = replay.resolve(inner.as_ref().map_or(&query, |it| &it.0), time, budget)?;
             Ok((inner, rest))
         })?;
+        let plain = self.bind(id, plain, dependencies, inner, tables)?;
+        self.set_edge(
+            id,
+            replay
+                .take_edge(time)
+                .filter(|_| sliding::can_slide(&query, tables)),
+        );
+        Some(plain)
+    }
 
+    /// `inner` is the feed's query with only the subqueries of its subqueries resolved.
+    fn bind(
+        &mut self,
+        id: FeedId,
+        plain: LiveQuery,
+        dependencies: Vec<Dependency>,
+        inner: Option<(LiveQuery, Vec<Dependency>)>,
+        tables: &Tables,
+    ) -> Option<FeedId> {
+        let query = self.query(id);
         // The new is taken before the old is let go, since they are mostly the same.
         let Some(plain) = self.hold(plain, id) else {
             self.open.give_up_on(id);
@@ -252,6 +287,7 @@ impl Feeds {
             triggers,
             inner.map(|query| Kinship { query, own, common }),
         );
+        self.open.usage.add_matching(id, REBINDING_NS);
         self.open.charge(id, charge - opening);
         (self.open).charge_updates(id, opening / COMPARISONS_PER_UPDATE);
         Some(plain)
@@ -283,7 +319,9 @@ impl Feeds {
             old.triggers.retain(|it| !triggers.contains(it));
             self.let_go(id, old);
         }
+        let is_count = self.open.get(id).query.form().is_some_and(Form::is_count);
         self.open.get_mut(plain).followers.insert(id);
+        self.open.get_mut(plain).counters += u32::from(is_count);
         self.derived.unbound.remove(&id);
         self.derived.bound.insert(
             id,
@@ -291,14 +329,16 @@ impl Feeds {
                 plain,
                 triggers,
                 kinship,
+                edge: None,
+                is_count,
             },
         );
     }
 
     fn unbind(&mut self, id: FeedId) {
+        self.derived.totals.remove(&id);
         if let Some(binding) = self.derived.bound.remove(&id) {
             self.let_go(id, binding);
-            self.derived.tallies.remove(&id);
             self.derived.unbound.insert(id);
         }
     }
@@ -307,13 +347,17 @@ impl Feeds {
         &mut self,
         id: FeedId,
         Binding {
-            plain, triggers, ..
+            plain,
+            triggers,
+            is_count,
+            ..
         }: Binding,
     ) {
         for trigger in triggers {
             self.derived.triggers.remove(id, trigger);
         }
         check(self.open.get_mut(plain).followers.remove(&id), "binding");
+        self.open.get_mut(plain).counters -= u32::from(is_count);
         self.close(plain);
     }
 
@@ -327,7 +371,7 @@ impl Feeds {
         if !ids.iter().any(|&id| self.open.is_wanted(id)) {
             return None;
         }
-        let has_read_too_much = self.derived.rows_read > MAX_DERIVED_BATCH_ROWS;
+        let has_read_too_much = self.derived.rows_read > self.open.work_budget.limits.derived_rows;
         let own_rows = match has_read_too_much || self.open.work_budget.has_blamed() {
             true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
             false => OWN_BATCH_ROWS,
@@ -344,6 +388,7 @@ impl Feeds {
         let earned = JOIN_ROWS_PER_CHANGE + updates * JOIN_ROWS_PER_OPERATION;
         let share = (rows - budget.rows).saturating_sub(earned) / ids.len();
         for &id in ids {
+            (self.open.usage).add_matching(id, (rows - budget.rows) * ROW_NS / ids.len());
             self.open.charge(id, share);
             self.open.charge_updates(id, updates / ids.len());
             if result.is_err() {

@@ -6,19 +6,21 @@ use reprise_store::Change;
 use reprise_types::{Position, TableId};
 use triomphe::Arc;
 
-use super::LiveQuery;
 use super::past::Past;
 use super::segment::{Segment, Time};
 use super::step::{Event, Step};
+use super::{ChangeLog, LiveQuery};
 use crate::limits::{
     LEAST_SEGMENT_BYTES, MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY,
     SPARE_HISTORY_DIVISOR,
 };
 
 /// What has happened to one world since some position, under one schema.
+#[derive(Clone)]
 pub struct History {
     max_bytes: usize,
     bytes: usize,
+    least_segment_bytes: usize,
     /// The positions that it can resume from, oldest first. The last is the present.
     boundaries: VecDeque<Position>,
     /// Oldest first, and never empty.
@@ -33,6 +35,7 @@ impl History {
         Self {
             max_bytes,
             bytes: 0,
+            least_segment_bytes: LEAST_SEGMENT_BYTES,
             boundaries: VecDeque::new(),
             tables: BTreeMap::new(),
             forgotten: BTreeMap::new(),
@@ -42,6 +45,19 @@ impl History {
     /// Forgets everything, as it must when the schema changes.
     pub fn clear(&mut self) {
         *self = Self::new(self.max_bytes);
+    }
+
+    /// That of consecutive change logs, in as few segments as may be, for another to [append](Self::append).
+    pub fn of_logs(logs: &[std::sync::Arc<ChangeLog>]) -> Self {
+        let mut history = Self {
+            least_segment_bytes: usize::MAX,
+            ..Self::new(usize::MAX)
+        };
+        logs.iter().for_each(|log| history.record_all(log));
+        let segments = history.tables.values_mut().flatten();
+        segments.for_each(|it| Arc::make_mut(it).close());
+        history.count_bytes();
+        history
     }
 
     /// The memory that its changes and their indexes hold.
@@ -86,6 +102,24 @@ impl History {
         self.shrink(self.max_bytes, to);
     }
 
+    /// As if all that another has recorded had been recorded here.
+    pub fn append(&mut self, mut later: Self) {
+        let (Some(&from), Some(&to)) = (later.boundaries.front(), later.boundaries.back()) else {
+            return;
+        };
+        if self.boundaries.pop_back() != Some(from) {
+            self.clear();
+        }
+        self.boundaries.append(&mut later.boundaries);
+        self.boundaries
+            .drain(..self.boundaries.len().saturating_sub(MAX_HISTORY_ENTRIES));
+        for (table, mut segments) in later.tables {
+            self.tables.entry(table).or_default().append(&mut segments);
+        }
+        self.bytes += later.bytes;
+        self.shrink(self.max_bytes, to);
+    }
+
     /// [Shrinks](Self::shrink), and ends each segment that is large beside `bytes`. Only whole ones are
     /// forgotten, so one that went on filling would keep its old changes for as long as it got new ones.
     pub fn age(&mut self, bytes: usize, through: Position) {
@@ -108,10 +142,15 @@ impl History {
         {
             self.forget_segment(table);
         }
+        if self.bytes <= bytes {
+            return;
+        }
+        self.count_bytes();
+        let mut spare = self.in_spare_room(bytes, through);
         while self.bytes > bytes
-            && let Some(table) = self.table_to_forget(bytes, through)
+            && let Some((&table, size @ 1..)) = spare.iter_mut().max_by_key(|it| *it.1)
         {
-            self.forget_segment(table);
+            *size = size.saturating_sub(self.forget_segment(table));
         }
     }
 
@@ -120,14 +159,16 @@ impl History {
         bytes + bytes / (SPARE_HISTORY_DIVISOR - 1)
     }
 
-    fn forget_segment(&mut self, table: TableId) {
+    /// Returns its size.
+    fn forget_segment(&mut self, table: TableId) -> usize {
         let segments = self.tables.get_mut(&table).expect("it was just found");
         let oldest = segments.pop_front().expect("no table is empty");
         if segments.is_empty() {
             self.tables.remove(&table);
         }
         self.forgotten.insert(table, oldest.last_position());
-        self.count_bytes();
+        self.bytes = self.bytes.saturating_sub(oldest.size());
+        oldest.size()
     }
 
     /// What has happened since `from`, in a form that another thread can read while this goes on.
@@ -169,7 +210,7 @@ impl History {
         let most_bytes = (self.max_bytes / SEGMENTS_PER_HISTORY).min(1 << 30);
         // Large allocations are costly to keep, so a small history is made of small segments.
         let segment_bytes = (self.bytes / SEGMENTS_PER_HISTORY)
-            .max(LEAST_SEGMENT_BYTES)
+            .max(self.least_segment_bytes)
             .min(most_bytes);
         let segments = self.tables.entry(step.table).or_default();
         // One that is being read is copied only while it is small.
@@ -189,8 +230,8 @@ impl History {
         self.bytes += segment.size();
     }
 
-    /// The one that has most in the spare room of a history of `bytes`, counting nothing after `through`.
-    fn table_to_forget(&self, bytes: usize, through: Position) -> Option<TableId> {
+    /// What each table has in the spare room of a history of `bytes`, counting nothing after `through`.
+    fn in_spare_room(&self, bytes: usize, through: Position) -> BTreeMap<TableId, usize> {
         let mut segments = Vec::new();
         for (&table, own) in &self.tables {
             segments.extend(own.iter().map(|it| (it.last_position(), table, it.size())));
@@ -205,8 +246,7 @@ impl History {
             left = left.saturating_sub(size);
             *spare.entry(table).or_default() += size;
         }
-        let largest = spare.into_iter().max_by_key(|&(_, size)| size);
-        largest.map(|(table, _)| table)
+        spare
     }
 
     /// The segment whose loss costs the fewest positions, as its last position and its table.

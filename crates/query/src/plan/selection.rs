@@ -3,8 +3,9 @@
 use reprise_store::Tables;
 use reprise_types::{Error, Schema, TableId};
 
-use super::{Access, ColumnSet, Cover, Filter, Halt, RowRef, SortKey, Source, Top};
+use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top};
 use crate::Budget;
+use crate::limits::MAX_PARTIAL_ORDER_KEYS;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Selection {
@@ -39,6 +40,18 @@ impl Selection {
         }
     }
 
+    /// The same without its limit, and ending at `edge` if there is one.
+    pub(crate) fn through(&self, edge: Option<&Edge>, schema: &Schema) -> Self {
+        let fields = &schema.table(self.table).columns;
+        self.with_filter(match (&self.top, edge) {
+            (Some(Top { limit: 0, .. }), _) => Filter::NEVER,
+            (Some(top), Some(edge)) => {
+                Filter::all(vec![self.filter.clone(), top.through(edge, fields)])
+            }
+            _ => self.filter.clone(),
+        })
+    }
+
     /// Whether some of its table's rows may be hidden.
     pub(crate) fn has_rule(&self) -> bool {
         self.filter.rules().next().is_some()
@@ -64,7 +77,11 @@ impl Selection {
 
     pub(crate) fn access(&self, schema: &Schema, side: usize, order: &[SortKey]) -> Access {
         let source = Source::new(schema, self.table, self.guarded, self.cover.clone());
-        Access::plan(&source, side, &self.filter, order)
+        Access::plan(&source, side, &self.filter, order).for_first_rows(
+            &source,
+            &self.filter,
+            order,
+        )
     }
 
     /// The rows that pass the filter.
@@ -77,6 +94,17 @@ impl Selection {
         self.read_up_to(usize::MAX, &access, tables, budget)
     }
 
+    /// How many those are, if that can be told without reading them.
+    pub(crate) fn count(&self, tables: &Tables, budget: &mut Budget) -> Option<Result<u64, Error>> {
+        if self.filter == Filter::ALWAYS {
+            return Some(Ok(tables.len(self.table)));
+        }
+        let count = self
+            .access(tables.schema(), 0, &[])
+            .count(&self.filter, tables, budget)?;
+        Some(count.map(|it| it as u64))
+    }
+
     /// The first `count` of them, in order.
     pub(crate) fn read_first<'a>(
         &self,
@@ -85,13 +113,66 @@ impl Selection {
         tables: &'a Tables,
         budget: &mut Budget,
     ) -> Result<Vec<RowRef<'a>>, Error> {
-        let access = self.access(tables.schema(), 0, &top.order);
-        if access.is_ordered() {
+        let (access, keys) = self.access_in_order(tables.schema(), top);
+        if keys.len() == top.order.len() {
             return self.read_up_to(count, &access, tables, budget);
         }
-        let mut rows = self.read_up_to(usize::MAX, &access, tables, budget)?;
-        top.sort(&mut rows);
-        rows.truncate(count);
+        // Rows that tie in those keys come in any order, so all that tie with the last are read.
+        let mut rows = Vec::new();
+        Halt::settle(access.read(tables, budget, |row, budget| {
+            if rows
+                .get(count - 1)
+                .is_some_and(|&last| SortKey::compare(keys, &[last], &[row]).is_ne())
+            {
+                return Err(Halt::Enough);
+            }
+            rows.extend(self.filter.admits(row, budget)?.then_some(row));
+            Ok(())
+        }))?;
+        top.keep_first(count, &mut rows);
+        Ok(rows)
+    }
+
+    /// The best way to read the first rows, and the leading keys of the order that it gives. An index on
+    /// `(price, level)` gives the order of prices, though not that of the primary key among equal ones.
+    pub(crate) fn access_in_order<'t>(
+        &self,
+        schema: &Schema,
+        top: &'t Top,
+    ) -> (Access, &'t [SortKey]) {
+        let (mut best, mut keys) = (self.access(schema, 0, &top.order), &top.order[..]);
+        for fewer in (1..keys.len().min(MAX_PARTIAL_ORDER_KEYS + 1))
+            .rev()
+            .map(|it| &top.order[..it])
+        {
+            if best.merit.is_unique || best.ordered_narrowness() == Some(best.merit.narrowness) {
+                break;
+            }
+            let access = self.access(schema, 0, fewer);
+            if access.is_direct() && access.ordered_narrowness() > best.ordered_narrowness() {
+                (best, keys) = (access, fewer);
+            }
+        }
+        let keys = if best.is_ordered() { keys } else { &[] };
+        (best, keys)
+    }
+
+    /// The first `count` rows that come after `edge` in an order, or at it too if `is_inclusive`.
+    pub(crate) fn read_after<'a>(
+        &self,
+        count: usize,
+        top: &Top,
+        edge: &Edge,
+        is_inclusive: bool,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        let (fields, mut rows) = (&tables.schema().table(self.table).columns, Vec::new());
+        let mut stretches = top.reversed().stretches_before(edge, is_inclusive, fields);
+        while let Some(stretch) = stretches.pop().filter(|_| rows.len() < count) {
+            let stretch = self.with_filter(Filter::all(vec![self.filter.clone(), stretch]));
+            rows.extend(stretch.read_first(count - rows.len(), top, tables, budget)?);
+        }
         Ok(rows)
     }
 
