@@ -101,7 +101,7 @@ pub struct Tuning {
     pub read_timeout: Duration,
     /// How long after its commit a change waits, for each write to a client that waits on its node.
     pub write_gap: Duration,
-    /// The same while the node is batching. `write_gap` then counts only the writes of one gateway.
+    /// The same in a gateway that is batching or not crowded, where `write_gap` counts only its own writes.
     pub node_write_gap: Duration,
     /// The longest that it waits.
     pub write_delay: Duration,

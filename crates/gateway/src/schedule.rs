@@ -4,8 +4,8 @@
 //! law about one write is then made in each gap, or fewer. So with few watchers nobody waits, and with
 //! more of them each write carries more changes, while the work stays the same until the bound.
 //!
-//! The writes of all a node's gateways count, which spares the machine. A node that is batching has many small
-//! worlds, whose watchers get too few changes to gain much by waiting, so there the other gateways' count for less.
+//! The writes of all a node's gateways count, which spares the machine. Small worlds gain little by waiting, so
+//! the gap for the node's writes is shorter in a gateway that is not crowded, and on a node that is batching.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use reprise_actor::{GatewayId, Tuning, WaitingWrites};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_DIVISOR};
+use crate::limits::{CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_DIVISOR};
 use crate::outbox::Outbox;
 
 /// The slots whose outboxes have something to write.
@@ -79,11 +79,12 @@ impl Schedule {
     fn delay(&self) -> Duration {
         let here = self.later.len() as u32 + 1;
         let on_node = here + self.waiting_elsewhere as u32;
-        if !self.is_batching {
+        if here > CROWDED_WRITES && !self.is_batching {
             return (self.gap * on_node).min(self.longest_delay);
         }
         let delay = (self.gap * here).max(self.node_gap * on_node);
-        delay.max(self.batching_delay).min(self.longest_delay)
+        let least = self.batching_delay * u32::from(self.is_batching);
+        delay.max(least).min(self.longest_delay)
     }
 
     /// The next slot that has a reply.
@@ -177,11 +178,22 @@ mod tests {
             schedule.compare_loads(GatewayId(1), &node);
             schedule.delay()
         };
-        assert_eq!(delay_beside(999), tuning.write_gap * 1000);
+        assert_eq!(delay_beside(999), tuning.node_write_gap * 1000);
         assert_eq!(delay_beside(100_000), tuning.write_delay);
         assert_eq!(delay_beside(0), tuning.write_gap);
+    }
 
-        node.set_batching(true);
-        assert_eq!(delay_beside(1999), tuning.node_write_gap * 2000);
+    #[test]
+    fn only_a_crowded_gateway_counts_the_others_writes_in_full() {
+        let tuning = Tuning::default();
+        let delay = |here: usize, is_batching| {
+            let mut schedule = Schedule::new(&tuning);
+            schedule.later.resize(here - 1, (Moment(0), 0));
+            (schedule.waiting_elsewhere, schedule.is_batching) = (1500 - here, is_batching);
+            schedule.delay()
+        };
+        assert_eq!(delay(600, false), tuning.write_gap * 1500);
+        assert_eq!(delay(500, false), tuning.node_write_gap * 1500);
+        assert_eq!(delay(600, true), tuning.node_write_gap * 1500);
     }
 }
