@@ -2,6 +2,7 @@
 //!
 //! The main thread is never confined. So its cores are those that the operator has given the node.
 
+use std::collections::BTreeSet;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
@@ -94,6 +95,12 @@ pub(super) fn unpinned_threads() -> Vec<Pid> {
 /// Whether they are the same, or hardware threads of one physical core.
 pub(super) fn are_siblings(core: usize, other: usize) -> bool {
     name_of(core) == name_of(other)
+}
+
+/// How many of these are hardware threads of each physical core, rounded up.
+pub(super) fn threads_per_core(cores: &[usize]) -> usize {
+    let physical = BTreeSet::from_iter(cores.iter().map(|&it| name_of(it)));
+    cores.len().div_ceil(physical.len().max(1))
 }
 
 /// Whether the node may use less processor time than its cores have. Polling would use that up for nothing.

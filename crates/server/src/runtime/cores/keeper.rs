@@ -29,6 +29,8 @@ struct Spare {
     cores: Vec<usize>,
     /// How many idle cores they come to.
     idle: f64,
+    /// How many go with each that is taken, since a physical core's hardware threads are reserved together.
+    width: usize,
     /// The fewest that must be left while they run the gateways...
     least: usize,
     /// ...and once those have cores of their own.
@@ -87,7 +89,10 @@ fn review(
     is_pressing: bool,
 ) {
     let allowed = affinity::allowed();
-    let mut spare = Spare::of(&allowed, Reservation::exists, idle);
+    let mut spare = Spare {
+        width: affinity::threads_per_core(&allowed),
+        ..Spare::of(&allowed, Reservation::exists, idle)
+    };
     grants.sort_by_key(|it| it.stage);
     if affinity::is_under_quota() || grants.first().is_some_and(|it| it.stage != Stage::Executor) {
         return grants.clear();
@@ -121,8 +126,7 @@ fn review(
             && let Some((core, _reservation)) = spare.take(share, least, Reservation::of)
         {
             // Its sibling hardware threads are reserved with it.
-            let siblings = spare.cores.extract_if(.., |it| Reservation::exists(*it));
-            spare.idle -= siblings.count() as f64;
+            spare.cores.retain(|&it| !Reservation::exists(it));
             need.lock().core = Some(core);
             grants.push(Grant {
                 need: Arc::downgrade(need),
@@ -151,6 +155,7 @@ impl Spare {
         Self {
             idle: idle.total(&cores),
             cores,
+            width: 1,
             least: (LEAST_SHARED_CORES.max(allowed.len() / 2))
                 .max(allowed.len().saturating_sub(MAX_PINNED_THREADS)),
             least_beside_gateways: allowed.len().div_ceil(SHARED_CORES_DIVISOR),
@@ -161,7 +166,7 @@ impl Spare {
     /// A gateway takes one only if the others can too, or they would be left with too few.
     fn least_left_by(&self, stage: Stage, waiting: usize) -> usize {
         match stage {
-            Stage::Gateway => self.least_beside_gateways + waiting,
+            Stage::Gateway => self.least_beside_gateways + waiting * self.width,
             _ => self.least,
         }
     }
@@ -179,7 +184,8 @@ impl Spare {
         reserve: impl Fn(usize) -> Option<T>,
     ) -> Option<(usize, T)> {
         loop {
-            let (left, idle) = (self.cores.len().checked_sub(1)?, self.idle + share - 1.0);
+            let left = self.cores.len().checked_sub(self.width)?;
+            let idle = self.idle + share - self.width as f64;
             if left < least || idle < left as f64 * IDLE_SHARE_TO_TAKE {
                 return None;
             }
@@ -236,6 +242,19 @@ mod tests {
             (0..gateways).rev().map_while(&mut take).count()
         };
         assert_eq!([granted(8, 4), granted(7, 4), granted(7, 3)], [4, 0, 3]);
+    }
+
+    #[test]
+    fn a_core_is_taken_only_if_its_other_hardware_thread_can_be_spared_too() {
+        let is_granted = |idle: &[f64]| {
+            let allowed = Vec::from_iter(0..idle.len());
+            let mut spare = Spare::of(&allowed, |_| false, &Idle::of_each(idle));
+            spare.width = 2;
+            spare.take(0.7, spare.least, Some).is_some()
+        };
+        assert!(is_granted(&[0.5; 8]));
+        assert!(!is_granted(&[0.18; 8]), "the rest would be full");
+        assert!(!is_granted(&[1.0; 4]), "too few would be left");
     }
 
     #[test]
