@@ -4,8 +4,8 @@
 //! law about one write is then made in each gap, or fewer. So with few watchers nobody waits, and with
 //! more of them each write carries more changes, while the work stays the same until the bound.
 //!
-//! There is a gap for the gateway's own writes, which keeps its thread free for replies, and a shorter
-//! one for the whole node's, which spares the machine. The longer of the two waits applies.
+//! The writes of all a node's gateways count, which spares the machine. Small worlds gain little by waiting, so
+//! the gap for the node's writes is shorter in a gateway that is not crowded, and on a node that is batching.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use reprise_actor::{GatewayId, Tuning, WaitingWrites};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_DIVISOR};
+use crate::limits::{CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_DIVISOR};
 use crate::outbox::Outbox;
 
 /// The slots whose outboxes have something to write.
@@ -79,6 +79,9 @@ impl Schedule {
     fn delay(&self) -> Duration {
         let here = self.later.len() as u32 + 1;
         let on_node = here + self.waiting_elsewhere as u32;
+        if here > CROWDED_WRITES && !self.is_batching {
+            return (self.gap * on_node).min(self.longest_delay);
+        }
         let delay = (self.gap * here).max(self.node_gap * on_node);
         let least = self.batching_delay * u32::from(self.is_batching);
         delay.max(least).min(self.longest_delay)
@@ -93,6 +96,11 @@ impl Schedule {
     pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
         let mut due = || self.later.pop_front_if(|(due, _)| *due <= now);
         (self.lonely.pop_front()).or_else(|| Some(due()?.1))
+    }
+
+    /// The slot that has so many before it, of those that wait for their turn.
+    pub(super) fn waiting_at(&self, place: usize) -> Option<usize> {
+        self.later.get(place).map(|&(_, slot)| slot)
     }
 
     /// A little after the next write is due. A busy gateway is woken before then by something else,
@@ -173,5 +181,19 @@ mod tests {
         assert_eq!(delay_beside(999), tuning.node_write_gap * 1000);
         assert_eq!(delay_beside(100_000), tuning.write_delay);
         assert_eq!(delay_beside(0), tuning.write_gap);
+    }
+
+    #[test]
+    fn only_a_crowded_gateway_counts_the_others_writes_in_full() {
+        let tuning = Tuning::default();
+        let delay = |here: usize, is_batching| {
+            let mut schedule = Schedule::new(&tuning);
+            schedule.later.resize(here - 1, (Moment(0), 0));
+            (schedule.waiting_elsewhere, schedule.is_batching) = (1500 - here, is_batching);
+            schedule.delay()
+        };
+        assert_eq!(delay(600, false), tuning.write_gap * 1500);
+        assert_eq!(delay(500, false), tuning.node_write_gap * 1500);
+        assert_eq!(delay(600, true), tuning.node_write_gap * 1500);
     }
 }

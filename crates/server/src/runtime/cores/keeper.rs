@@ -7,17 +7,19 @@ use std::{io, mem, thread};
 use parking_lot::Mutex;
 
 use super::affinity::{self, Reservation};
+use super::demand::Demand;
 use super::idle::{Idle, IdleTimes};
-use super::{Need, Shared};
+use super::{Need, Shared, Stage};
 use crate::limits::{
     CORE_REVIEW, IDLE_SHARE_TO_KEEP, IDLE_SHARE_TO_TAKE, LEAST_SHARED_CORES, MAX_PINNED_THREADS,
-    NEED_LIFETIME,
+    NEED_LIFETIME, SHARED_CORES_DIVISOR,
 };
 use crate::runtime::clock;
 
 struct Grant {
     need: Weak<Mutex<Need>>,
-    is_executor: bool,
+    stage: Stage,
+    core: usize,
     _reservation: Reservation,
 }
 
@@ -27,8 +29,12 @@ struct Spare {
     cores: Vec<usize>,
     /// How many idle cores they come to.
     idle: f64,
-    /// The fewest that must be left.
+    /// How many go with each that is taken, since a physical core's hardware threads are reserved together.
+    width: usize,
+    /// The fewest that must be left while they run the gateways...
     least: usize,
+    /// ...and once those have cores of their own.
+    least_beside_gateways: usize,
 }
 
 pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
@@ -39,6 +45,7 @@ pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
 fn keep(shared: &Shared) {
     affinity::leave_reserved_cores();
     let (mut grants, mut times) = (Vec::new(), IdleTimes::read());
+    let mut demand = Demand::read();
     loop {
         thread::sleep(CORE_REVIEW);
         let earlier = mem::replace(&mut times, IdleTimes::read());
@@ -47,19 +54,24 @@ fn keep(shared: &Shared) {
         if listed.is_empty() {
             // The lock keeps the next keeper from starting until this one has tidied up.
             shared.taken.store(0, Relaxed);
-            return affinity::keep_threads_off(&[]);
+            return affinity::keep_threads_off(&[], None);
         }
         let needs = Vec::from_iter(listed.iter().filter_map(if_current));
         drop(listed);
 
         grants.retain(|it: &Grant| if_current(&it.need).is_some());
         if !needs.is_empty() {
-            review(&mut grants, needs, &times.since(&earlier));
+            let earlier_demand = mem::replace(&mut demand, Demand::read());
+            let is_pressing = demand.is_pressing_since(&earlier_demand);
+            review(&mut grants, needs, &times.since(&earlier), is_pressing);
         }
         shared.taken.store(grants.len(), Relaxed);
         let mut reserved = affinity::allowed();
-        reserved.retain(|&it| shared.reserves && !grants.is_empty() && Reservation::exists(it));
-        affinity::keep_threads_off(&reserved);
+        reserved.retain(|&it| !grants.is_empty() && Reservation::exists(it));
+        let replicator = grants.iter().find(|it| it.stage == Stage::Replicator);
+        let are_few_left = affinity::allowed().len() < reserved.len() + LEAST_SHARED_CORES;
+        let replicator = replicator.filter(|_| are_few_left);
+        affinity::keep_threads_off(&reserved, replicator.map(|it| it.core));
     }
 }
 
@@ -70,37 +82,60 @@ fn if_current(need: &Weak<Mutex<Need>>) -> Option<Arc<Mutex<Need>>> {
 }
 
 /// Executors get cores first, and give them back last.
-fn review(grants: &mut Vec<Grant>, mut needs: Vec<Arc<Mutex<Need>>>, idle: &Idle) {
-    let mut spare = Spare::of(&affinity::allowed(), Reservation::exists, idle);
-    grants.sort_by_key(|it| !it.is_executor);
-    if affinity::is_under_quota() || grants.first().is_some_and(|it| !it.is_executor) {
+fn review(
+    grants: &mut Vec<Grant>,
+    mut needs: Vec<Arc<Mutex<Need>>>,
+    idle: &Idle,
+    is_pressing: bool,
+) {
+    let allowed = affinity::allowed();
+    let mut spare = Spare {
+        width: affinity::threads_per_core(&allowed),
+        ..Spare::of(&allowed, Reservation::exists, idle)
+    };
+    grants.sort_by_key(|it| it.stage);
+    if affinity::is_under_quota() || grants.first().is_some_and(|it| it.stage != Stage::Executor) {
         return grants.clear();
     }
-    if spare.is_short() {
-        return drop(grants.pop());
+    // Where nodes share their cores, so does much else, and gateways do better if they can move.
+    let is_ours = |core| {
+        grants
+            .iter()
+            .any(|it| affinity::are_siblings(it.core, core))
+    };
+    if !allowed
+        .iter()
+        .all(|&it| spare.cores.contains(&it) || is_ours(it))
+    {
+        grants.retain(|it| it.stage != Stage::Gateway);
+        needs.retain(|it| it.lock().stage != Stage::Gateway);
+    }
+    let has_gateways = grants.last().is_some_and(|it| it.stage == Stage::Gateway);
+    if spare.is_short() && (is_pressing || !has_gateways) {
+        // One gateway alone would get too little of the few cores that it then shared.
+        grants.pop();
+        return grants.retain(|it| it.stage != Stage::Gateway);
     }
 
-    needs.sort_by_key(|it| !it.lock().is_executor);
-    for need in needs {
-        let Need {
-            is_executor,
-            share,
-            core,
-            ..
-        } = *need.lock();
-        if core.is_none()
-            && (is_executor || !grants.is_empty())
-            && let Some((core, _reservation)) = spare.take(share, Reservation::of)
+    needs.retain(|it| it.lock().core.is_none());
+    needs.sort_by_key(|it| it.lock().stage);
+    for (place, need) in needs.iter().enumerate() {
+        let Need { stage, share, .. } = *need.lock();
+        let least = spare.least_left_by(stage, needs.len() - place - 1);
+        if (stage == Stage::Executor || !grants.is_empty())
+            && let Some((core, _reservation)) = spare.take(share, least, Reservation::of)
         {
             // Its sibling hardware threads are reserved with it.
-            let siblings = spare.cores.extract_if(.., |it| Reservation::exists(*it));
-            spare.idle -= siblings.count() as f64;
+            spare.cores.retain(|&it| !Reservation::exists(it));
             need.lock().core = Some(core);
             grants.push(Grant {
-                need: Arc::downgrade(&need),
-                is_executor,
+                need: Arc::downgrade(need),
+                stage,
+                core,
                 _reservation,
             });
+        } else {
+            return;
         }
     }
 }
@@ -120,8 +155,19 @@ impl Spare {
         Self {
             idle: idle.total(&cores),
             cores,
+            width: 1,
             least: (LEAST_SHARED_CORES.max(allowed.len() / 2))
                 .max(allowed.len().saturating_sub(MAX_PINNED_THREADS)),
+            least_beside_gateways: allowed.len().div_ceil(SHARED_CORES_DIVISOR),
+        }
+    }
+
+    /// The fewest cores that a stage must leave, if so many more are waiting for one.
+    /// A gateway takes one only if the others can too, or they would be left with too few.
+    fn least_left_by(&self, stage: Stage, waiting: usize) -> usize {
+        match stage {
+            Stage::Gateway => self.least_beside_gateways + waiting * self.width,
+            _ => self.least,
         }
     }
 
@@ -131,10 +177,16 @@ impl Spare {
     }
 
     /// Reserves the idlest core that it can for a stage, which takes `share` of a core with it from the rest.
-    fn take<T>(&mut self, share: f64, reserve: impl Fn(usize) -> Option<T>) -> Option<(usize, T)> {
+    fn take<T>(
+        &mut self,
+        share: f64,
+        least: usize,
+        reserve: impl Fn(usize) -> Option<T>,
+    ) -> Option<(usize, T)> {
         loop {
-            let (left, idle) = (self.cores.len().checked_sub(1)?, self.idle + share - 1.0);
-            if left < self.least || idle < left as f64 * IDLE_SHARE_TO_TAKE {
+            let left = self.cores.len().checked_sub(self.width)?;
+            let idle = self.idle + share - self.width as f64;
+            if left < least || idle < left as f64 * IDLE_SHARE_TO_TAKE {
                 return None;
             }
             self.idle = idle;
@@ -154,7 +206,7 @@ mod tests {
     fn granted(idle: &[f64], elsewhere: &[usize]) -> Vec<usize> {
         let allowed = Vec::from_iter(0..idle.len());
         let mut spare = Spare::of(&allowed, |it| elsewhere.contains(&it), &Idle::of_each(idle));
-        Vec::from_iter((0..3).filter_map(|_| Some(spare.take(0.7, Some)?.0)))
+        Vec::from_iter((0..3).filter_map(|_| Some(spare.take(0.7, spare.least, Some)?.0)))
     }
 
     #[test]
@@ -178,6 +230,31 @@ mod tests {
     fn busy_worlds_leave_threads_for_the_others_however_many_cores_there_are() {
         let taken = Vec::from_iter(1..MAX_PINNED_THREADS);
         assert_eq!(granted(&[1.0; 128], &taken).len(), 1);
+    }
+
+    #[test]
+    fn gateways_get_cores_only_if_all_of_them_can_and_one_is_left_for_the_other_threads() {
+        let granted = |cores: usize, gateways: usize| {
+            let (allowed, idle) = (Vec::from_iter(0..cores), Idle::of_each(&vec![0.6; cores]));
+            let mut spare = Spare::of(&allowed, |it| it < 3, &idle);
+            let mut take =
+                |waiting| spare.take(0.5, spare.least_left_by(Stage::Gateway, waiting), Some);
+            (0..gateways).rev().map_while(&mut take).count()
+        };
+        assert_eq!([granted(8, 4), granted(7, 4), granted(7, 3)], [4, 0, 3]);
+    }
+
+    #[test]
+    fn a_core_is_taken_only_if_its_other_hardware_thread_can_be_spared_too() {
+        let is_granted = |idle: &[f64]| {
+            let allowed = Vec::from_iter(0..idle.len());
+            let mut spare = Spare::of(&allowed, |_| false, &Idle::of_each(idle));
+            spare.width = 2;
+            spare.take(0.7, spare.least, Some).is_some()
+        };
+        assert!(is_granted(&[0.5; 8]));
+        assert!(!is_granted(&[0.18; 8]), "the rest would be full");
+        assert!(!is_granted(&[1.0; 4]), "too few would be left");
     }
 
     #[test]
