@@ -43,8 +43,6 @@ pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
 /// ...of the changes that are older than this, which is longer than a failover.
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
-/// While a node is batching, a world's rows count in that for one part in this many of their weight.
-pub(crate) const BATCHING_HISTORY_DIVISOR: usize = 8;
 /// How often that is seen to, while the world changes.
 pub(crate) const AGEING_INTERVAL: Duration = Duration::from_millis(500);
 /// A world with this many bytes of changes in that time, for each of `Tuning::inline_rows`, has them recorded by jobs...

@@ -32,10 +32,9 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BATCHING_HISTORY_DIVISOR, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY,
-    INLINE_RELOADS_PER_TURN, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
-    MAX_HISTORY_BYTES, MAX_RELOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD,
-    ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, INLINE_RELOADS_PER_TURN,
+    LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES,
+    MAX_RELOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -154,10 +153,6 @@ impl Watches {
             let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
-            let world_bytes = match self.place.process.waiting_writes.is_batching() {
-                true => world_bytes / BATCHING_HISTORY_DIVISOR,
-                false => world_bytes,
-            };
             let bytes = History::with_spare_room(LEAST_HISTORY_BYTES.max(world_bytes));
             let bytes = self.recorder.age(bytes / sharers, through);
             self.ageing.push_back((position, now));

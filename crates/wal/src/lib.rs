@@ -10,7 +10,7 @@ mod seam;
 pub mod sectors;
 
 pub use deleted::{Deleted, DeletedRun};
-pub use log::{Flaw, Log, LogError, LogOptions, OpenError, Scrub};
+pub use log::{Flaw, Log, LogError, LogOptions, OpenError, PADDING, Scrub};
 pub use record::{Archived, Asleep, Recovered, Run, WorldLog};
 pub use record::{
     CORRUPT_ENTRY, Damage, Entry, HardState, Owner, Record, RecordBody, RecoveryReason,

@@ -68,7 +68,7 @@ impl History {
         history
     }
 
-    /// The memory that its changes and their indexes hold.
+    /// The memory that its changes and their indexes hold, with abridged rows counted as whole.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -228,7 +228,7 @@ impl History {
             !last.has_room_for(step) || is_read && last.len() >= MIN_SEGMENT_CHANGES
         };
         if segments.back().is_none_or(is_closed) {
-            let max_bytes = match self.bytes < SMALL_HISTORY_BYTES {
+            let max_bytes = match self.bytes.max(self.least_segment_bytes) < SMALL_HISTORY_BYTES {
                 true => small_segment_bytes(segments).min(most_bytes),
                 false => segment_bytes,
             };
@@ -329,6 +329,36 @@ mod tests {
         let counted = history.bytes();
         history.count_bytes();
         assert_eq!(counted, history.bytes());
+    }
+
+    #[test]
+    fn what_a_job_records_is_in_few_segments() {
+        let mut history = History::of_logs(&[]);
+        (0..1000).for_each(|from| update(&mut history, from));
+        assert_eq!(history.tables[&TableId(0)].len(), 1);
+    }
+
+    fn update(history: &mut History, from: u64) {
+        let step = Step {
+            table: TableId(0),
+            key: b"k",
+            before: Some(&[0; 400]),
+            after: Some(&[0; 408]),
+        };
+        history.record_steps(Position(from), Position(from + 1), [step].into_iter());
+    }
+
+    #[test]
+    fn one_clients_resume_does_not_cost_the_next_its_history() {
+        let (mut history, table) = (History::new(BYTES), TableId(0));
+        (0..5000).for_each(|from| update(&mut history, from));
+        let from = Position(5000 - positions_kept(&history, 0) / 4 * 3);
+        for segment in &history.since(from).unwrap().tables[&table] {
+            segment.step(table, 0);
+        }
+
+        history.age(BYTES, Position(5000));
+        assert!(history.since(from).is_some());
     }
 
     #[test]

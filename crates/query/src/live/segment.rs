@@ -27,6 +27,8 @@ pub(super) struct Segment {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
     max_bytes: usize,
+    /// What its abridged rows lack, in all.
+    omitted_bytes: usize,
     last_position: Position,
     is_closed: bool,
     whole_rows: OnceLock<WholeRows>,
@@ -120,6 +122,7 @@ impl Segment {
             *end = self.bytes.len() as u32;
         }
         let checksum = checksum(&self.bytes[bounds[0] as usize..], shared);
+        self.omitted_bytes += usize::from(shared[0]) + usize::from(shared[1]);
         self.last_position = time.position;
         self.entries.push(Entry {
             time,
@@ -190,6 +193,7 @@ impl Segment {
         Self {
             entries: self.entries.iter().cloned().chain(moved).collect(),
             bytes: [&self.bytes[..], &next.bytes].concat(),
+            omitted_bytes: self.omitted_bytes + next.omitted_bytes,
             last_position: next.last_position,
             ..Self::default()
         }
@@ -210,7 +214,7 @@ impl Segment {
             - (self.bytes.capacity() - self.bytes.len())
     }
 
-    /// The memory that it holds.
+    /// The memory that it holds. Abridged rows count as whole, or one client's resume would cost the next its history.
     pub(super) fn size(&self) -> usize {
         let marks: usize = self
             .indexes
@@ -220,7 +224,10 @@ impl Segment {
             .sum();
         self.bytes.capacity()
             + self.entries.capacity() * size_of::<Entry>()
-            + self.whole_rows.get().map_or(0, WholeRows::size)
+            + self
+                .whole_rows
+                .get()
+                .map_or(self.omitted_bytes, WholeRows::size)
             + marks * size_of::<(Mark, u32)>()
     }
 

@@ -181,7 +181,8 @@ impl Simulation {
         };
         let options = LogOptions {
             segment_bytes: self.settings.segment_bytes,
-            padding_bytes: self.settings.segment_bytes % 2 * 2048,
+            // Half of all runs pad their logs, over several sectors.
+            padding_bytes: self.settings.segment_bytes % 2 * (12 << 10),
             nonce,
         };
         Log::open(Arc::new(disk.clone()), mark, owner, options)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::probe;
+use reprise_wal::PADDING;
 
 use crate::dice::Dice;
 
@@ -85,7 +86,10 @@ impl Contents {
         }
 
         let file = &mut self.files[*inode];
-        let last = file.cached.iter().rposition(|&byte| byte != 0)?;
+        let last = file
+            .cached
+            .iter()
+            .rposition(|it| ![0, PADDING].contains(it))?;
         let offset = match dice.one_in(2) {
             true => dice.within(0..=last),
             false => last - dice.magnitude(0..=last as u64) as usize,

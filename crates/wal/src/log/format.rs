@@ -20,6 +20,8 @@ pub(super) const VERDICT: Range<usize> = 56..64;
 /// Says that a log which ends in this segment has been found to lack something.
 pub(super) const CONDEMNED: [u8; 8] = *b"OutDated";
 pub(super) const FRAME_HEADER_BYTES: usize = 56;
+/// What a segment is filled with ahead of its frames. It is not zero, which is what a lost frame often reads as.
+pub const PADDING: u8 = 0xA5;
 /// No segment or frame is really numbered so high, and counting on from one might overflow.
 pub(super) const MAX_NUMBER: u64 = u64::MAX / 2;
 /// What a frame says in place of how many frames it recaps, if it gives the state of every world.

@@ -28,6 +28,7 @@ use reprise_types::{DiskId, probe, wire};
 use self::carry::Carry;
 use self::contents::Contents;
 pub use self::error::{LogError, OpenError};
+pub use self::format::PADDING;
 use self::format::{Extent, FRAME_HEADER_BYTES, FrameHeader, Item, Lineage, Link, Place};
 use self::format::{SEGMENT_HEADER_BYTES, SegmentHeader};
 use self::marks::Marks;
@@ -42,7 +43,7 @@ use crate::{CORRUPT_ENTRY, Folder, Mark, Owner, Record, RecordBody, Recovered, R
 pub struct LogOptions {
     /// A segment takes no more frames once it is this long.
     pub segment_bytes: u64,
-    /// How many zeros at a time are written ahead of small frames, which makes their flushes cheaper.
+    /// How much padding at a time is written ahead of small frames, which makes their flushes cheaper.
     pub padding_bytes: u64,
     /// A random number, new each time that the log is opened.
     pub nonce: u64,

@@ -32,7 +32,7 @@ pub(super) struct Found {
     damaged: BTreeSet<u64>,
     /// The one whose damage has cut off the log's end, so that no one knows what it took.
     cut: Option<u64>,
-    /// The first that has bytes beyond the log's end.
+    /// The first that has anything but padding beyond the log's end.
     tail: Option<u64>,
     /// Where the bad sectors begin, in each segment that was read.
     bad: BTreeMap<u64, Vec<u64>>,
@@ -67,9 +67,11 @@ impl Found {
             if segment.hides(end..segment.bytes.len()) {
                 witnesses.push((u64::MAX, number));
             }
-            if segment.end() < segment.bytes.len() {
+            if segment.has_tail() {
                 probe::reached("disk: torn tail");
                 self.tail = Some(number);
+            } else if segment.end() < segment.bytes.len() {
+                probe::reached("disk: a log that ends in padding is read");
             }
             if !segment.frames.is_empty() {
                 self.chain.push(segment);

@@ -9,8 +9,8 @@ use reprise_types::wire;
 
 use super::OpenError;
 use super::format::{
-    self, EVERYTHING, Extent, Frame, Item, Lineage, Link, OLDEST_VERSION, SEGMENT_HEADER_BYTES,
-    SegmentHeader, VERSION,
+    self, EVERYTHING, Extent, Frame, Item, Lineage, Link, OLDEST_VERSION, PADDING,
+    SEGMENT_HEADER_BYTES, SegmentHeader, VERSION,
 };
 use crate::sectors::{self, SECTOR_BYTES};
 use crate::{Folder, Owner};
@@ -41,14 +41,34 @@ impl Scanned {
             Some(it) if it.number == number && it.previous < number => Some(it.previous),
             _ => None,
         };
-        Ok(Self {
+        let mut segment = Self {
             number,
             previous,
             is_unnamed: header.is_some_and(|it| it.version == OLDEST_VERSION),
             frames: find_frames(&bytes, format::seed(owner, number)),
             bytes,
             bad,
-        })
+        };
+        if segment.unbroken() < segment.frames.len() && segment.bad.is_empty() {
+            segment.read_again(folder, owner)?;
+        }
+        Ok(segment)
+    }
+
+    /// A running node writes over its padding, so a reader may miss one frame and see a later one. All that lies
+    /// before the last frame that it saw has been written by now.
+    fn read_again(&mut self, folder: &dyn Folder, owner: Owner) -> io::Result<()> {
+        let (bytes, bad) = read_file(folder, &format::segment_name(self.number))?;
+        if let Some(written) = bytes.get(..self.end()).filter(|_| bad.is_empty()) {
+            self.bytes[..written.len()].copy_from_slice(written);
+            self.frames = find_frames(&self.bytes, format::seed(owner, self.number));
+        }
+        Ok(())
+    }
+
+    /// Whether anything but padding follows the frames.
+    pub(super) fn has_tail(&self) -> bool {
+        self.bytes.iter().skip(self.end()).any(|&it| it != PADDING)
     }
 
     /// Where the frames end.

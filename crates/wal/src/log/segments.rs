@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use reprise_types::probe;
 
-use super::format::segment_name;
+use super::format::{PADDING, segment_name};
 use super::limits::SEGMENTS_PER_FOLDER_SYNC;
 use crate::{File, Folder};
 
@@ -19,7 +19,7 @@ pub(super) struct Segments {
     /// None until the first roll. A file from an earlier run may end in anything, so it is never
     /// appended to.
     file: Option<Box<dyn File>>,
-    /// Where the zeros that follow that file's frames end, if there are any.
+    /// Where the padding that follows that file's frames ends, if there is any.
     padded_to: u64,
 }
 
@@ -93,14 +93,14 @@ impl Segments {
         Ok(())
     }
 
-    /// Writes so many zeros after the frames, once they have used up the last. The flush of a frame that makes its file
-    /// no longer need not write the file's length too. To recovery, zeros are a torn frame like any other.
+    /// Writes so much padding after the frames, once they have used up the last. The flush of a frame that makes its file
+    /// no longer need not write the file's length too.
     pub(super) fn pad(&mut self, bytes: u64) -> io::Result<()> {
         match self.file.as_ref().zip(self.appended_bytes()) {
             Some((file, size)) if size >= self.padded_to => {
-                probe::reached("disk: zeros are written ahead of the log");
+                probe::reached("disk: padding is written ahead of the log");
                 self.padded_to = size + bytes;
-                file.write_at(size, &vec![0; bytes as usize])
+                file.write_at(size, &vec![PADDING; bytes as usize])
             }
             _ => Ok(()),
         }

@@ -315,13 +315,6 @@ fn go_on(log: &mut Log, indexes: RangeInclusive<u64>, fill: u8) {
     log.upkeep().unwrap();
 }
 
-fn read(disk: &Disk, name: &str) -> Vec<u8> {
-    let file = disk.open(name).unwrap();
-    let mut bytes = vec![0; file.len().unwrap() as usize];
-    file.read_at(0, &mut bytes).unwrap();
-    bytes
-}
-
 /// The fills of the entries that are found once a file has been replaced.
 fn fills_with(disk: &Disk, name: &str, bytes: &[u8]) -> BTreeSet<u8> {
     disk.remove(name).unwrap();
@@ -338,12 +331,12 @@ fn a_file_of_an_abandoned_history_does_not_pass_for_one_whose_end_is_unreadable(
     let (disk, ..) = logged(2);
     let image = disk.state().clone();
     go_on(&mut open(&disk).0, 3..=5, 66);
-    let abandoned = read(&disk, NAME);
+    let abandoned = disk.read(NAME);
 
     disk.restore(&image);
     go_on(&mut open(&disk).0, 3..=9, 77);
     go_on(&mut open(&disk).0, 10..=12, 88);
-    let (own, image) = (read(&disk, NAME), disk.state().clone());
+    let (own, image) = (disk.read(NAME), disk.state().clone());
     assert_eq!(fills_with(&disk, NAME, &abandoned), [1, 2, 88].into());
 
     *disk.state() = image;
@@ -356,7 +349,7 @@ fn what_an_abandoned_history_added_to_a_file_does_not_pass_for_the_next_file() {
     let (disk, mut log, _) = logged(2);
     let image = disk.state().clone();
     go_on(&mut log, 3..=5, 66);
-    let abandoned = read(&disk, FIRST_SEGMENT);
+    let abandoned = disk.read(FIRST_SEGMENT);
 
     disk.restore(&image);
     go_on(&mut open(&disk).0, 3..=9, 77);

@@ -24,6 +24,8 @@ pub(crate) struct State {
     pub(crate) failing_reads: (u32, i32),
     /// Whether those end once a file has been synced.
     pub(crate) recovers_at_sync: bool,
+    /// How each of the next reads begins, having got that far before the latest writes.
+    pub(crate) early_reads: Vec<Vec<u8>>,
 }
 
 pub(crate) const EIO: i32 = 5;
@@ -108,6 +110,11 @@ impl Disk {
             .iter()
             .map(|(name, &at)| (name.clone(), size(at)));
         (files.filter(|(name, size)| name.starts_with(prefix) && *size > 0)).collect()
+    }
+
+    pub(crate) fn read(&self, name: &str) -> Vec<u8> {
+        let state = self.state();
+        state.inodes[state.names[name]].cached.clone()
     }
 
     /// Where the entry whose bytes are all `fill` is: its file, and an offset in the middle of it.
@@ -210,6 +217,8 @@ impl File for Handle {
         state.inodes[self.1].touch(offset as usize, buffer.len())?;
         let cached = &state.inodes[self.1].cached;
         buffer.copy_from_slice(&cached[offset as usize..][..buffer.len()]);
+        let early = state.early_reads.pop().unwrap_or_default();
+        buffer[..early.len()].copy_from_slice(&early);
         Ok(())
     }
 

@@ -4,6 +4,7 @@ mod damage;
 mod disk;
 mod fixture;
 mod model;
+mod padding;
 mod seals;
 mod stories;
 

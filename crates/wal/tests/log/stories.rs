@@ -23,7 +23,7 @@ pub(crate) fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
     log.append(vec![Record { world, body }]);
 }
 
-fn commit(log: &mut Log, indexes: impl IntoIterator<Item = u64>, fill: u8) {
+pub(crate) fn commit(log: &mut Log, indexes: impl IntoIterator<Item = u64>, fill: u8) {
     for index in indexes {
         append(log, BUSY, index, fill);
         log.sync().unwrap();
@@ -44,35 +44,6 @@ fn a_commit_costs_one_flush_even_when_it_starts_a_segment() {
     commit(&mut log, 1..=60, 0);
     assert!(disk.files("log-").len() >= 10);
     assert_eq!(disk.state().flushes, 60);
-}
-
-/// A log whose segments are of an odd length is padded.
-const PADDED: u64 = 100_001;
-
-#[test]
-fn few_flushes_of_a_steady_stream_make_the_file_longer_and_a_restart_finds_it_whole() {
-    let disk = Disk::default();
-    let (mut log, first) = open_as(&disk, OWNER, PADDED).unwrap();
-    let mut lengths = Vec::from_iter((1..=300).map(|index| {
-        commit(&mut log, [index], 7);
-        disk.files("log-")[0].1
-    }));
-    lengths.dedup();
-    assert!(lengths.len() < 60, "{}", lengths.len());
-
-    let (_, recovered) = open_as(&disk, OWNER, PADDED).unwrap();
-    assert_eq!(recovered.worlds[&BUSY].entries.len(), 300);
-    assert!(recovered.life == first.life && recovered.damage.is_none());
-}
-
-#[test]
-fn a_disk_that_has_room_for_a_frame_and_none_for_padding_is_not_full() {
-    let disk = Disk::default();
-    let (mut log, _) = open_as(&disk, OWNER, PADDED).unwrap();
-    for index in 1..=100 {
-        disk.state().room = Some(500);
-        commit(&mut log, [index], 7);
-    }
 }
 
 #[test]
