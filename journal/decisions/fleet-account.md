@@ -58,7 +58,7 @@ Two runs of `busy-world --players 3000 --gb 0.1`, each beside the old code, took
 
 ## On a machine that ran nothing else
 
-One run each, of the patch's code, built by `./x build`. No answer was wrong. The rows with small pages have the settings that shipped.
+One run each, of the patch's code, built by `./x build`. No answer was wrong. The rows with small pages have the settings that shipped, except for [a shorter history](fleet-memory.md#the-eighth-was-withdrawn).
 
 | | Stolen, % | Cores | GB | Reply p50; p99; the worst world's | Watchers' p99 | Misses; in the repair | Gap, ms | Repair's p99 |
 |---|---|---|---|---|---|---|---|---|
@@ -95,3 +95,13 @@ A shard used to stop resting while any executor had a core. Now only a shard tha
 - That some one thing was dear. The largest function, a tree's search, is 4%.
 - That switches flipped in one run on a busy machine would show gains of a few percent. Phases that were alike differed by a tenth, and a fleet that is given less of the machine batches more, and so takes less.
 - That full shards shedding their worlds was most of the whole fleet's cost. With fuller shards the pool has a tenth of its time.
+
+## What a second reader found in the padding
+
+It was zeros at first, and recovery took those for a torn frame. Neither fault lost data, and each has a test that failed.
+
+- **A log that had lost its oldest segment lost its whole disk.** A tail may hold the frame that freed that segment, and now there always was one. Ignoring zeros would be unsafe, since a lost frame often reads as zeros. So the padding is another byte.
+- **A reader of a running node's log could report damage.** A file that only grows is always read as a prefix. One that is overwritten may be read without one frame and with the next. So a segment with a gap is read twice. A copy made by another program can still have such a gap.
+
+A bad sector in the padding still counts as one that may hide the log's end. That is safe, and adds about 16 such sectors to a segment of at least 512.
+The simulator padded by 2 KiB, and so only after frames of under 256 bytes and never by a whole sector. It now pads by 12 KiB.

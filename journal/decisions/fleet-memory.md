@@ -28,6 +28,13 @@ One test of the history had passed only because the history that it compares wit
 
 Not built: keeping no history of tables that no player may read. It would save about 0.6 GB here, but an owner's views of those tables would reload after a failover.
 
+## The eighth was withdrawn
+
+A second reader took out the rule that a batching node keeps an eighth. A client of the last release cannot vouch for its rows, so a reload loses its events too, and it would have reloaded after an absence a fraction as long.
+**The figures above were taken with that rule, and have not been taken again.** Without it a history goes on growing for longer, so a long run takes more memory.
+
+An abridged row now counts as whole. Otherwise the first client to resume would double the history's size, and the next would find half of it gone. So a history reaches as far back as before, in as little as half the memory.
+
 ## What deletion gives back
 
 Three nodes were given 40 worlds of 4.8 MB, which were then deleted, twice over. Resident MB of each node:

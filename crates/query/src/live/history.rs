@@ -52,7 +52,10 @@ impl History {
 
     /// Forgets everything, as it must when the schema changes.
     pub fn clear(&mut self) {
-        *self = Self::new(self.max_bytes);
+        *self = Self {
+            least_segment_bytes: self.least_segment_bytes,
+            ..Self::new(self.max_bytes)
+        };
     }
 
     /// That of consecutive change logs, in as few segments as may be, for another to [append](Self::append).
@@ -161,6 +164,9 @@ impl History {
             && let Some((&table, size @ 1..)) = spare.iter_mut().max_by_key(|it| *it.1)
         {
             *size = size.saturating_sub(self.forget_segment(table));
+            if self.bytes > bytes && spare.values().all(|&it| it == 0) {
+                spare = self.in_spare_room(bytes, through);
+            }
         }
     }
 
@@ -169,7 +175,7 @@ impl History {
         bytes + bytes / (SPARE_HISTORY_DIVISOR - 1)
     }
 
-    /// Returns its size.
+    /// Returns the bytes that it had used.
     fn forget_segment(&mut self, table: TableId) -> usize {
         let segments = self.tables.get_mut(&table).expect("it was just found");
         let oldest = segments.pop_front().expect("no table is empty");
@@ -178,7 +184,7 @@ impl History {
         }
         self.forgotten.insert(table, oldest.last_position());
         self.bytes = self.bytes.saturating_sub(oldest.size());
-        oldest.size()
+        oldest.used_bytes()
     }
 
     /// What has happened since `from`, in a form that another thread can read while this goes on.
