@@ -7,6 +7,7 @@ use reprise_types::input::Restoration;
 use super::script::ms;
 use crate::backups::Backups;
 use crate::checks::Checked;
+use crate::cluster::Ending;
 use crate::faults::{Fault, FaultEvent};
 use crate::simulation::{Event, Simulation};
 
@@ -38,6 +39,8 @@ impl Simulation {
         }
         self.harm_regardless(Fault::Wipe, a);
         self.harm_regardless(Fault::Wipe, b);
+        // It may still hold a step that it was sent while cut off, and would then put the lost rows back.
+        self.inflict(Fault::Stop(Ending::Crash), behind, ms(0));
         self.mend(behind, &[a, b]);
         self.storm.has_overstepped = true;
         (self.agenda).after(ms(1000), Event::Fault(FaultEvent::Inspect));
