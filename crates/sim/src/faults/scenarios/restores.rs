@@ -40,7 +40,7 @@ impl Simulation {
         self.harm_regardless(Fault::Wipe, a);
         self.harm_regardless(Fault::Wipe, b);
         // It may still hold a step that it was sent while cut off, and would then put the lost rows back.
-        self.inflict(Fault::Stop(Ending::Crash), behind, ms(0));
+        self.inflict(Fault::Stop(Ending::Crash), behind, self.now());
         self.mend(behind, &[a, b]);
         self.storm.has_overstepped = true;
         (self.agenda).after(ms(1000), Event::Fault(FaultEvent::Inspect));
