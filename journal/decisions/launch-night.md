@@ -45,6 +45,7 @@ In run 3 no world moved twice in the faults. There were 514 moves in the faults,
 - A match that was not entered, or a crossing that was refused, was no miss. Moves were counted apart before and during the faults, so a world that moved once in each had moved once. Both are now counted, and the figures above are from before that.
 - A node that held nine copies of worlds with no quorum counted as catching up for as long as those waited, and so was never handed a lead. Such copies no longer count.
 - Two scenarios in which a restore loses its rows failed at one seed. The cut-off voter had been sent the only step with rows, and logged it after the loss, so the world opened with the right hash and the scenario missed its aim. That voter now restarts first.
+  That showed a real bug, at eight seeds of eight: a restarted survivor began the new era with a clock that nothing had set, leapt only to the time of its last entry, and used lost positions again. It now sets the clock first.
 
 ## Separate machines
 

@@ -9,7 +9,7 @@ use reprise_types::{Epoch, Features, LogIndex, Position, WorldId};
 
 use super::delivery::Delivery;
 use super::intake::stamp;
-use super::time::{awaits_calendars, start_clock};
+use super::time::{awaits_calendars, last_known_time, start_clock};
 use crate::host::context::Context;
 
 #[derive(Default)]
@@ -72,6 +72,10 @@ impl Beginner {
         };
         if may_be_new && delivery.is_running() && !is_replaying {
             start_clock(context);
+        } else if progress.era < era {
+            // An era leaps to the position of its time, and after a restart nothing has set the clock yet.
+            let (time, now) = (last_known_time(progress, context), context.now());
+            context.world_clock().raise(time, now);
         }
         let mut inputs = vec![Input::Begin(beginning)];
         // A first module's `init` may ask for the world's name.

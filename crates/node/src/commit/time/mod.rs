@@ -88,6 +88,15 @@ pub(crate) fn awaits_calendars(progress: &Progress, context: &Context<'_>) -> bo
     if context.host.calendar.is_settled() && others.all(|it| it.is_settled) {
         return false;
     }
+    let time = last_known_time(progress, context);
+    let must_wait = context.calendars().is_too_soon_to_step(time);
+    if must_wait {
+        reached("node: a world waits for the calendars to settle");
+    }
+    must_wait
+}
+
+pub(crate) fn last_known_time(progress: &Progress, context: &Context<'_>) -> Timestamp {
     // A new world is as old as the directory's entry that made it.
     let world = match progress.position {
         Position(0) => WorldId::DIRECTORY,
@@ -95,12 +104,7 @@ pub(crate) fn awaits_calendars(progress: &Progress, context: &Context<'_>) -> bo
     };
     let clock = context.host.world_clocks.get(&world);
     let time = clock.map(|it| it.unsteered(context.now()));
-    let time = progress.time.get().max(time.unwrap_or_default());
-    let must_wait = context.calendars().is_too_soon_to_step(time);
-    if must_wait {
-        reached("node: a world waits for the calendars to settle");
-    }
-    must_wait
+    progress.time.get().max(time.unwrap_or_default())
 }
 
 /// Whether the world's time has reached `due`. If not, the copy is woken to look again.
