@@ -1,7 +1,7 @@
 //! The compiler and its settings, and the modules that it has already compiled.
 
-use std::num::NonZero;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::num::NonZero;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use wasmtime::{Config, Engine, Linker};
