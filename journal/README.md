@@ -18,7 +18,7 @@ These describe the present design, unless they are listed as replaced.
 | Replication | [Voters are lives](decisions/lives.md), [modelling them](decisions/modelling-replication.md), [the log](decisions/log.md), [holding back acknowledgements](decisions/holding-back-acknowledgements.md), [elections](decisions/elections.md), [running a call once](decisions/run-once.md), [a world's time](decisions/world-time.md), [read copies](decisions/read-copies.md), [late retries](decisions/late-retries.md), [vetting the calendar](decisions/vetting-the-calendar.md), [founding by an order](decisions/cluster-init.md), [absent voters](decisions/absent-voters.md), [primaries that stutter](decisions/stuttering-primaries.md), [one public name](decisions/one-public-name.md), [short calls and fuller entries](decisions/short-calls.md) |
 | Recovery | [Accepting a loss](decisions/forced-election.md), [damaged logs](decisions/damage.md), [comparing hashes](decisions/hash-checks.md), [proven snapshots](decisions/proven-snapshots.md), [proof at a snapshot's own position](decisions/proof-at-its-own-position.md), [poison inputs](decisions/poison.md), [failover](decisions/failover.md), [changing addresses](decisions/changing-addresses.md), [restoring a site](decisions/restoring-a-site.md), [saying what a loss keeps](decisions/accounting-for-a-loss.md) |
 | Serving | [Parsing SQL](decisions/parsing-sql.md), [live queries](decisions/live-queries.md), [subqueries, limits and totals kept live](decisions/derived-queries.md), [boxes](decisions/boxes.md), [view actors](decisions/view-actors.md), [paced lanes](decisions/paced-lanes.md), [dividing live queries](decisions/dividing-views.md), [cheap lists and counts](decisions/cheap-lists-and-counts.md), [vouching for a view](decisions/vouching-for-views.md), [a crate for each actor](decisions/actor-crates.md), [threads](decisions/threads.md), [a core for a busy world](decisions/a-core-for-a-busy-world.md), [gateways](decisions/gateways.md), [the write delay](decisions/write-delay.md), [slow readers](decisions/slow-readers.md), [the client](decisions/client.md), [three clients](decisions/three-clients.md), [who is there](decisions/presence.md), [keeping players spread](decisions/spreading.md), [values in typed queries](decisions/values-in-typed-queries-and-calls.md), [clients without a minor version](decisions/clients-without-a-minor-version.md), [indexes that rules need](decisions/indexes-that-rules-need.md), [memory for visible rows](decisions/reserve-for-visible-rows.md) |
-| The fleet | [Placement and scale](decisions/placement.md), [simulating one](decisions/simulating-a-fleet.md), [shards](decisions/shards.md), [small worlds](decisions/small-worlds.md), [cores for three stages](decisions/cores-for-three-stages.md), [a lean heap](decisions/lean-heap.md), [calm moves](decisions/calm-moves.md), [matches](decisions/matches.md), [sleep](decisions/sleep.md) |
+| The fleet | [Placement and scale](decisions/placement.md), [simulating one](decisions/simulating-a-fleet.md), [shards](decisions/shards.md), [small worlds](decisions/small-worlds.md), [cores for three stages](decisions/cores-for-three-stages.md) [and for every stage](decisions/cores-for-every-stage.md), [a lean heap](decisions/lean-heap.md), [calm moves](decisions/calm-moves.md), [matches](decisions/matches.md), [sleep](decisions/sleep.md) |
 | Too much work | [Fair queueing](decisions/fair-queueing.md), [pacing by the fullest stage](decisions/pacing-by-the-fullest-stage.md), [overload](decisions/overload.md), [deep pipelines](decisions/deep-pipelines.md), [a share for timers](decisions/timers-share.md), [neighbours and idle worlds](decisions/neighbours.md), [players and tenants who spoil it for others](decisions/tenants.md), [ten more attacks](decisions/ten-attacks.md) |
 | Running it | [Security](decisions/security.md), [metrics](decisions/metrics.md), [the console](decisions/console.md), [the archive](decisions/archive.md), [time travel](decisions/time-travel.md), [upgrading Reprise](decisions/rolling-upgrades.md), [PostgreSQL's protocol](decisions/postgres.md), [PostgreSQL's settings](decisions/postgres-settings.md), [HTTP options](decisions/http-options.md), [imports](decisions/imports.md), [the user's files](decisions/the-users-files.md), [what the console shows](decisions/what-the-console-shows.md), [listing a bucket](decisions/listing-a-bucket.md), [full disks and the archive](decisions/full-disks-and-the-archive.md), [the claim of worlds](decisions/claim-of-worlds.md), [closed worlds](decisions/closed-worlds.md), [metrics in an outage](decisions/metrics-in-an-outage.md), [the agreed revision](decisions/agreed-revision.md), [something to install](decisions/packages.md), [a developer's laptop](decisions/other-systems.md) |
 | A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md) |

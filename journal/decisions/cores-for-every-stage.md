@@ -12,7 +12,7 @@ That run had left the generator free to use the reserved cores. With a cpuset fo
 Both are 32-core EPYC virtual machines, with three nodes and the players. *Zen 5* was always busy with builds, so only its processor times count. *Zen 3* was otherwise idle, and is about 1.4 times slower.
 Every Zen 3 run but the first set had the cheaper view actor and plan cache of `00e8861e`, and a guided build whose profile was stale.
 
-[A patch](cores-for-every-stage.patch) has the switches. It also logs each turn, job and flush of over 3 or 4 ms, and the slow replies of each 100 ms.
+[A patch](cores-for-every-stage.patch) has the switches. It also logs each turn, job and flush of over 3 or 4 ms, and the slow replies of each 100 ms. [Its last form](cores-for-every-stage-runner.patch) has the runner too.
 In `perf` samples we looked for runs of one rare function, which finds a stall even on a busy machine.
 
 ## What the tail was

@@ -16,7 +16,7 @@ The two ran in turn on 16 cores that builds were also using. These are the gener
 | 7,500 | 3.48 (4.85) | 3.60 (5.10), 3.44 (4.87) |
 | 10,000, overloaded | 3.95 (3.22) | 4.15 (3.93), 3.82 (3.58) |
 
-We had guessed a quarter. That is 1% for each frame in the first row and 14% in the second, and a prototype had gained 6%. It would be a second path for every check of a player's, so it is kept only
+We had guessed a quarter. That is 1% for each frame in the first row and 14% in the second, and a prototype had gained 6%. It would be a second path for every check of a player's, so it was at first kept only
 as a patch. The runs on 32 idle cores in [entering](entering.md), [short calls](short-calls.md) and [the guided build](guided-build.md) had it, on both sides. There it took 77 to 92 µs an action.
 
 ## What was done
