@@ -10,6 +10,7 @@ mod club;
 mod failed_timers;
 mod inspector;
 mod ledger;
+mod matches;
 mod operator;
 mod raw;
 mod raw_view;
@@ -38,6 +39,7 @@ use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
 pub(crate) use caravans::Caravans;
 pub(crate) use club::Issuer;
+pub(crate) use matches::Parties;
 pub(crate) use operator::Tools;
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.

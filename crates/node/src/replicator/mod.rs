@@ -54,6 +54,8 @@ pub struct Replicator {
     recovered: Option<Recovered>,
     founding: Bootstrap,
     copies: BTreeMap<WorldId, Box<WorldCopy>>,
+    /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
+    active: BTreeSet<WorldId>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
@@ -77,6 +79,10 @@ pub struct Replicator {
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
     woken: BTreeSet<WorldId>,
+    /// Those take turns from this one on, so that none is passed over for ever.
+    next_review: WorldId,
+    /// Set while some are left from the last poll.
+    turns_due_at: Option<Moment>,
     /// The same, after routine events. It may have repeats, and worlds whose copies have gone.
     routine: Vec<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -163,7 +169,7 @@ impl Actor for Replicator {
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady),
+            is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
             is_batching: self.host.activity.is_batching(),
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,
@@ -197,6 +203,7 @@ impl Actor for Replicator {
     fn deadline(&self) -> Option<Moment> {
         [
             self.alarms.next(),
+            self.turns_due_at,
             self.host.peers.deadline(),
             self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
@@ -268,9 +275,12 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),
+            active: BTreeSet::new(),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
+            next_review: WorldId::DIRECTORY,
+            turns_due_at: None,
             routine: Vec::new(),
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
@@ -408,6 +418,7 @@ impl Replicator {
             Box::new(WorldCopy::new(log, lifecycle, &mut context)),
         );
         self.placement.untold.insert(world);
+        self.active.insert(world);
         self.partners.on_changed(world);
         self.woken.insert(world);
         self.host.are_links_stale = true;

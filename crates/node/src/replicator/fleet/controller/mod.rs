@@ -17,6 +17,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use self::headway::{Laggards, Stalls};
+use self::node_report::Reporter;
 use crate::host::Host;
 use crate::limits::{
     NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
@@ -27,8 +28,7 @@ use crate::replicator::Replicator;
 
 #[derive(Default)]
 pub(crate) struct FleetController {
-    /// Whom this node last sent its report, and when the next is due.
-    node_report: (Option<NodeId>, Moment),
+    reporter: Reporter,
     laggards: Laggards,
     /// While it knows of no fleet controller, when to see whether it needs one.
     seek_at: Moment,
@@ -42,6 +42,11 @@ struct ControllerState {
     machines: BTreeMap<NodeId, Machine>,
     overheads: BTreeMap<NodeId, u64>,
     peer_addresses: BTreeMap<NodeId, String>,
+    reported_at: BTreeMap<NodeId, Moment>,
+    /// When each node last said that it was struggling.
+    struggled_at: BTreeMap<NodeId, Moment>,
+    /// When leads may next be handed over.
+    hand_over_at: Moment,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
     /// When each world was last seen to be moving, if that was not long ago.
@@ -62,19 +67,26 @@ struct Reign {
     at: Moment,
     /// Since when the world has been heard from without a break.
     since: Moment,
+    /// In how many rounds it is named again.
+    rounds: u32,
 }
 
 impl Reign {
     fn is_current(&self, tuning: &Tuning, now: Moment) -> bool {
-        now < self.at + tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS
+        now < self.at + tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS * self.rounds
     }
 }
 
 impl FleetController {
     pub(crate) fn deadline(&self) -> Option<Moment> {
-        let node_report = self.node_report.0.map(|_| self.node_report.1);
+        let node_report = self.reporter.controller.map(|_| self.reporter.due);
         let state = self.state.as_ref().map(|it| it.look_at.min(it.plan_at));
         node_report.into_iter().chain(state).min()
+    }
+
+    /// Whether nearly all of this node's copies served at its last report. Until then no busy peer gives way to it.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.reporter.has_caught_up
     }
 
     /// A move may have ended, and so made room for the next.
@@ -117,9 +129,26 @@ impl FleetController {
                 },
                 at: now,
                 since: last.map_or(now, |it| it.since),
+                rounds: match node_report.asleep.binary_search(&world) {
+                    Ok(_) => node_report.rounds_per_pass,
+                    Err(_) => 1,
+                },
             };
             state.worlds.insert(world, reign);
         }
+        for world in node_report.ended {
+            if state
+                .worlds
+                .get(&world)
+                .is_some_and(|it| it.observed.primary == from)
+            {
+                state.worlds.remove(&world);
+            }
+        }
+        state.reported_at.insert(from, now);
+        state
+            .struggled_at
+            .extend(node_report.is_struggling.then_some((from, now)));
         state.stalls.on_node_report(from, node_report.stalls, now);
     }
 }
@@ -259,7 +288,11 @@ impl ControllerState {
         if has_plan || self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
             return;
         }
-        self.worlds.retain(|_, it| it.is_current(tuning, now));
+        let life = tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS;
+        self.reported_at.retain(|_, at| now < *at + life);
+        self.worlds.retain(|_, it| {
+            it.is_current(tuning, now) && self.reported_at.contains_key(&it.observed.primary)
+        });
 
         let (directory, survey) = (host.directory.clone(), self.survey(host, now));
         let (plan, promise) = Pending::new(WorldId::DIRECTORY);
@@ -283,7 +316,10 @@ impl ControllerState {
             .retain(|_, at| now < *at + tuning.settling_time);
         let is_resting = now < self.balance_at;
         if !is_resting {
-            self.balance_at = now + tuning.survey_interval;
+            // Balancing weighs every world against every node, so a larger fleet does it less often.
+            let rounds = self.worlds.len().div_ceil(PROMPTLY_PLANNED_WORLDS).max(1);
+            let rounds = if self.moved_at.is_empty() { rounds } else { 1 };
+            self.balance_at = now + tuning.survey_interval * rounds as u32;
         }
         let mut survey = Survey {
             young: self.young(tuning, now),
@@ -304,12 +340,21 @@ impl ControllerState {
                 survey.absent.insert(id);
                 (survey.lost).extend((now >= since + tuning.repair_grace).then_some(id));
             } else {
-                let since = host.peers.up_since(id).max(self.since);
-                let is_steady = now >= since + tuning.survey_interval * STEADY_ROUNDS;
+                let is_steady = self.may_take_leads(id, host.peers.up_since(id), tuning, now);
                 survey.steady.extend(is_steady.then_some(id));
             }
         }
+        if now >= self.hand_over_at {
+            self.hand_over_at = now + tuning.survey_interval;
+        }
         survey
+    }
+
+    /// Leads bring players. A node gets a few in each round, and so can say that it is struggling before it has many.
+    fn may_take_leads(&self, node: NodeId, up_since: Moment, tuning: &Tuning, now: Moment) -> bool {
+        let struggled_at = self.struggled_at.get(&node).copied().unwrap_or(self.since);
+        now >= self.hand_over_at
+            && now >= up_since.max(struggled_at) + tuning.survey_interval * STEADY_ROUNDS
     }
 }
 
@@ -340,6 +385,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_node_that_has_lately_struggled_is_given_no_lead() {
+        let (mut state, tuning) = (ControllerState::default(), Tuning::default());
+        let at = |rounds| Moment(0) + tuning.survey_interval * rounds;
+        state.struggled_at.insert(NodeId(1), at(50));
+        let may = |node, rounds| state.may_take_leads(NodeId(node), at(0), &tuning, at(rounds));
+
+        assert_eq!([may(2, 55), may(1, 55), may(1, 60)], [true, false, true]);
+    }
+
+    #[test]
     fn a_break_in_its_reports_does_not_make_a_world_young_again() {
         let (mut state, tuning) = (ControllerState::default(), Tuning::default());
         let heard = |since| Reign {
@@ -349,6 +404,7 @@ mod tests {
             },
             at: since,
             since,
+            rounds: 1,
         };
         let later = Moment(0) + tuning.settling_time;
         state.worlds.insert(WorldId(1), heard(Moment(0)));
