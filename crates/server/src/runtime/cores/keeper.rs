@@ -116,7 +116,12 @@ fn review(
         grants.pop();
         return grants.retain(|it| it.stage != Stage::Gateway);
     }
+    grant(grants, needs, spare);
+}
 
+/// Gateways hold cores only while every busy stage has one. A stage that was left out would
+/// otherwise have to share the last core or two with all of the node's jobs.
+fn grant(grants: &mut Vec<Grant>, mut needs: Vec<Arc<Mutex<Need>>>, mut spare: Spare) {
     needs.retain(|it| it.lock().core.is_none());
     needs.sort_by_key(|it| it.lock().stage);
     for (place, need) in needs.iter().enumerate() {
@@ -127,7 +132,6 @@ fn review(
         {
             // Its sibling hardware threads are reserved with it.
             spare.cores.retain(|&it| !Reservation::exists(it));
-            need.lock().core = Some(core);
             grants.push(Grant {
                 need: Arc::downgrade(need),
                 stage,
@@ -135,7 +139,13 @@ fn review(
                 _reservation,
             });
         } else {
-            return;
+            grants.retain(|it| it.stage != Stage::Gateway);
+            break;
+        }
+    }
+    for grant in grants {
+        if let Some(need) = grant.need.upgrade() {
+            need.lock().core = Some(grant.core);
         }
     }
 }
@@ -255,6 +265,36 @@ mod tests {
         assert!(is_granted(&[0.5; 8]));
         assert!(!is_granted(&[0.18; 8]), "the rest would be full");
         assert!(!is_granted(&[1.0; 4]), "too few would be left");
+    }
+
+    #[test]
+    fn gateways_give_their_cores_back_if_a_busy_stage_can_get_none() {
+        // No machine has these cores, so no node's reservations are in the way.
+        let first = (std::process::id() as usize + 1) << 16;
+        let allowed = Vec::from_iter(first..first + 8);
+        let need = |stage| {
+            Arc::new(Mutex::new(Need {
+                stage,
+                share: 0.5,
+                stated_at: clock::steady(),
+                core: None,
+            }))
+        };
+        for latecomer in [Stage::Gateway, Stage::Replicator] {
+            let mut grants = Vec::new();
+            let mut held = |needs: &[Arc<Mutex<Need>>], idle| {
+                let spare = Spare::of(&allowed, Reservation::exists, &Idle::of_each(&[]));
+                grant(&mut grants, needs.to_vec(), Spare { idle, ..spare });
+                needs.iter().filter(|it| it.lock().core.is_some()).count()
+            };
+            let mut needs = vec![need(Stage::Executor), need(Stage::ViewActor)];
+            needs.extend([Stage::Gateway; 3].map(need));
+            assert_eq!(held(&needs, 5.0), 5);
+
+            needs.push(need(latecomer));
+            assert_eq!(held(&needs, 0.3), 2);
+            assert_eq!(held(&needs, 4.0), 6);
+        }
     }
 
     #[test]
