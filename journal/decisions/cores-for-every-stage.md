@@ -38,7 +38,7 @@ In `perf` samples we looked for runs of one rare function, which finds a stall e
 | 17,500 | 0.2; 9 | Default | 5.5, 11.2, 29.2 | 46.7 | 7.3 | 63 | 0.02 |
 | 15,000 | 1; 30 | Default | 5.6, 17.3, 34.5 | 49.0 | 8.0 | 74 | 0.28 |
 
-All of those came before the cure for the gateways losing their cores, which has not been measured.
+All of those came before the cure for the gateways losing their cores.
 
 An earlier set, at 20,000 players and with none of the cures but the first, collapsed or missed in all five runs that ended. A sixth timed out with no output, probably while building its module. Gateways floated in one, slept on their cores in one, and polled in three.
 The world's thread took 7.9 to 8.3 µs and was over 90% busy, the view actor and the gateways were 80 to 90% busy, and the generator lagged by 20 ms.
@@ -63,7 +63,7 @@ The price is that a node with 8 cores shows 7 as busy from about 7,500 players o
 
 ## Fewer writes at 5,000 players
 
-A node that is not batching now counts every gateway's waiting writes at [the gateway's own gap](write-delay.md). Watchers pay for it.
+A gateway with over 500 waiting writes, on a node that is not batching, now counts every gateway's waiting writes at [the gateway's own gap](write-delay.md). Watchers pay for it.
 
 | Gap for the node, µs | Writes an action | Gateways, µs | Cores | Reply p99 | Watcher p99 |
 |---|---|---|---|---|---|
@@ -75,8 +75,30 @@ A node that is not batching now counts every gateway's waiting writes at [the ga
 We had blamed a crowded world's wider gap between entries for the p99's rise from 5.8 ms. The last row never has that gap, and its median was no better: 5.39 for 5.34. The cause is still not known.
 Fetching connections ahead of their writes took a gateway from 54% busy to 51 and 53%, on three nodes side by side.
 
+## Whether it does harm
+
+These ran on Zen 5 beside builds, where a node takes no core since none is idle. So the nodes were shown a `/proc/stat` that counted only the run's own threads. The latencies are noisy, but the choices of cores are real.
+
+| Case | What the nodes took | Result |
+|---|---|---|
+| `transfer` on 2 cores, or shown a quota of 4 cores in 16 | None | No miss |
+| On 4 cores | The executor's | No miss |
+| Three nodes on the same 16 cores | The executor's and the replicator's, and none for gateways | No miss |
+| On 5 cores, with flushes not slowed | The log ran for 30 to 43% of the time, and crowded the replicator off its core every 2.5 s | No miss |
+| 11,000 players and 1 GB on 8 cores | Seven, with no change in 26 s | Reply p99 17.7 ms, against 66 with none |
+| Two kills under 9,000 players on 8 cores, twice | Six, and the fourth gateway's later | One run had a worst gap of 1.2 s. The other had 2,806 calls refused. With none: 1.6 and 1.4 s, and no refusal |
+
+Those runs, and a second reading, changed four rules. The table is from before the first two.
+
+- **Gateways hold cores only while every busy stage has one.** Players who fail over go to the lightest gateway. That had no core, and shared two with all the jobs. In the run with refusals it got one late, which is the likely cause but is not proven.
+  A replicator that had lost its core could also never get one back.
+- **Once the replicator has lost a core that it shared with the log,** gateways leave three cores for a minute, so that the log stays off it.
+- **A core's other hardware thread is counted before it is taken.** A node could take a core, find the rest full, and give it back, over and over. This was found by reading, since these machines show no such threads.
+- **Only a crowded gateway counts the others' writes in full.** Otherwise a small world's watchers waited up to 1.8 times as long beside other worlds. They still do if they share a gateway with a crowd.
+
 ## What is left
 
+- **Jobs have one core of eight.** After a failover they filled it for about a second, while the gateways polled. A 20 GB snapshot has not been tried there.
 - **20,000 players** need 5.9 µs. Zen 5 ran them for 30 s with no miss, at 4.8 µs and with every stage under 65% busy, but builds spoiled its latencies. Zen 3 takes 7, and [its profile is flat](prefetching.md#paths-in-place-of-addresses).
   We borrowed no cluster: moving the players away would not close that gap on Zen 3, and Zen 5 does not need it.
 - **Gateways** take 51 µs on Zen 5 and 65 on Zen 3, against 38. About 70% is the kernel, and half of a send is loopback doing the receiver's work. The watchers' 50 ms allow no fewer than 4.2 writes.

@@ -260,6 +260,8 @@ pub(crate) const MAX_PINNED_THREADS: usize = EXECUTOR_THREADS.1 / 2;
 pub(crate) const MAX_CORE_WAIT_SHARE: f64 = 0.3;
 /// ...and does not ask for another for this long.
 pub(crate) const CROWDED_OUT_PAUSE: Duration = Duration::from_secs(2);
+/// If the replicator gives up a core that it shared with the log, gateways leave the log room for this long.
+pub(crate) const ROOM_FOR_LOG: Duration = Duration::from_secs(60);
 /// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// One address or token reads on at most one in this many of them.

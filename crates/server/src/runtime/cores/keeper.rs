@@ -12,7 +12,7 @@ use super::idle::{Idle, IdleTimes};
 use super::{Need, Shared, Stage};
 use crate::limits::{
     CORE_REVIEW, IDLE_SHARE_TO_KEEP, IDLE_SHARE_TO_TAKE, LEAST_SHARED_CORES, MAX_PINNED_THREADS,
-    NEED_LIFETIME, SHARED_CORES_DIVISOR,
+    NEED_LIFETIME, ROOM_FOR_LOG, SHARED_CORES_DIVISOR,
 };
 use crate::runtime::clock;
 
@@ -46,6 +46,7 @@ fn keep(shared: &Shared) {
     affinity::leave_reserved_cores();
     let (mut grants, mut times) = (Vec::new(), IdleTimes::read());
     let mut demand = Demand::read();
+    let (mut log_follows, mut log_needs_room_until) = (false, clock::steady());
     loop {
         thread::sleep(CORE_REVIEW);
         let earlier = mem::replace(&mut times, IdleTimes::read());
@@ -60,10 +61,16 @@ fn keep(shared: &Shared) {
         drop(listed);
 
         grants.retain(|it: &Grant| if_current(&it.need).is_some());
+        // On a fast disk the log has so much to do that it crowds the replicator off their core.
+        if log_follows && grants.iter().all(|it| it.stage != Stage::Replicator) {
+            log_needs_room_until = clock::steady() + ROOM_FOR_LOG;
+        }
         if !needs.is_empty() {
             let earlier_demand = mem::replace(&mut demand, Demand::read());
             let is_pressing = demand.is_pressing_since(&earlier_demand);
-            review(&mut grants, needs, &times.since(&earlier), is_pressing);
+            let log_needs_room = clock::steady() < log_needs_room_until;
+            let idle = times.since(&earlier);
+            review(&mut grants, needs, &idle, is_pressing, log_needs_room);
         }
         shared.taken.store(grants.len(), Relaxed);
         let mut reserved = affinity::allowed();
@@ -71,6 +78,7 @@ fn keep(shared: &Shared) {
         let replicator = grants.iter().find(|it| it.stage == Stage::Replicator);
         let are_few_left = affinity::allowed().len() < reserved.len() + LEAST_SHARED_CORES;
         let replicator = replicator.filter(|_| are_few_left);
+        log_follows = replicator.is_some();
         affinity::keep_threads_off(&reserved, replicator.map(|it| it.core));
     }
 }
@@ -87,12 +95,16 @@ fn review(
     mut needs: Vec<Arc<Mutex<Need>>>,
     idle: &Idle,
     is_pressing: bool,
+    log_needs_room: bool,
 ) {
     let allowed = affinity::allowed();
     let mut spare = Spare {
         width: affinity::threads_per_core(&allowed),
         ..Spare::of(&allowed, Reservation::exists, idle)
     };
+    if log_needs_room {
+        spare.leave_room_for_log();
+    }
     grants.sort_by_key(|it| it.stage);
     if affinity::is_under_quota() || grants.first().is_some_and(|it| it.stage != Stage::Executor) {
         return grants.clear();
@@ -170,6 +182,11 @@ impl Spare {
                 .max(allowed.len().saturating_sub(MAX_PINNED_THREADS)),
             least_beside_gateways: allowed.len().div_ceil(SHARED_CORES_DIVISOR),
         }
+    }
+
+    /// Keeps so many cores shared that the log need not run on the replicator's.
+    fn leave_room_for_log(&mut self) {
+        self.least_beside_gateways = self.least_beside_gateways.max(LEAST_SHARED_CORES);
     }
 
     /// The fewest cores that a stage must leave, if so many more are waiting for one.
@@ -295,6 +312,15 @@ mod tests {
             assert_eq!(held(&needs, 0.3), 2);
             assert_eq!(held(&needs, 4.0), 6);
         }
+    }
+
+    #[test]
+    fn a_gateway_leaves_room_for_a_log_that_needs_it() {
+        let mut spare = Spare::of(&[0, 1, 2, 3, 4], |it| it < 2, &Idle::of_each(&[1.0; 5]));
+        assert!(spare.least_left_by(Stage::Gateway, 0) < spare.cores.len());
+        spare.leave_room_for_log();
+        let least = spare.least_left_by(Stage::Gateway, 0);
+        assert_eq!(spare.take(0.5, least, Some), None);
     }
 
     #[test]
