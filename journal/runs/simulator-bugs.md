@@ -588,3 +588,11 @@ Two more failures were the simulator's.
   The simulated operator gave it only if two named voters were left, though any learner can be the second disk. It now gives it, and seed 947095 ends with every debt paid. The storm and the deadline are unchanged.
   `one_of_two_voters_dies` plays the story of seed 129.
 - **A guest was never let into a world at its quota** (3 of 1,000 seeds of one scenario). The model agreed with each refusal, but the excuse waited for a disconnection, which a client reports only after a welcome. It now goes by the refusal too.
+
+## 1,500 seeds at 5f65bb53, and three from other branches
+
+| Seed | What it said | What the trace showed |
+|---|---|---|
+| 3320821 | A wiped node answered from before what it once held | It had caught up, and gave the receipt of an SQL write that had run earlier. The check took that for a read. It now judges a write's receipt as it does a call's, by where the copy stands |
+| 734158 | Two quarantined copies never caught up | They were loading the third's snapshot as the 20 s ran out. That seed's tiny pieces and slow jobs made 969 jobs of writing and checking it, which took 16 s. Nothing was changed |
+| 884126 | An accepted loss forced two seats | The world had only those two, and the candidate was a learner about to be seated. The check probably counted that uncommitted change. Nothing was changed |

@@ -134,7 +134,8 @@ impl Simulation {
             .and_then(position)
             .filter(|_| taken.shows_world)
         {
-            let is_outcome = response.as_ref().is_ok_and(|it| it.get("value").is_some());
+            let has = |key| response.as_ref().is_ok_and(|it| it.get(key).is_some());
+            let is_outcome = has("value") || has("affected");
             self.watch_exit(node, self.callers[taken.caller].realm, position, is_outcome)?;
         }
 
