@@ -82,7 +82,7 @@ If it is a copy of the directory, its node's gateways go back to what a majority
 | A bit flipped in a live query's plan, or in a visibility rule | A checksum: at each audit, a little before each batch of changes, and as the query ends | The same |
 | A bit flipped in an index of live queries, a live total, or a gateway's list of a query's watchers | A second index, or a checksum. The copy is rebuilt, or the process exits | Before it is used |
 | A bit flipped in an input that was waiting for the log | Its checksum. The primary drops it, and its gateway or its client repeats it | Before it is logged |
-| A bit flipped in a log entry in memory | Its [seal](../../docs/internals/formats.md#an-entrys-seal), or the log's note of what it put in that place. The process exits, and reads the entry from its disk when it starts again | Before it is run, sent, written or archived |
+| A bit flipped in a log entry in memory | Its [seal](../../crates/wal/README.md#an-entrys-seal), or the log's note of what it put in that place. The process exits, and reads the entry from its disk when it starts again | Before it is run, sent, written or archived |
 | A bit flipped in the world's time, in its archive's name, or in a change that is kept for resuming views | A second copy, or a checksum. The copy is rebuilt, or the process exits | Before it is used |
 | A bit flipped in a copy's vote, its commit index, or its counts of votes and acknowledgements | A second count of what its peers have said. The process exits | Before it commits, leads or votes by it |
 | A bit flipped in a request before it was admitted, or in a message to a client | Nothing | |

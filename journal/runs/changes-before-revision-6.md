@@ -209,7 +209,7 @@ One line for each fix, with its bug's id. [The changelog](../../CHANGELOG.md) ha
 - The audit, and a snapshot's reading back, cover the module, its schema, sessions, receipts and an upgrade's module. The audit also covers the view actors' rows.
 - When a copy is caught wrong, views are not resumed from before then, and connections that had resumed a view are closed with `unavailable`. That takes one position.
 - An issued token's calls are charged for their time, so a deep pipeline of slow ones can be `throttled`. It may have 1 s of budgets in the log, and not 8 s.
-- A module whose frames could overflow the native stack is refused with `bad_module`, and from revision 5 a frame also weighs [its joins](../../docs/reference/metering.md#depth).
+- A module whose frames could overflow the native stack is refused with `bad_module`, and from revision 5 a frame also weighs [its joins](../../crates/sandbox/README.md#depth).
 - `too_large` is new for a step of a restore with over a million rows, a restore with more players than its quota has room for, and an import that replaces over
   256 MiB. An issued token with over 64 MiB of inputs waiting on a gateway gets `overloaded`.
 - An upgrade fails as soon as a call's rows take it far over the quota, or take its functions over a second to convert.

@@ -1,4 +1,4 @@
-//! The scenarios, each a function from options and a seed to a report. `docs/reference/benchmarks.md` defines
+//! The scenarios, each a function from options and a seed to a report. `bench/README.md` defines
 //! them.
 
 pub(crate) mod busy_world;

@@ -3,7 +3,7 @@
 //! A file is named for what it holds, and never changes its meaning. So any copy may write any of
 //! them at any time, twice if it likes, and no lock or lease is needed: a primary that has been
 //! deposed without knowing it can only add what is true. That holds within one history, so a world
-//! whose log has gone back goes on in a new [`Timeline`]. `docs/operate/backups.md` has the layout.
+//! whose log has gone back goes on in a new [`Timeline`]. `crates/archive/README.md` has the layout.
 //!
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 

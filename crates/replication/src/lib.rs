@@ -1,4 +1,4 @@
-//! A log on three disks. `docs/internals/replication.md` has the protocol and the reasons why it is safe.
+//! A log on three disks. `crates/replication/README.md` has the protocol and the reasons why it is safe.
 //!
 //! A [`Group`] is one copy's part in one world's Raft group. The crate owns the entries, elections,
 //! who votes, and recovery. It must not know what an entry means, how a snapshot travels, or where a

@@ -5,7 +5,7 @@
 //!
 //! An outcome depends only on the module, the tables and the [`CallContext`]: never on earlier
 //! calls, the machine, or the version of the compiler underneath. Whatever could differ between
-//! machines is a [`HostFault`] instead. `docs/reference/metering.md` states the rules.
+//! machines is a [`HostFault`] instead. `crates/sandbox/README.md` states the rules.
 
 mod backtrace;
 mod compile_cost;

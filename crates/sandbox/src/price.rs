@@ -1,5 +1,5 @@
 //! What everything costs, in units of work. These numbers decide outcomes: a change to one must go
-//! by the world's revision. `docs/reference/metering.md` states them, and `journal/decisions/metering.md` says how they
+//! by the world's revision. `crates/sandbox/README.md` states them, and `journal/decisions/metering.md` says how they
 //! were measured.
 
 use wasmparser::Operator;

@@ -1,7 +1,7 @@
 //! The simulator: whole clusters on one thread, with clocks, a network and disks drawn from a seed.
 //!
 //! It runs the code that ships, from the client's core to the log's recovery, and checks each of the
-//! design's promises against a plain model. `docs/internals/testing.md` says how to use it.
+//! design's promises against a plain model. `crates/sim/README.md` says how to use it.
 //!
 //! | Part | Is |
 //! |---|---|

@@ -1,7 +1,7 @@
 //! The log that a node keeps on disk for all its worlds, and how it gets it back after a crash.
 //!
 //! Files are reached only through [`Folder`], so the simulator can cut the power under the code
-//! that ships. `docs/internals/formats.md` gives the byte layouts.
+//! that ships. `crates/wal/README.md` gives the byte layouts.
 
 mod deleted;
 mod log;

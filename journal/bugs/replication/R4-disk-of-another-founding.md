@@ -6,7 +6,7 @@
 **Cause.** The cluster's id comes from its secrets, and a second founding uses the same nodes, worlds and epochs. So the old copy's hello raised the
 others' floors to an entry that they could never have.
 
-**Fix.** A founding has a random id ([REPLICATION.md](../../../docs/internals/replication.md#founding)). It is in every log before the first entry, and in every message between nodes.
+**Fix.** A founding has a random id ([REPLICATION.md](../../../crates/replication/README.md#founding)). It is in every log before the first entry, and in every message between nodes.
 Nodes with different ids get no link, ignore each other's word on lost disks, and say so.
 
 **What is left.** A founding that no one asked for is [K22](K22-founded-again-unasked.md). Two foundings that were both made before format 5 have the same id.

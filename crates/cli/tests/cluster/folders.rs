@@ -68,7 +68,7 @@ fn another_clusters_folder_is_refused() {
 fn a_folder_in_a_newer_format_is_refused() {
     let mut stage = Stage::with("bank");
     stage.kill(0).unwrap();
-    // The version and the checksum, where `docs/internals/formats.md` puts them.
+    // The version and the checksum, where `crates/wal/README.md` puts them.
     edit(segments(stage.data(0)).last().unwrap(), |bytes| {
         bytes[8..16].copy_from_slice(&99_u64.to_le_bytes());
         let checksum = xxh3_64(&bytes[..48]);

@@ -9,7 +9,7 @@ use super::{Branch, Generation, Node, Tree};
 
 /// The entries of one index, to be taken once, in order.
 ///
-/// An entry is the bytes that the index keeps for one row. `docs/internals/formats.md` describes them.
+/// An entry is the bytes that the index keeps for one row. `crates/snapshot/README.md` describes them.
 pub struct Sweep {
     layout: Layout,
     born: Generation,

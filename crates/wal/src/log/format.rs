@@ -1,4 +1,4 @@
-//! The bytes of a segment: a header, then frames. See `docs/internals/formats.md`.
+//! The bytes of a segment: a header, then frames. See `crates/wal/README.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
