@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
-use clients::{Caravans, Issuer, Load, Tools};
+use clients::{Caravans, Issuer, Load, Parties, Tools};
 use faults::{Keeper, Links, Nemesis, Network, Nodes, SABOTAGE};
 use http::Target;
 use record::{CARAVANS_FILE, FAULTS_FILE, Log, Recorder, now};
@@ -89,6 +89,9 @@ struct Run {
     /// Instead, play in one name while its worlds are deleted, restored, rewound, lost and upgraded
     #[arg(long, conflicts_with_all = ["operator", "machines", "fleet", "rate"])]
     lives: bool,
+    /// Meanwhile, make matches, and let idle worlds sleep
+    #[arg(long, conflicts_with = "lives")]
+    matches: bool,
     /// Cut links with a proxy, even where nftables could
     #[arg(long)]
     proxy: bool,
@@ -149,16 +152,7 @@ fn run(mut run: Run) -> Result<bool> {
     let beside = own_folder()?;
     let is_own_binary = run.binary.is_none();
     let binary = run.binary.unwrap_or_else(|| beside.join("reprise"));
-    // Beside the program, since a temporary folder may not be on a disk.
-    let scratch = || {
-        tempfile::Builder::new()
-            .prefix("chaos-")
-            .tempdir_in(&beside)
-    };
-    let folder = match &run.out {
-        Some(folder) => folder.clone(),
-        None => scratch()?.keep(),
-    };
+    let folder = run.out.clone().map_or_else(new_folder, Ok)?;
     let (work, module) = (&run.work, run.work.module()?);
     let recorder = begin_record(&folder)?;
     let archive = folder.join("archive").display().to_string();
@@ -166,6 +160,7 @@ fn run(mut run: Run) -> Result<bool> {
         (run.node_arguments).extend(["--archive", &archive].map(String::from));
         (run.node_arguments).extend(FREQUENT_ARCHIVING.map(String::from));
     }
+    (run.node_arguments).extend(run.matches.then(|| Parties::NODE_ARGUMENT.to_owned()));
     let tools = (run.operator).then(|| Tools::gather(binary.clone(), archive.clone()));
     let keeper = run.lives.then(|| Keeper::new(binary.clone(), archive));
     let (tools, keeper) = (tools.transpose()?, keeper.transpose()?);
@@ -205,6 +200,10 @@ fn run(mut run: Run) -> Result<bool> {
     let caravans = shop
         .map(|it| Caravans::start(&nodes.target, it))
         .transpose()?;
+    let parties = run
+        .matches
+        .then(|| Parties::start(&nodes.target, &folder))
+        .transpose()?;
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
     nemesis.keeper = keeper;
     nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
@@ -212,6 +211,7 @@ fn run(mut run: Run) -> Result<bool> {
     if let Some(caravans) = caravans {
         caravans.finish(Recorder::create(&folder.join(CARAVANS_FILE))?, now());
     }
+    parties.map_or(Ok(()), Parties::finish)?;
     nemesis.finish()?;
 
     let has_held = judge(&folder)?;
@@ -229,6 +229,11 @@ fn record(target: &Target, archive: Option<String>, folder: &Path, work: &Work) 
     println!("The load is on, in {}.", load.worlds.join(", "));
     std::thread::sleep(Duration::from_secs(work.seconds));
     load.finish(now())
+}
+
+/// Beside the program, since a temporary folder may not be on a disk.
+fn new_folder() -> Result<PathBuf> {
+    Ok(tempfile::TempDir::with_prefix_in("chaos-", own_folder()?)?.keep())
 }
 
 fn own_folder() -> Result<PathBuf> {
