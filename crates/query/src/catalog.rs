@@ -30,8 +30,26 @@ pub struct Catalog {
     seal: u64,
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
     /// ones, and when a node is lost its players all ask for their whole views at once.
+    shared: RwLock<SharedPlans>,
+}
+
+#[derive(Debug, Default)]
+struct SharedPlans {
     /// Their texts begin alike, so a hash is compared first.
-    shared: RwLock<BTreeMap<u64, (Box<str>, LiveQuery)>>,
+    by_hash: BTreeMap<u64, (Box<str>, LiveQuery)>,
+    /// How many were in use when the others were last dropped.
+    in_use: usize,
+}
+
+impl SharedPlans {
+    /// Those that feeds have are kept, since a feed is found far sooner by its own plan than by an equal one.
+    fn insert(&mut self, hash: u64, sql: &str, query: LiveQuery) {
+        if self.by_hash.len() >= self.in_use + MAX_SHARED_PLANS {
+            self.by_hash.retain(|_, it| it.1.is_shared());
+            self.in_use = self.by_hash.len();
+        }
+        self.by_hash.insert(hash, (sql.into(), query));
+    }
 }
 
 /// The types of a query's arguments and of its results.
@@ -223,7 +241,7 @@ impl Catalog {
     pub fn live(&self, sql: &str, viewer: Identity) -> Result<LiveQuery, Error> {
         let shared = self.shared.read().unwrap_or_else(PoisonError::into_inner);
         let hash = xxhash_rust::xxh3::xxh3_64(sql.as_bytes());
-        if let Some((_, query)) = shared.get(&hash).filter(|it| *it.0 == *sql) {
+        if let Some((_, query)) = shared.by_hash.get(&hash).filter(|it| *it.0 == *sql) {
             return Ok(query.clone());
         }
         drop(shared);
@@ -233,10 +251,7 @@ impl Catalog {
         let query = LiveQuery::plan(&self.schema, &select, &scope, filter)?;
         if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {
             let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
-            if shared.len() >= MAX_SHARED_PLANS {
-                shared.clear();
-            }
-            shared.insert(hash, (sql.into(), query.clone()));
+            shared.insert(hash, sql, query.clone());
         }
         Ok(query)
     }

@@ -150,11 +150,12 @@ fn start_threads(
             cores.clone(),
         ),
         views: Views::new(
-            node.view_actors,
+            node.view_actors.timed_by(reprise_os::clock::thread_time),
             shared_pool("views", threads(limits::VIEW_THREADS))?,
             cores.clone(),
         ),
         jobs: Jobs::new(job_pool.clone(), job_width),
+        urgent_jobs: jobs("lanes", job_width)?,
         readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
         token_reads: Jobs::new(job_pool, job_width),
         remote_jobs: match settings.config.archiving {
@@ -171,17 +172,13 @@ fn start_threads(
         disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
+    let auth = &settings.config.auth;
     let credentials = Credentials {
         cluster: settings.config.cluster,
         node: settings.config.node,
-        secret: settings.config.auth.secret,
-        other_secret: settings
-            .config
-            .auth
-            .also_accepted
-            .as_ref()
-            .map(|it| it.secret),
-        is_confined: settings.config.auth.is_confined(),
+        secret: auth.secret,
+        other_secret: auth.also_accepted.as_ref().map(|it| it.secret),
+        is_confined: auth.is_confined(),
         tls: settings.defences.peer_tls.clone(),
     };
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {

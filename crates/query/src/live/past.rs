@@ -17,8 +17,9 @@ use super::query::{OUTPUT, PARTNER};
 use super::replay::Replay;
 use super::segment::{Segment, Time};
 use super::step::Step;
-use super::{FeedId, Feeds, History, LiveQuery};
+use super::{FeedId, Feeds, History, LiveQuery, Loader};
 use crate::Budget;
+use crate::limits::MAX_UNSEARCHED_CHANGES;
 use crate::plan::{Filter, RowRef, Selection};
 
 /// The end of a [`History`](super::History), as it stood at one moment.
@@ -66,14 +67,26 @@ impl Past {
         queries: &[LiveQuery],
         budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
+        self.resume_with(tables, queries, &[], budget)
+    }
+
+    /// The same with a loader for each query, or none, by which totals are read.
+    pub fn resume_with(
+        &self,
+        tables: &Tables,
+        queries: &[LiveQuery],
+        loaders: &[Loader],
+        budget: &mut Budget,
+    ) -> Option<Vec<Bytes>> {
         let plain: Vec<_> = queries.iter().filter(|it| it.is_plain()).cloned().collect();
         let mut plain = self.resume_plain(tables, &plain, budget)?.into_iter();
         let mut replay = Replay::new(self, tables);
-        let resume = |query: &LiveQuery| match query.is_plain() {
-            true => plain.next(),
-            false => self.resume_derived(tables, query, &mut replay, budget).ok(),
+        let resume = |(place, query): (usize, &LiveQuery)| match loaders.get(place) {
+            _ if query.is_plain() => plain.next(),
+            Some(loader) if query.totals().is_some() => loader.load(tables, budget).ok(),
+            _ => self.resume_derived(tables, query, &mut replay, budget).ok(),
         };
-        let missed = queries.iter().map(resume).collect();
+        let missed = queries.iter().enumerate().map(resume).collect();
         queries.iter().for_each(LiveQuery::check_seal);
         missed
     }
@@ -98,11 +111,7 @@ impl Past {
         }
         let operations = outbox.deal(1).operations;
         budget.spend_bytes(operations.len())?;
-        Ok(match query.form() {
-            Some(form) => form.project(tables.schema().table(query.table()), &operations),
-            None => operations,
-        }
-        .into())
+        Ok(query.project(operations.into()))
     }
 
     fn resume_plain(
@@ -181,8 +190,18 @@ impl Past {
         budget: &mut Budget,
     ) -> Result<Vec<(Time, Step<'_>)>, Error> {
         let (id, mut places) = (selections[0].table, Vec::new());
-        for selection in selections.iter().filter(|_| self.has_changes(id)) {
-            let anchors = Anchors::of(selection, 0, schema.table(id), Detail::Combined);
+        let changes: usize = self
+            .tables
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .map(|it| it.len())
+            .sum();
+        for selection in selections.iter().filter(|_| changes > 0) {
+            let anchors = || Anchors::of(selection, 0, schema.table(id), Detail::Combined);
+            let anchors = (changes > MAX_UNSEARCHED_CHANGES || selection.has_rule())
+                .then(anchors)
+                .flatten();
             for by in searches(anchors.as_ref()) {
                 self.search(schema, id, by, after, budget, &mut places)?;
             }

@@ -27,7 +27,15 @@ impl<'a> Pass<'a> {
             return Ok(known.clone());
         }
         let start = self.rows.len();
-        self.join.link[PARTNER].collect(self.tables, &value, &mut self.budget, &mut self.rows)?;
+        match self.by_key.get(&value).filter(|_| value != Datum::Null) {
+            Some(&row) => self.budget.spend_rows(1).map(|()| self.rows.push(row))?,
+            None => self.join.link[PARTNER].collect(
+                self.tables,
+                &value,
+                &mut self.budget,
+                &mut self.rows,
+            )?,
+        }
         let after = self.match_rows_from(start, is_matched, far);
 
         let before = if value != Datum::Null && self.disturbed.contains(&value) {
@@ -65,13 +73,20 @@ impl<'a> Pass<'a> {
                 break;
             }
             let mut point = None;
-            self.join.matchers[PARTNER].candidates(row, |feed| {
+            let visit = |feed| {
                 if !far.is_some_and(|it| is_excepted(self.open, feed, OUTPUT, it))
                     && self.open.test_at(feed, PARTNER, row, &mut point)
                 {
                     self.feeds.push(feed);
                 }
-            });
+            };
+            match self.searched.get(row.bytes) {
+                Some(found) => self.candidates[found.clone()]
+                    .iter()
+                    .copied()
+                    .for_each(visit),
+                None => self.join.matchers[PARTNER].candidates(row, visit),
+            }
         }
         sort_from(&mut self.feeds, first);
         Partners {
