@@ -18,6 +18,7 @@ mod copy;
 mod host;
 mod limits;
 mod outside;
+mod pass;
 mod peers;
 mod replicator;
 mod state;
@@ -35,6 +36,7 @@ use reprise_types::BootId;
 use reprise_wal::{Folder, Recovered};
 
 pub use outside::parcel_posted;
+pub use pass::{PASS_INTERVAL, Pass};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,

@@ -154,6 +154,7 @@ fn start_threads(
             shared_pool("views", threads(limits::VIEW_THREADS))?,
             cores.clone(),
         ),
+        replay: shared_pool("executor", 1)?,
         jobs: Jobs::new(job_pool.clone(), job_width),
         urgent_jobs: jobs("lanes", job_width)?,
         readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
@@ -172,18 +173,9 @@ fn start_threads(
         disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
-    let auth = &settings.config.auth;
-    let credentials = Credentials {
-        cluster: settings.config.cluster,
-        node: settings.config.node,
-        secret: auth.secret,
-        other_secret: auth.also_accepted.as_ref().map(|it| it.secret),
-        is_confined: auth.is_confined(),
-        tls: settings.defences.peer_tls.clone(),
-    };
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {
         replicator: node.replicator,
-        network: Network::new(reactor, listener, credentials)?,
+        network: Network::new(reactor, listener, credentials(settings))?,
         log: writer,
         router: Router::new(addresses.clone()),
         generation,
@@ -199,6 +191,22 @@ fn start_threads(
     };
     Shards::start(parts, addresses.waiting_writes.clone(), cores, on_failure)?;
     Ok(addresses)
+}
+
+fn credentials(settings: &Settings) -> Credentials {
+    Credentials {
+        cluster: settings.config.cluster,
+        node: settings.config.node,
+        secret: settings.config.auth.secret,
+        other_secret: settings
+            .config
+            .auth
+            .also_accepted
+            .as_ref()
+            .map(|it| it.secret),
+        is_confined: settings.config.auth.is_confined(),
+        tls: settings.defences.peer_tls.clone(),
+    }
 }
 
 /// One for each core, within bounds.

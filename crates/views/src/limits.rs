@@ -8,6 +8,9 @@ pub(crate) const MIRROR_DIVISOR: usize = 16;
 pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
 /// ...so that a small, busy world does not keep copying its leaves.
 pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
+/// While the node is batching, a mirror that takes less than this lasts this much longer.
+pub(crate) const SMALL_MIRROR_BYTES: usize = 4 << 20;
+pub(crate) const SMALL_MIRROR_LIFETIME: Duration = Duration::from_secs(7);
 
 /// All of a node's live queries have one part in this many of its memory...
 pub(crate) const FEED_ROOM_DIVISOR: u64 = 8;

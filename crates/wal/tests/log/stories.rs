@@ -23,7 +23,7 @@ pub(crate) fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
     log.append(vec![Record { world, body }]);
 }
 
-fn commit(log: &mut Log, indexes: impl IntoIterator<Item = u64>, fill: u8) {
+pub(crate) fn commit(log: &mut Log, indexes: impl IntoIterator<Item = u64>, fill: u8) {
     for index in indexes {
         append(log, BUSY, index, fill);
         log.sync().unwrap();
