@@ -13,6 +13,11 @@ pub(super) struct Staged {
     pub(super) expires: Timestamp,
 }
 
+/// The room that a part takes while it waits.
+fn weight(part: &Import) -> u64 {
+    4096 + part.rows.iter().map(|it| 64 + it.len() as u64).sum::<u64>()
+}
+
 impl Model {
     pub(super) fn stage(&mut self, packing: &Packing) -> Fate {
         let &Packing::Staged {
@@ -31,7 +36,7 @@ impl Model {
             return self.replace_tables(&staged.parts);
         } else if step != Staging::Part(before) {
             return Fate::NotRun(ErrorCode::BadArguments);
-        } else if room_bytes == 0 {
+        } else if staged.parts.iter().map(weight).sum::<u64>() > room_bytes {
             return Fate::NotRun(ErrorCode::TooLarge);
         }
         if staged.expires + RECEIPT_LIFETIME / 4 <= self.expiry() {
