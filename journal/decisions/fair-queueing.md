@@ -53,6 +53,14 @@ No answer was wrong. The host stole under 0.5%, except 2.1% of the first `rush`.
 Half a second later its p99 is under 11 ms. That gives a p99 of 40 ms over the model's 6 s, so it does not explain all of what real nodes show, which has not been profiled.
 No scheduler can stop a call that is logged. The next thing to try is a rule in the world, which refuses a reducer's calls for a moment once several in a row have looped.
 
+### The onset, again
+
+A p99 for each 100 ms of one run on a busy machine put the harm in the first 200 ms. Reading the executor showed why real nodes log more loops than the model: it sent its timings only after a whole commit's entries,
+which then hold some ten loops, and the scheduler went on admitting gathers as cheap for those 25 ms. It now reports any entry of over 1 ms before it begins the next. By calculation that leaves about 36 loops where there were 90 to 150. It has a test, and no quiet run.
+
+The rule in the world was designed and not built. It would run a reducer that has just looped under a sixteenth of its budget, and refuse only the calls that need more, so that a few vandals could not shut it for honest callers.
+It needs replicated state, and would not help the loops of 10 ms: one trial of 24 real ms every 2 s is by itself over 1% of the time.
+
 ## Wrong guesses
 
 - **"A pause counts as work when it is imposed."** The looper has no place in the queue just then, since its call is in flight. Of 4,000 looping calls only 126 had been decided after 3 s. A pause now counts as it passes.

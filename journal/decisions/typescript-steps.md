@@ -77,3 +77,19 @@ Steps and bytecode never differed, in an answer or in what they freed. Node show
 - After an exception, the closures of the blocks that it left shared their variables with the next run of those blocks.
 
 The two differences that remain are Node's departures from the standard: it joins an array that contains itself, and after a spread it orders a repeated key by its last place.
+
+## On a quiet machine
+
+These are three runs each, in turn, on an idle 32-core EPYC virtual machine, without LTO and with a stale profile. None had a miss or a wrong answer. The host stole 7 to 19% from those in brackets.
+
+    reprise-bench transfer --language typescript --no-peers --in-flight 2560 --seconds 5
+    reprise-bench busy-world --language typescript --players 2500 --gb 0.05 --seconds 8
+
+| | Before (b8212b8a) | After (ee9af95d) |
+|---|---|---|
+| Transfers a second | (141,152), (155,016), 249,012 | (182,303), 328,510, 295,336 |
+| The world's thread, µs a transfer | (6.55), (6.14), 3.91 | (5.00), 2.96, 3.28 |
+| Lanternfall's reply p99, ms | (42.2), 7.5, 6.7 | (32.1), 6.8, 6.6 |
+| The world's thread, µs an action | (45.8), 28.6, 29.4 | (37.3), 24.7, 24.9 |
+
+So 2,500 players hold, and transfers fall 1 to 11% short of 330,000, with the thread full.

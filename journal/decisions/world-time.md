@@ -60,6 +60,7 @@ on machines whose calendars are all right. In both, a world's time falls behind,
 A second reading found that the first mend forgot the round trip as soon as the link went down, which is just what a very late ping causes. It is now kept for ten seconds.
 
 Each has a unit test. That these caused those views is inferred: the same views had the right avatars, which last longer than offers, and the run was not repeated.
+The promise check then reproduced the early timers, by delaying peers' links by up to 0.5 s while leads changed hands. Timers of 10 s fired after 9.81 s before these mends, and never before 10.005 s after them. No view lost a row in its 13,000 elections.
 
 ## What checks it
 
