@@ -92,12 +92,6 @@ fn its_timer_fires_after_every_machine_has_rebooted() {
     });
 }
 
-fn wait_until_ready(stage: &Stage, node: usize) {
-    wait_until("the node to be ready", || {
-        (stage.http(node, "GET", "ready", "", b"")).is_ok_and(|it| it.status == 200)
-    });
-}
-
 #[test]
 fn a_sleeping_world_outlasts_each_of_its_disks() {
     let mut stage = start();
@@ -108,7 +102,7 @@ fn a_sleeping_world_outlasts_each_of_its_disks() {
         stage.kill(node).unwrap();
         stage.wipe(node).unwrap();
         stage.restart(node).unwrap();
-        wait_until_ready(&stage, node);
+        stage.wait_until_ready(node);
     }
 
     assert_eq!(
@@ -137,7 +131,7 @@ fn a_world_that_sleeps_through_a_rotation_keeps_its_secrets() {
             wait_for_sleep(&stage);
             stage.terminate(node).unwrap();
             stage.restart(node).unwrap();
-            wait_until_ready(&stage, node);
+            stage.wait_until_ready(node);
         }
     }
 

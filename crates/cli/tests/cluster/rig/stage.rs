@@ -192,6 +192,14 @@ impl Stage {
         }
     }
 
+    /// Only then may another node be stopped, since this one has its seats again.
+    #[track_caller]
+    pub(crate) fn wait_until_ready(&self, node: usize) {
+        wait_until("the node to be ready", || {
+            (self.http(node, "GET", "ready", "", b"")).is_ok_and(|it| it.status == 200)
+        });
+    }
+
     /// Waits until every copy of every world serves, and checks that they hold the same. Returns
     /// each world's state hash.
     #[track_caller]
