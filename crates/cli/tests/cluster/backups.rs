@@ -299,7 +299,10 @@ fn a_table_goes_out_and_comes_in_as_json_lines() {
     assert_eq!(plain.lines().next(), Some(r#"{"id":1,"balance":10}"#));
 
     let bad = import("{\"id\": 3, \"balance\": 0}\n{\"id\": 4}\n", &[]).unwrap_err();
-    assert_says(bad, "nothing was imported: row 2: `balance` is missing");
+    assert_says(
+        bad,
+        "nothing was imported: line 2, row 2: `balance` is missing",
+    );
     import(
         "{\"id\": 3, \"balance\": 0}\n{\"id\": 4, \"balance\": 7}\n",
         &[],
