@@ -84,3 +84,5 @@ With that bound the fault test found a panic that no seed had: a watcher who had
   and differ in a key that the filter fixes and the index lacks. The generated tests have too few rows to meet this. It was found by a story that follows eight lists and a rank over 900 rows, under five sets of indexes and three rules.
 - **`hostile` hung at its first attack, and no node was at fault.** The benchmarks' URL asks for minor version 2, so `TakesHashes` comes before `Welcome`. The bare guest took that for a refusal,
   and tried again in silence for two minutes. `overload`'s deaf clients had the same mistake. Both now share one greeting.
+
+Two tests on real nodes still expected a costly join to be closed, and to come back. It is now followed in a lane, and one test expects that on every copy. We could not make one player's joins costly enough to be closed there, so only the rig tests the closing of a lane.

@@ -8,7 +8,7 @@ use reprise_types::ErrorCode;
 use serde_json::json;
 
 use super::{peak_megabytes, tenant};
-use crate::rig::{NODES, Player, Stage, find, finish, others, wait_until};
+use crate::rig::{NODES, Player, Stage, find, finish, wait_until};
 
 fn score(ticket: u32, level: u8, points: i32) -> Score {
     let player = ticket.to_string();
@@ -75,7 +75,7 @@ fn a_player_who_changes_a_row_that_many_joins_reach_ends_nobodys_view() {
     assert_eq!(points_seen(&watchers[0], 7), Some(500));
 }
 
-/// Every row passes each of its tests, and every test counts, so one change is over the allowance.
+/// Every row passes each of its tests, and every test counts, so one change is too much for the view actor.
 fn costly_join() -> String {
     let tests =
         (1..=100).map(|number| format!(" AND (b.points > -{number} OR b.ticket = {number})"));
@@ -85,66 +85,27 @@ fn costly_join() -> String {
 }
 
 #[test]
-fn a_join_that_is_too_costly_to_follow_is_closed_alone_and_comes_back() {
-    const CROWD: u32 = 20_000;
-    // A replica that takes a second over the change closes all its sockets first, as lagging.
-    let alone = Stage::of_size(1, "mischief", &["mischief"], &[]);
-    let stage = import_scores(alone, CROWD);
-    let [costly, bystander, vandal] = [0; 3].map(|node| Player::bound_to(&stage, node));
-    costly.watch(&[&costly_join()]);
-    bystander.watch(&[&rivals_of(CROWD)]);
-
-    vandal.run::<()>("change_score", &(score(7, 1, 1),));
-    wait_until("the join to be closed", || was_closed_as_costly(&costly));
-
-    wait_until("the view to come back", || {
-        points_seen(&costly, 7) == Some(1)
-    });
-    bystander.catch_up();
-    assert!(!was_closed_as_costly(&bystander));
-}
-
-/// Why its connections have ended, from the first to the latest.
-fn partings(player: &Player) -> Vec<String> {
-    let reason = |event| match event {
-        Event::Disconnected(why) => Some(why.message),
-        _ => None,
-    };
-    player.events().into_iter().filter_map(reason).collect()
-}
-
-#[test]
-fn a_join_that_is_too_costly_to_follow_is_closed_alone_on_a_replica_too() {
+fn a_join_that_is_too_costly_for_the_view_actor_is_followed_on_another_thread_on_every_copy() {
     const CROWD: u32 = 20_000;
     let stage = stage_with_scores(CROWD);
-    // Every copy has the same work, so that on a starved machine no one of them is the straggler.
     let pairs = NODES.map(|node| {
         let [costly, bystander] = [node; 2].map(|node| Player::bound_to(&stage, node));
         costly.watch(&[&costly_join()]);
         bystander.watch(&[&rivals_of(CROWD)]);
         [costly, bystander]
     });
-    let vandal = Player::bound_to(&stage, 0);
 
-    let mut points = 0;
-    wait_until("a replica to close the join and nothing else", || {
-        let before = (pairs.each_ref()).map(|pair| pair.each_ref().map(|it| partings(it).len()));
-        let primary = stage.leader();
-        points += 1;
-        vandal.run::<()>("change_score", &(score(7, 1, points),));
+    Player::bound_to(&stage, 0).run::<()>("change_score", &(score(7, 1, 1),));
 
-        let was_alone = NODES.map(|node| {
-            let [costly, bystander] = &pairs[node];
-            wait_until("the view to come back", || {
-                points_seen(costly, 7) == Some(points)
-            });
-            bystander.catch_up();
-            assert!(!was_closed_as_costly(bystander));
-            let mut own = partings(costly).into_iter().skip(before[node][0]);
-            own.any(|it| it.contains("costly")) && partings(bystander).len() == before[node][1]
+    for (node, [costly, bystander]) in pairs.iter().enumerate() {
+        wait_until("the change", || points_seen(costly, 7) == Some(1));
+        bystander.catch_up();
+        assert!(!was_closed_as_costly(costly) && !was_closed_as_costly(bystander));
+        wait_until("a lane", || {
+            let page = stage.metrics(node, &stage.token);
+            page.is_ok_and(|it| it.contains(r#"reprise_world_view_lanes{world="mischief"} 1"#))
         });
-        others(primary).iter().any(|&node| was_alone[node])
-    });
+    }
 }
 
 #[test]
