@@ -96,6 +96,25 @@ Those runs, and a second reading, changed four rules. The table is from before t
 - **A core's other hardware thread is counted before it is taken.** A node could take a core, find the rest full, and give it back, over and over. This was found by reading, since these machines show no such threads.
 - **Only a crowded gateway counts the others' writes in full.** Otherwise a small world's watchers waited up to 1.8 times as long beside other worlds. They still do if they share a gateway with a crowd.
 
+After those, the fast disk's nodes changed cores once and then stayed put. Two more runs with kills had no refusal, and worst gaps of 1.4 s.
+A fleet of 60 worlds on four nodes, run before them, had no miss. Its nodes took cores for at most 2 s at a time, three times in 88 s.
+
+## At full size, beside `b8212b8a`
+
+`capacity --players 15000 --seconds 20`, at 1 GB, on the idle machine and in this order. Both are guided builds, with the newer one's generator, module and cpusets. No run had a wrong answer.
+
+| Build | Reply p50, p99, p99.9 | Watcher p99 | Longest stall | World's thread, µs | Gateways, µs | Cores | Stolen, % |
+|---|---|---|---|---|---|---|---|
+| `b8212b8a` | (6.1, 23.8, 41.1) | (53.7) | (18.7) | 7.7 | 89 | 15.4 | 0.88 |
+| `dbd24cf7` | 5.4, **9.0**, 10.6 | 45.5 | 6.3 | 7.8 | 65 | 22.1 | 0.05 |
+| `b8212b8a` | Collapsed, with 43% answered | | | | | | 3.2 |
+| `dbd24cf7` | (5.8, 15.7, 26.9) | (48.4) | (11.6) | 7.4 | 71 | 22.0 | 0.94 |
+| `b8212b8a` | Collapsed, with 70% answered | | | | | | 10.4 |
+| `dbd24cf7` | (8.6, 32.6, 60.0) | (61.2) | (18.9) | 8.5 | 78 | 21.5 | 3.5 |
+
+Only the second run counts, and it holds. That is one run and not three, and the old build has none to set beside it. Those that did not collapse had no miss, and everyone entered in 6.0 to 6.3 s.
+In the last, seven players left a node that seemed silent. The world's thread is no faster than it was. The cores include polling, and the gateways' time does not.
+
 ## What is left
 
 - **Jobs have one core of eight.** After a failover they filled it for about a second, while the gateways polled. A 20 GB snapshot has not been tried there.
