@@ -64,14 +64,14 @@ export async function ask(node, path, patienceMs, request) {
   return JSON.parse(await (await get(`${node}/v1/${path}`, patienceMs, request)).text(), exact);
 }
 
-/** The first answer from some nodes, tried in turn. */
+/** The first answer from some nodes, tried in turn. A refusal `followsDoubt` if an earlier node gave no answer. */
 export async function askAny(nodes, path, patienceMs, request) {
   let failure = new Error("no node has a copy");
-  for (const node of nodes) {
+  for (const [place, node] of nodes.entries()) {
     try {
       return await ask(node, path, patienceMs, request);
     } catch (error) {
-      if (error.status < 500) throw error;
+      if (error.status < 500) throw Object.assign(error, { followsDoubt: place > 0 });
       // A node's own words say more than a failure to reach another.
       if (!(failure instanceof Refusal)) failure = error;
     }

@@ -24,7 +24,7 @@ function describe({ outbox, requests, failed, accepts, settings, secrets, webhoo
   return [
     card(
       ["The outbox", outbox.held && badge("warm", "held")],
-      table(Object.fromEntries(totals), [outbox]),
+      make("div.scroll", table(Object.fromEntries(totals), [outbox])),
     ),
     card("Waiting", make("div.scroll", table(REQUEST, requests, "Nothing waits."))),
     card(

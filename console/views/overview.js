@@ -6,6 +6,7 @@ import { sparkline } from "../plot.js";
 import { SortedTable } from "../sorting.js";
 
 const MOST_WORLDS_SHOWN = 200;
+const USUAL_VOTERS = 3;
 const WORLD_KEYS = {
   World: (it) => it.name,
   Health: (it) => it.health[0],
@@ -52,15 +53,17 @@ export function overview(pulse) {
 }
 
 /** How urgent it is, a tone, and some words. */
-function health(pulse, { name, voters }) {
+function health(pulse, { name, voters, joining }) {
   const readings = voters.map((voter) => pulse.readings.get(voter));
   const any = (metric) => readings.some((it) => it?.value(metric, name) === 1);
   const serving = readings.filter((it) => it?.value("world_serving", name) === 1).length;
+  // A voter that has been down for a while loses its seat, and is then listed as joining.
+  const wanted = Math.max(voters.length, Math.min(voters.length + joining.length, USUAL_VOTERS));
   if (readings.includes(undefined)) return [0, "faint", "not asked"];
   if (voters.some((it) => pulse.refusing.has(it))) return [2, "warm", "unknown"];
   if (serving === 0) return [3, "bad", "down"];
   if (any("world_disputed")) return [3, "bad", "copies differ"];
-  if (serving < voters.length) return [2, "warm", `${serving} of ${voters.length} copies`];
+  if (serving < wanted) return [2, "warm", `${serving} of ${wanted} copies`];
   return any("world_archive_failing") ? [1, "warm", "archive failing"] : [0, "good", "healthy"];
 }
 

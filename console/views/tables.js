@@ -3,6 +3,7 @@
 
 import { token } from "../api.js";
 import { badge, card, fill, make, refresh } from "../dom.js";
+import { editor as makeEditor } from "../editor.js";
 import * as format from "../format.js";
 import { Client } from "../reprise.js";
 import { Grid, PAGE_ROWS } from "./grid.js";
@@ -13,7 +14,7 @@ const MOST_ROWS_WATCHED = 2000;
 
 export function tables(pulse, world) {
   const [list, grid] = [make("nav.list"), new Grid()];
-  const editor = make("input.sql", { "aria-label": "Query", spellcheck: "false" });
+  const editor = makeEditor({ "aria-label": "Query" });
   const search = make("input", { type: "search", placeholder: "Find a table", oninput: drawList });
   let sizes = new Map();
   let client, task, isConnecting, isCounting, isClosed;

@@ -35,7 +35,7 @@ export function world(pulse, name) {
       figure("players", format.whole(now.players)),
       figure("transactions a second", format.whole(now.rate)),
       figure("of a core, in reducers", format.percent(now.work)),
-      figure("of rows and indexes", format.weight(pulse.failure ? NaN : listed?.bytes)),
+      figure("in rows and indexes", format.weight(pulse.failure ? NaN : listed?.bytes)),
     );
     refresh(rate, plot([line("a second", "warm", "rate")], format.rate));
     const quantiles = [line("p99", "cool", "tail"), line("median", "good", "median")];

@@ -39,18 +39,22 @@ pub enum RequestKind {
     /// Is answered with rows. The arguments are for `$1`, `$2` and so on.
     Sql {
         sql: String,
-        arguments: Vec<String>,
+        arguments: Vec<reprise_query::Argument>,
         freshness: Freshness,
     },
     /// An administrator's `INSERT`, `UPDATE` and `DELETE`, as one transaction. `{"position", "rows": [], "affected"}`,
     /// with a number of rows for each statement.
     Write {
         sql: String,
-        arguments: Vec<String>,
+        /// Which parts of the text are run, and with what. With none, all of it is run once.
+        arguments: Vec<reprise_query::Execution>,
         key: Option<String>,
     },
-    /// The [`Outline`](reprise_query::Outline) of such a query.
-    Outline { sql: String },
+    /// The [`Outline`](reprise_query::Outline) of such a query, with any types that are declared for its arguments.
+    Outline {
+        sql: String,
+        declared: Vec<Option<reprise_query::SqlType>>,
+    },
     /// `{"nonce", "role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
     /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "stop", "overloaded",
     /// "refused"}`

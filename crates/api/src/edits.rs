@@ -5,7 +5,7 @@ use reprise_types::{
     Bytes, ColumnSet, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce,
     json, row, wire,
 };
-use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp};
+use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp, lacks};
 
 use crate::limits::MAX_IMPORT_BYTES;
 
@@ -48,13 +48,17 @@ impl<'a> EditReader<'a> {
     }
 
     /// Gives them encoded.
-    pub(crate) fn read_edits(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
-        self.read(text, |edit| Ok(wire::encode(&edit).into()))
+    pub(crate) fn read_edits(&self, text: &[u8], features: Features) -> Result<Vec<Bytes>, Error> {
+        self.read(text, features, |edit| Ok(wire::encode(&edit).into()))
     }
 
     /// Gives packed rows, for a world whose revision knows no edits.
-    pub(crate) fn read_whole_rows(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
-        self.read(text, |edit| match edit.expected {
+    pub(crate) fn read_whole_rows(
+        &self,
+        text: &[u8],
+        features: Features,
+    ) -> Result<Vec<Bytes>, Error> {
+        self.read(text, features, |edit| match edit.expected {
             Expected::Anything if self.options.columns.is_none() => Ok(edit.values),
             Expected::NoRow => Err(WorldNonce::required_to("import rows")),
             _ => Err(ErrorCode::Unavailable.because(format!(
@@ -68,15 +72,32 @@ impl<'a> EditReader<'a> {
     fn read(
         &self,
         text: &[u8],
+        features: Features,
         pack: impl Fn(Edit) -> Result<Bytes, Error>,
     ) -> Result<Vec<Bytes>, Error> {
-        let rows = json::pack_rows_text(&self.fields, text, MAX_IMPORT_BYTES)?;
-        let edits = rows.into_iter().zip(1_u64..).map(|(row, number)| {
-            self.edit(&row).map_err(|problem| {
-                ErrorCode::BadArguments.because(format!("row {number}: `{STAMP_FIELD}`: {problem}"))
-            })
-        });
-        edits.map(|edit| pack(edit?)).collect()
+        let mut number = 0;
+        json::pack_rows_text(&self.fields, text, MAX_IMPORT_BYTES, |row, left_out| {
+            number += 1;
+            let refuse =
+                |problem| ErrorCode::BadArguments.because(format!("row {number}: {problem}"));
+            let mut edit = self
+                .edit(row)
+                .map_err(|it| refuse(format!("`{STAMP_FIELD}`: {it}")))?;
+            let columns = left_out
+                .iter()
+                .filter(|&&it| it < self.fields.len() - 1)
+                .map(|&it| it as u16);
+            let lacking = ColumnSet::from_iter(columns.filter(|&it| self.given.contains(it)));
+            match lacking.places().next() {
+                None => {}
+                Some(_) if features.imports_tell_missing_from_null => {
+                    edit.expected = Expected::Lacking(lacking, Box::new(edit.expected));
+                }
+                // A world of an earlier revision cannot tell whether there is a value to erase.
+                Some(place) => return Err(refuse(lacks(&self.fields[usize::from(place)]).message)),
+            }
+            pack(edit)
+        })
     }
 
     fn edit(&self, row: &[u8]) -> Result<Edit, Malformed> {

@@ -47,14 +47,15 @@ impl Api<'_> {
         let stamped =
             directory::world(self.directory.tables(), world).map(|it| WorldNonce(it.nonce));
         let reader = EditReader::new(table, options, stamped, self.may_mean_a_namesake(pending))?;
-        let (columns, rows) = match self.features_of(world).imports_edit_rows {
+        let features = self.features_of(world);
+        let (columns, rows) = match features.imports_edit_rows {
             true => (
                 edit_columns(&table.columns, &(&options.columns, options.may_overwrite)),
-                reader.read_edits(rows)?,
+                reader.read_edits(rows, features)?,
             ),
             false => (
                 import_columns(&table.columns),
-                reader.read_whole_rows(rows)?,
+                reader.read_whole_rows(rows, features)?,
             ),
         };
         if options.is_whole {

@@ -174,10 +174,12 @@ impl Api<'_> {
             RequestKind::Sql { sql, arguments, .. } => {
                 self.query(world, ticket, pending, sql, arguments)
             }
-            RequestKind::Outline { sql } => {
+            RequestKind::Outline { sql, declared } => {
                 self.host.on_planned(None);
-                (self.catalog(world, pending)?.outline(sql, pending.caller))
-                    .map(|outline| Step::Respond(json!(outline)))
+                (self
+                    .catalog(world, pending)?
+                    .outline(sql, declared, pending.caller))
+                .map(|outline| Step::Respond(json!(outline)))
             }
             RequestKind::Schema => Ok(Step::Respond(describe::schema(
                 self.catalog(world, pending)?.schema(),
@@ -234,9 +236,9 @@ impl Api<'_> {
     fn may_plan(&mut self, ticket: Ticket, pending: &PendingRequest) -> bool {
         let text_bytes = match &pending.kind {
             RequestKind::Sql { sql, arguments, .. } => {
-                sql.len() + arguments.iter().map(String::len).sum::<usize>()
+                sql.len() + arguments.iter().map(|it| it.text.len()).sum::<usize>()
             }
-            RequestKind::Outline { sql } => sql.len(),
+            RequestKind::Outline { sql, .. } => sql.len(),
             _ => return true,
         };
         self.host.may_plan(ticket, text_bytes)
@@ -270,7 +272,7 @@ impl Api<'_> {
         ticket: Ticket,
         pending: &PendingRequest,
         sql: &str,
-        arguments: &[String],
+        arguments: &[reprise_query::Argument],
     ) -> Stepped {
         let viewer = pending.caller;
         let query = self

@@ -1,6 +1,7 @@
 //! An administrator's `INSERT`, `UPDATE` and `DELETE`, which are planned here and run by the world.
 
 use reprise_actor::Ticket;
+use reprise_query::Execution;
 use reprise_types::input::Packing;
 use reprise_types::{Answer, Data, Error, ErrorCode, Features, Type, WorldId};
 use serde_json::{Value as Json, json};
@@ -16,7 +17,7 @@ impl Api<'_> {
         ticket: Ticket,
         pending: &PendingRequest,
         sql: &str,
-        arguments: &[String],
+        arguments: &[Execution],
     ) -> Stepped {
         if !self.features_of(world).sql_writes {
             return Err(ErrorCode::Unavailable.because(format!(
@@ -34,7 +35,7 @@ impl Api<'_> {
         world: WorldId,
         pending: &PendingRequest,
         sql: &str,
-        arguments: &[String],
+        arguments: &[Execution],
     ) -> Packed {
         let write = self
             .catalog(world, pending)?

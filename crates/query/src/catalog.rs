@@ -6,14 +6,14 @@ use std::sync::{Arc, PoisonError, RwLock};
 use reprise_store::IndexPredicate;
 use reprise_types::upgrade::{Declarations, Version};
 use reprise_types::{
-    Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Type, Visibility,
+    Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Visibility,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::live::audit::{check, seal_of};
 use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
-use crate::sql::{self, Condition, Select};
+use crate::sql::{self, Argument, Arguments, Condition, Select, SqlType};
 use crate::{LiveQuery, Query, bad_query};
 
 /// Plans queries against one schema.
@@ -56,7 +56,7 @@ impl SharedPlans {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
     /// From `$1`.
-    pub parameters: Vec<Type>,
+    pub parameters: Vec<SqlType>,
     /// In order.
     pub columns: Vec<Field>,
 }
@@ -198,41 +198,32 @@ impl Catalog {
         self.query_with(sql, &[], viewer)
     }
 
-    /// The same, with text for `$1`, `$2` and so on. Each is read as its column's type.
+    /// The same, with arguments for `$1`, `$2` and so on.
     pub fn query_with(
         &self,
         sql: &str,
-        arguments: &[String],
+        arguments: &[Argument],
         viewer: Identity,
     ) -> Result<Query, Error> {
-        self.plan(sql, Some(arguments), viewer)
-            .map(|(query, _)| query)
+        let select = sql::parse_select(sql, Arguments::Given(arguments))?;
+        Query::new(&select, Scope::new(self, viewer))
     }
 
-    /// Also gives the types of its parameters.
-    fn plan(
+    /// What such a query takes and gives, with any types that the client has declared for its arguments.
+    pub fn outline(
         &self,
         sql: &str,
-        arguments: sql::Arguments<'_>,
+        declared: &[Option<SqlType>],
         viewer: Identity,
-    ) -> Result<(Query, Vec<Type>), Error> {
-        let (select, scope) = (sql::parse_select(sql, arguments)?, Scope::new(self, viewer));
-        let query = Query::new(&select, scope.clone())?;
-
-        // One that meets no column is a number of rows.
-        let mut met = scope.parameters.take();
-        let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
-        Ok((query, parameters.collect()))
-    }
-
-    /// What such a query takes and gives.
-    pub fn outline(&self, sql: &str, viewer: Identity) -> Result<Outline, Error> {
+    ) -> Result<Outline, Error> {
         if sql::is_write(sql) {
-            return self.outline_write(sql, viewer);
+            return self.outline_write(sql, declared, viewer);
         }
-        let (query, parameters) = self.plan(sql, None, viewer)?;
+        let select = sql::parse_select(sql, Arguments::Awaited(declared))?;
+        let scope = Scope::new(self, viewer);
+        let query = Query::new(&select, scope.clone())?;
         Ok(Outline {
-            parameters,
+            parameters: scope.parameter_types(&select.parameters),
             columns: query.columns().to_vec(),
         })
     }
@@ -246,7 +237,7 @@ impl Catalog {
         }
         drop(shared);
 
-        let select = LiveQuery::normalize(sql::parse_select(sql, Some(&[]))?)?;
+        let select = LiveQuery::normalize(sql::parse_select(sql, Arguments::Given(&[]))?)?;
         let (scope, filter) = self.bind(&select, viewer)?;
         let query = LiveQuery::plan(&self.schema, &select, &scope, filter)?;
         if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {

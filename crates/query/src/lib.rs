@@ -25,7 +25,9 @@ pub use live::{
 };
 pub use once::Query;
 pub use plan::MissingIndex;
-pub use sql::{Lexeme, LexemeKind, is_write, lex};
+pub use sql::{
+    Argument, Execution, Lexeme, LexemeKind, SqlType, is_write, lex, read_time, write_time,
+};
 
 use reprise_types::{Error, ErrorCode};
 

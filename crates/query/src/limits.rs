@@ -227,3 +227,6 @@ pub(crate) const REBINDING_NS: usize = 10_000;
 pub(crate) const COPY_NS: usize = 5;
 /// ...beside the time for their bytes.
 pub(crate) const SENT_BYTES_PER_NS: usize = 12;
+
+/// The plan of all the statements of one transaction of writes, as it is logged.
+pub const MAX_WRITE_PLAN_BYTES: usize = 16 << 20;

@@ -167,6 +167,10 @@ pub(crate) const CATALOG_STACK_BYTES: usize = 64 << 20;
 pub(crate) const MAX_CATALOG_STEPS: usize = 8 << 20;
 pub(crate) const POSTGRES_IDLE_TIMEOUT: Duration = Duration::from_mins(30);
 pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The writes before one `Sync`: each one's text and arguments, and the answers that wait for their commit.
+pub(crate) const MAX_POSTGRES_BATCH_BYTES: usize = 8 << 20;
+/// How long a client that has asked for a write's answer by `Flush` is given to send the `Sync` that commits it.
+pub(crate) const POSTGRES_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The arrivals that an address may make at once, as the time that they would take at its rate.
 pub(crate) const ARRIVAL_BURST: Duration = Duration::from_secs(5);

@@ -112,6 +112,10 @@ features! {
     imports_grow_with_memory: 6,
     /// An administrator may insert, update and delete rows by SQL.
     sql_writes: 6,
+    /// An import's row may say which optional columns it lacks, and is refused if it would erase one.
+    imports_tell_missing_from_null: 7,
+    /// The rows of an import may trade the values of a unique column.
+    imports_trade_unique_values: 7,
 
     // Timers.
 

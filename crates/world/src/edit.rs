@@ -70,6 +70,8 @@ pub enum Expected {
     Exported(Version),
     /// Only the values that were exported from another world. It may also fill an empty table.
     Inherited(Version),
+    /// As the inner one, but no value in these columns. The row lacked them, so its nulls there say nothing.
+    Lacking(ColumnSet, Box<Self>),
 }
 
 /// What an import of edits did to its table. It is the import's result, packed in the order of [`Counts::ty`].
@@ -133,6 +135,15 @@ pub fn empty_replacement() -> Error {
         "the input has no rows, so replacing would empty the table; if that is meant, add `--allow-empty` \
          (`?allow_empty=true`)",
     )
+}
+
+/// The refusal of a row that does not mention an optional column, and might erase its value.
+pub fn lacks(column: &Field) -> Error {
+    ErrorCode::BadArguments.because(format!(
+        "`{}` is missing; to keep its value, name the other columns in `--columns` (`?columns=`), and to erase it, \
+         give it as null or as an empty cell",
+        column.name
+    ))
 }
 
 /// The stamp of each row of a whole table.

@@ -47,7 +47,9 @@ impl Down {
         ensure!(running(&nodes)?.is_empty(), "a node will not stop");
 
         // Nodes that all start together can vouch for one another, so nothing is left in memory.
-        for mark in nodes.iter().filter_map(|node| node.mark.as_ref()) {
+        // But a copy of this folder has the same marks, and its nodes may be running.
+        let own = nodes.iter().filter(|node| !node.is_supplanted());
+        for mark in own.filter_map(|node| node.mark.as_ref()) {
             _ = fs::remove_file(mark);
             _ = fs::remove_file(mark.with_extension("founding"));
             _ = fs::remove_file(reprise_server::reach_path(mark));

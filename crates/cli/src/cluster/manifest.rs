@@ -2,10 +2,12 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use reprise_os::fs::OpenOptionsExt;
+use reprise_server::holder;
 use serde::{Deserialize, Serialize};
 
 const NAME: &str = "cluster.json";
@@ -34,14 +36,33 @@ pub(super) struct Node {
     pub(super) command: Vec<String>,
 }
 
+impl Node {
+    /// Whether something other than the node of this data folder listens on its port.
+    pub(super) fn is_supplanted(&self) -> bool {
+        let address = self.url.split_once("://").map_or(&*self.url, |it| it.1);
+        TcpStream::connect(address).is_ok() && matches!(holder(&self.data), Ok(None))
+    }
+
+    pub(super) fn place_in(&mut self, folder: &Path) {
+        self.data = folder.join(&self.name);
+        self.log = self.data.with_extension("log");
+    }
+}
+
 impl Manifest {
+    /// The folder may be a copy, whose file still has the paths of the original's nodes.
     pub(super) fn read(folder: &Path) -> Result<Option<Self>> {
         let path = folder.join(NAME);
         let read = || match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
             bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
         };
-        read().with_context(|| format!("cannot read {}", path.display()))
+        let mut manifest: Option<Self> =
+            read().with_context(|| format!("cannot read {}", path.display()))?;
+        for node in manifest.iter_mut().flat_map(|it| &mut it.nodes) {
+            node.place_in(folder);
+        }
+        Ok(manifest)
     }
 
     pub(super) fn write(&self, folder: &Path) -> Result<()> {

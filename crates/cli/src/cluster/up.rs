@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reprise_node::MAX_FOUNDERS;
 use reprise_os::process::detach;
 use reprise_server::{Secrets, default_mark_folder, holder, mark_path, note_path};
-use reprise_types::NodeId;
+use reprise_types::{Escaped, NodeId};
 use serde_json::json;
 
 use super::manifest::{Manifest, Node};
@@ -21,6 +21,8 @@ use crate::api::{self, Cluster};
 use crate::output::Output;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a node that has just been killed may keep its port after its lock.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const FOUNDERS: usize = MAX_FOUNDERS as usize;
 const SECRETS: &str = "secrets.json";
 
@@ -68,9 +70,13 @@ impl Up {
 
         output.show(&json!(manifest), || {
             let urls: Vec<_> = manifest.nodes.iter().map(|it| it.url.as_str()).collect();
-            let (folder, urls, token) = (self.data.display(), urls.join(","), &manifest.token);
+            let (folder, urls, token) = (
+                Escaped(self.data.display()),
+                urls.join(","),
+                &manifest.token,
+            );
             let authority = manifest.authority.as_ref();
-            let trust = authority.map(|it| format!("\nexport REPRISE_AUTHORITY={}", it.display()));
+            let trust = authority.map(|it| format!("\nexport REPRISE_AUTHORITY={}", quoted(it)));
             format!(
                 "# Serving from {folder}, with a console at {}/console/\n\
                  export REPRISE_URL={urls}\nexport REPRISE_TOKEN={token}{}",
@@ -108,10 +114,10 @@ impl Up {
         for place in 0..asked {
             let flags = self.flags(place, &nodes);
             let node = &mut nodes[place];
-            node.data = self.data.join(&node.name);
-            node.log = node.data.with_extension("log");
+            node.place_in(&self.data);
             node.command = self.command(node, &flags)?;
         }
+        check_ports(&nodes[..count], &self.data)?;
         self.forget_founding_if_empty(&nodes, &secrets);
         let token = secrets.token;
         let authority = self.certify(&mut nodes)?;
@@ -207,6 +213,21 @@ impl Up {
     }
 }
 
+/// A copy of a cluster's folder has the same ports and secrets, so the original's nodes would pass for its own.
+fn check_ports(nodes: &[Node], folder: &Path) -> Result<()> {
+    let give_up_at = Instant::now() + EXIT_TIMEOUT;
+    while let Some(Node { name, url, .. }) = nodes.iter().find(|it| it.is_supplanted()) {
+        ensure!(
+            Instant::now() < give_up_at,
+            "node {name} cannot start, since {url} is already in use; if {} is a copy, stop the cluster that it was \
+             copied from, or delete the copy to begin a new one",
+            folder.display()
+        );
+        thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
 fn new_nodes(places: Range<usize>, has_tls: bool, secrets: &Secrets) -> Result<Vec<Node>> {
     let ports = free_ports(2 * places.len())?;
     let mark = |id| Some(mark_path(&default_mark_folder()?, secrets.cluster(), id));
@@ -239,21 +260,23 @@ fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]
         authority: manifest.authority.clone(),
     };
     let mut may_be_new = node.url == cluster.urls[0];
-    while let Err(refusal) = api::health(&node.url, manifest.authority.as_deref()) {
-        // A lasting refusal means that there is a cluster, or that the founders wait for the nodes that have it.
-        may_be_new = may_be_new
-            && (init::order(&cluster, &node.url, false).err()).is_none_or(|it| it.is_transient());
+    loop {
+        let health = api::health(&node.url, manifest.authority.as_deref());
+        // If one has exited, a good answer may have come from whatever took its port.
         for (place, process) in started.iter_mut() {
             if process.try_wait()?.is_some() {
                 return Err(last_words(&manifest.nodes[*place]));
             }
         }
+        let Err(refusal) = health else { return Ok(()) };
+        // A lasting refusal means that there is a cluster, or that the founders wait for the nodes that have it.
+        may_be_new = may_be_new
+            && (init::order(&cluster, &node.url, false).err()).is_none_or(|it| it.is_transient());
         if Instant::now() > give_up_at {
             bail!("{} is not serving: {refusal}", node.name);
         }
         thread::sleep(Duration::from_millis(20));
     }
-    Ok(())
 }
 
 /// In a process group of its own, so that Ctrl-C in this terminal does not reach it.
@@ -271,6 +294,12 @@ fn last_words(node: &Node) -> anyhow::Error {
     let tail = lines[lines.len().saturating_sub(5)..].join("\n");
     let (name, path) = (&node.name, node.log.display());
     anyhow::anyhow!("node {name} exited; {path} ends:\n{tail}")
+}
+
+/// As one word of a shell's.
+fn quoted(path: &Path) -> String {
+    let word = shlex::try_quote(&path.to_string_lossy()).map(String::from);
+    word.expect("a path has no NUL")
 }
 
 fn text(path: &Path) -> Result<&str> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reprise_sandbox::Profile;
 use serde_json::{Value as Json, json};
 
@@ -13,16 +13,24 @@ use crate::output::rows_table;
 
 const PAGE: &str = include_str!("../../flame-graph/page.html");
 const SCRIPT: &str = include_str!("../../flame-graph/dist/draw.js");
+/// Comes before the profile, and so tells a flame graph from any other page.
+const DATA_TAG: &str = r#"<script type="application/json" id="profile">"#;
 const LINES_SHOWN: usize = 10;
 
 /// The page needs no other file, and no network.
 pub(super) fn write_page(profile: &Profile, world: &str, path: &Path) -> Result<()> {
+    let is_ours = |page: String| page.is_empty() || page.contains(DATA_TAG);
+    ensure!(
+        !path.is_file() || fs::read_to_string(path).is_ok_and(is_ours),
+        "{} is not a flame graph, so it was left alone; name another file",
+        path.display()
+    );
     let mut data = to_json(profile);
     data["world"] = world.into();
     // A module chooses the names of its functions, and none may end the element that they are in.
     let data = data.to_string().replace('<', "\\u003c");
     let scripts = format!(
-        "<script type=\"application/json\" id=\"profile\">{data}</script>\n\
+        "{DATA_TAG}{data}</script>\n\
          <script type=\"module\">{SCRIPT}</script>\n</body>"
     );
     fs::write(path, PAGE.replace("</body>", &scripts))

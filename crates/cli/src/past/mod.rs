@@ -196,13 +196,6 @@ pub(crate) fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
     })
 }
 
-/// The parser overlooks an offset that follows a fraction.
-fn is_in_utc(time: &str) -> bool {
-    let fraction = time.split_once('.').map_or("", |(_, rest)| rest);
-    let zone = fraction.trim_start_matches(|it: char| it.is_ascii_digit());
-    ["", "Z", "+00:00"].contains(&zone)
-}
-
 /// Reads a position, `latest`, a time or an age.
 pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
     if text == "latest" {
@@ -212,15 +205,17 @@ pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
         return Ok(Point::Position(Position(position)));
     }
     let time = match text.strip_suffix("ago").map(str::trim) {
-        Some(age) => {
-            (humantime::parse_duration(age).ok()).and_then(|it| SystemTime::now().checked_sub(it))
-        }
-        None => humantime::parse_rfc3339_weak(text)
-            .ok()
-            .filter(|_| is_in_utc(text)),
+        Some(age) => (humantime::parse_duration(age).ok())
+            .and_then(|it| {
+                SystemTime::now()
+                    .checked_sub(it)?
+                    .duration_since(UNIX_EPOCH)
+                    .ok()
+            })
+            .map(|it| Timestamp(0) + it),
+        None => reprise_query::read_time(text),
     };
-    let since_1970 = time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    (since_1970.map(|it| Point::Time(Timestamp(0) + it))).ok_or(
+    time.map(Point::Time).ok_or(
         "give a position, `latest`, a time in UTC (2027-01-04T13:00:00Z) or an age (`15m ago`)",
     )
 }
@@ -230,12 +225,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_time_with_an_offset_is_refused_even_if_it_has_a_fraction() {
+    fn a_time_with_an_offset_is_honoured_even_if_it_has_a_fraction() {
         let at = |ending| point(&format!("2027-01-05T03:23:20{ending}"));
 
-        for ending in ["+02:00", ".173+02:00", ".173-02:00", ".1+00:30", ".173+02Z"] {
+        for ending in [".173+02Z", " CET", "+2:00 or so"] {
             assert!(at(ending).is_err(), "{ending}");
         }
+        assert_eq!(at(".173+02:00"), point("2027-01-05T01:23:20.173Z"));
+        assert_eq!(at("-00:30"), point("2027-01-05 03:53:20"));
         for ending in [".173", ".173Z", ".173+00:00"] {
             assert_eq!(
                 at(ending),

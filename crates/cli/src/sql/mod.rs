@@ -82,7 +82,7 @@ impl Sql {
                 == 0
             {
                 return script
-                    .finish()
+                    .finish()?
                     .map_or(Ok(()), |query| self.execute(&query, output));
             }
             if self.take_line(&line, &mut script, output)?.is_break() {
@@ -135,7 +135,9 @@ impl Sql {
     ) -> Result<ControlFlow<()>> {
         let command = script.command_in(line);
         let queries = match command {
-            Some(_) => Vec::from_iter(script.finish()),
+            // Someone who is typing may look something up half way through a statement, or give it up.
+            Some(_) if io::stdin().is_terminal() => Vec::new(),
+            Some(_) => Vec::from_iter(script.finish()?),
             None => script.push(line)?,
         };
         queries

@@ -1,7 +1,7 @@
 //! Divides text that comes a line at a time into whole statements, so that no part of one is ever run.
 
 use anyhow::{Result, ensure};
-use reprise_query::{Lexeme, lex};
+use reprise_query::{Lexeme, is_write, lex};
 use reprise_types::limits::MAX_SQL_BYTES;
 
 /// After one of these words, a `SELECT` goes on with the same statement.
@@ -55,9 +55,15 @@ impl Script {
         Ok(whole)
     }
 
-    /// The last statement, which needs no semicolon.
-    pub(super) fn finish(&mut self) -> Option<String> {
-        Some(std::mem::take(self).pending).filter(|it| !it.is_empty())
+    /// The last statement. A query needs no semicolon, but without one a write may have lost its `WHERE`.
+    pub(super) fn finish(&mut self) -> Result<Option<String>> {
+        let last = std::mem::take(self).pending;
+        ensure!(
+            !is_write(&last),
+            "`{:.60}` was not run, since a write must end with a semicolon",
+            last.trim_end()
+        );
+        Ok(Some(last).filter(|it| !it.is_empty()))
     }
 
     /// How many lexemes the first statement has, if it has ended.
@@ -98,7 +104,7 @@ mod tests {
         let mut script = Script::default();
         let lines = text.split_inclusive('\n');
         let whole = Vec::from_iter(lines.flat_map(|it| script.push(it).unwrap()));
-        let all = whole.into_iter().chain(script.finish());
+        let all = whole.into_iter().chain(script.finish().unwrap());
         all.map(|it| it.trim().to_owned()).collect()
     }
 

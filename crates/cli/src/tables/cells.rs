@@ -1,19 +1,16 @@
 //! Values as the cells of a spreadsheet have them.
 //!
-//! An empty cell is null, and a list or a struct is JSON. Text that a spreadsheet would run as a formula has
-//! an apostrophe put before it, and so has empty text that might be taken for null.
+//! An empty cell is null, and a list or a struct is JSON. Whatever a spreadsheet would change is [marked](super::marks).
 
-use std::time::SystemTime;
-
+use reprise_query::read_time;
 use reprise_types::{Type, json};
 use serde_json::Value;
 
-/// What separates a number from its fraction.
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub(super) enum Decimal {
-    Point,
-    Comma,
-}
+use super::decimals::{Decimal, with_point};
+use super::marks::{BREAKS, NULL_ROW, is_spoiled, marked, marked_inside, unmarked};
+
+/// A spreadsheet keeps this many digits of a number.
+const SPREADSHEET_DIGITS: usize = 15;
 
 /// What becomes of spaces around a text.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -34,6 +31,9 @@ pub(super) struct CellReader {
     /// Whether the file comes from where a point may mark thousands.
     #[arg(skip)]
     pub(super) has_semicolons: bool,
+    /// Whether rows are written before the rest of the file has been read.
+    #[arg(skip)]
+    pub(super) is_piecemeal: bool,
 }
 
 impl CellReader {
@@ -48,53 +48,36 @@ impl CellReader {
         let value = match ty {
             Type::Option(inner) if cell.is_empty() || (word.is_empty() && **inner != Type::String) => return Ok(Value::Null),
             Type::Option(inner) => return self.read(cell, inner),
-            Type::String if cell != word && self.spaces.is_none() && unescaped(cell) == cell => {
+            Type::String if cell != word && self.spaces.is_none() && unmarked(cell) == cell => {
                 return Err(format!("\"{cell:.40}\" has spaces around it; add `--spaces trim` or `--spaces keep`"));
             }
-            Type::String => return Ok(unescaped(cell).into()),
-            Type::Bytes => unescaped(word).into(),
+            Type::String if is_spoiled(cell) => {
+                return Err(format!(
+                    "{cell:.40} is what a spreadsheet leaves of a long number or a formula; if it is the text itself, put an apostrophe before it"
+                ));
+            }
+            Type::String => return Ok(unmarked(cell).into()),
+            Type::Bytes | Type::Identity => unmarked(word).into(),
             Type::Bool => match &*word.to_lowercase() {
                 "true" | "t" | "yes" | "y" | "1" => true.into(),
                 "false" | "f" | "no" | "n" | "0" => false.into(),
                 _ => word.into(),
             },
-            Type::F32 | Type::F64 => self.float(word)?.into(),
+            Type::F32 | Type::F64 => with_point(unmarked(word), self.decimal, self.has_semicolons)?.into(),
             Type::List(_) | Type::Struct(_) | Type::Enum(_) if word.starts_with(['[', '{']) => {
                 serde_json::from_str(word).map_err(|problem| format!("it is not JSON: {problem}"))?
             }
             _ if *ty == Type::UNIT && word.is_empty() => Value::Null,
-            Type::Identity | Type::List(_) | Type::Struct(_) | Type::Enum(_) => word.into(),
-            Type::Timestamp => integer(word).or_else(|| time(word)).ok_or_else(|| {
+            Type::List(_) | Type::Struct(_) | Type::Enum(_) => word.into(),
+            Type::Timestamp => integer(word).or_else(|| Some(read_time(word).filter(|_| has_zone(word))?.0.into())).ok_or_else(|| {
                 format!("expected microseconds, or a time in UTC such as 2027-01-31T09:00:00Z, but found {word:.40}")
             })?,
             _ => integer(word).ok_or_else(|| match word.contains(['e', 'E']) && word.replace(',', ".").parse::<f64>().is_ok() {
-                true => format!("{word:.40} may have been rounded; format the column as a number with no exponent, and save it again"),
+                true => format!("{word:.40} may have been rounded; open the original file with that column as text, and save it again"),
                 false => format!("expected {ty}, in plain digits, but found \"{word:.40}\""),
             })?,
         };
         json::to_value(ty, &value).map(|_| value)
-    }
-
-    fn float(self, word: &str) -> Result<String, String> {
-        let may_be_thousands = |mark| {
-            word.trim_start_matches(['-', '+'])
-                .split_once(mark)
-                .is_some_and(|(whole, rest): (&str, &str)| {
-                    (1..=3).contains(&whole.len()) && !whole.starts_with('0') && rest.len() == 3
-                })
-        };
-        match self.decimal {
-            None if may_be_thousands(',') || (self.has_semicolons && may_be_thousands('.')) => {
-                Err(format!(
-                    "{word} may have a fraction or thousands; if a fraction, add `--decimal comma` or `--decimal point`"
-                ))
-            }
-            Some(Decimal::Comma) if word.contains('.') => {
-                Err(format!("write {word:.40} without a mark for thousands"))
-            }
-            Some(Decimal::Point) => Ok(word.to_owned()),
-            None | Some(Decimal::Comma) => Ok(word.replacen(',', ".", 1)),
-        }
     }
 }
 
@@ -132,59 +115,49 @@ fn scientific(significand: &str, exponent: u32) -> Option<i128> {
     }
 }
 
-fn time(word: &str) -> Option<Value> {
-    let since = humantime::parse_rfc3339(word)
-        .ok()?
-        .duration_since(SystemTime::UNIX_EPOCH)
-        .ok()?;
-    u64::try_from(since.as_micros()).ok().map(Value::from)
+/// A spreadsheet shows a time without one in its owner's zone, which the file does not name.
+fn has_zone(time: &str) -> bool {
+    time.split_once(':')
+        .is_some_and(|it| it.1.contains(['Z', '+', '-']))
 }
 
-pub(super) fn write_cell(value: &Value, ty: &Type) -> String {
-    let is_text =
-        *ty == Type::String || matches!(ty, Type::Option(inner) if **inner == Type::String);
-    match value {
-        Value::Null => String::new(),
-        Value::String(text) if (is_text || text.is_empty()) && needs_apostrophe(text) => {
-            format!("'{text}")
-        }
-        Value::String(text) => text.clone(),
-        other => other.to_string(),
+pub(super) fn without_option(ty: &Type) -> &Type {
+    match ty {
+        Type::Option(inner) => inner,
+        _ => ty,
     }
 }
 
-fn unescaped(cell: &str) -> &str {
-    cell.strip_prefix('\'')
-        .filter(|it| needs_apostrophe(it))
-        .unwrap_or(cell)
+/// A line of CSV, without its ending. One that `is_stamped` is meant to be imported again, and not to be read by
+/// other programs, so its long floats are marked too.
+pub(super) fn write_record<'a>(
+    values: impl Iterator<Item = (&'a Value, &'a Type)>,
+    is_stamped: bool,
+) -> String {
+    let mut cells = Vec::from_iter(
+        values.map(|(value, ty)| quoted(marked_inside(&write_cell(value, ty, is_stamped)))),
+    );
+    if cells.iter().all(String::is_empty) {
+        NULL_ROW.clone_into(&mut cells[0]);
+    }
+    cells.join(",")
 }
 
-fn needs_apostrophe(text: &str) -> bool {
-    let text = text.trim_start_matches('\'');
-    text.trim() != text || text.chars().next().is_none_or(|it| "=+-@".contains(it))
+fn write_cell(value: &Value, ty: &Type, is_stamped: bool) -> String {
+    let is_long = |float: f64| format!("{float:.*e}", SPREADSHEET_DIGITS - 1).parse() != Ok(float);
+    match (value, without_option(ty)) {
+        (Value::Null, _) => String::new(),
+        (Value::String(text), Type::String | Type::Bytes | Type::Identity) => marked(text),
+        (Value::String(text), _) => text.clone(),
+        (_, Type::F64) if is_stamped && value.as_f64().is_some_and(is_long) => format!("'{value}"),
+        _ => value.to_string(),
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn text_is_never_a_formula_and_comes_back_as_it_was() {
-        let (reader, ty) = (CellReader::default(), Type::Option(Box::new(Type::String)));
-        for text in [
-            None,
-            Some(""),
-            Some(" "),
-            Some("'"),
-            Some("=1+1"),
-            Some("'=1"),
-            Some("'tis"),
-            Some("@x"),
-        ] {
-            let cell = write_cell(&text.into(), &ty);
-
-            assert!(!cell.starts_with(['=', '@']));
-            assert_eq!(reader.read(&cell, &ty), Ok(text.into()));
-        }
+/// The library's writer looks out for only one separator, and a spreadsheet may split at several.
+fn quoted(cell: String) -> String {
+    match cell.contains(BREAKS) || cell.contains([',', '"']) {
+        true => format!("\"{}\"", cell.replace('"', "\"\"")),
+        false => cell,
     }
 }

@@ -1,22 +1,22 @@
 //! Reads CSV with a header, as spreadsheets save it. The header shows which separator the file has.
 
-use std::io::{self, BufRead, Cursor, Read};
+use std::io::{BufRead, Cursor, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ByteRecord, ReaderBuilder};
 use reprise_types::{Field, Type};
 use reprise_world::edit::STAMP_FIELD;
 use serde_json::{Map, Value};
 
-use super::cells::{CellReader, Spaces};
+use super::cells::{CellReader, Spaces, without_option};
+use super::decimals::Evidence;
+use super::marks::{NULL_ROW, unmarked_inside};
 use super::reader::Rows;
+use super::records::Records;
 use super::totals::Totals;
 
 const SEPARATORS: [u8; 4] = *b"|\t;,";
 /// How far into a file its header must have come.
 const HEADER_BYTES: u64 = 64 << 10;
-/// Follows the file. The library takes a quote that is never closed to run to the end, and so to swallow this.
-const END: &[u8] = b"\n\xff\n";
 
 pub(super) fn csv_rows(
     mut text: impl BufRead + 'static,
@@ -46,7 +46,7 @@ pub(super) fn csv_rows(
             .context("the file has no header that names the table's columns")?;
         let mut filled = cells.iter().filter(|it| !it.trim().is_empty());
         let is_title = filled.clone().count() == 1 && filled.all(|it| find(&columns, it).is_none());
-        if !is_title {
+        if !is_title && !is_blank(&cells) {
             break cells;
         }
     };
@@ -60,32 +60,89 @@ pub(super) fn csv_rows(
         ..reader
     };
 
-    let mut totals = Totals::default();
+    let mut body = Body {
+        records,
+        names,
+        header,
+        reader,
+        totals: Totals::default(),
+        evidence: Evidence::default(),
+    };
     Ok(Box::new(std::iter::from_fn(move || {
-        let cells = records.next().transpose()?;
-        Some(cells.and_then(|cells| {
-            ensure!(cells != names, "line {} repeats the header", records.line);
-            // Otherwise a cell that should have had quotes could spill unnoticed into a column that is left out.
-            ensure!(
-                cells.len() <= names.len() || header.last().is_some_and(Option::is_some),
-                "line {} has more cells than the header; a cell that has the separator needs quotes",
-                records.line
-            );
-            let read = |spaces| read_row(&cells, &header, CellReader { spaces, ..reader }, records.line);
-            // That a row has totals matters more than the spaces around its label.
-            let (row, verdict) = match read(reader.spaces) {
-                Ok(row) => (row, Ok(())),
-                Err(error) if reader.spaces.is_none() => (read(Some(Spaces::Keep))?, Err(error)),
-                Err(error) => return Err(error),
-            };
-            ensure!(
-                !totals.are_in(&row, &header),
-                "line {} has the totals of the rows above it; remove it, or put it first if it is data",
-                records.line
-            );
-            verdict.map(|()| (records.line, row))
-        }))
+        body.next_row().transpose()
     })))
+}
+
+/// What follows the header.
+struct Body<R> {
+    records: Records<R>,
+    /// The header's cells, and the column that each names.
+    names: Vec<String>,
+    header: Vec<Option<Field>>,
+    reader: CellReader,
+    totals: Totals,
+    evidence: Evidence,
+}
+
+impl<R: BufRead> Body<R> {
+    fn next_row(&mut self) -> Result<Option<(u64, Map<String, Value>)>> {
+        // Commas divide cells only where they do not mark fractions.
+        let needs_proof = self.records.separator != b',';
+        while let Some(mut cells) = self.records.next()? {
+            let line = self.records.line;
+            if is_blank(&cells) {
+                let is_optional =
+                    |it: &Field| matches!(it.ty, Type::Option(_)) && it.name != STAMP_FIELD;
+                ensure!(
+                    cells.len() < self.header.len()
+                        || !self.header.iter().flatten().all(is_optional),
+                    "line {line} is empty; remove it, or for a row of nulls write {NULL_ROW} in its first cell"
+                );
+                continue;
+            }
+            if cells[0] == NULL_ROW && is_blank(&cells[1..]) {
+                cells[0].clear();
+            }
+            let row = self.read(&cells, line)?;
+            self.evidence
+                .check(needs_proof && self.reader.is_piecemeal)?;
+            return Ok(Some((line, row)));
+        }
+        self.totals.finish();
+        self.evidence.check(needs_proof).map(|()| None)
+    }
+
+    fn read(&mut self, cells: &[String], line: u64) -> Result<Map<String, Value>> {
+        let (header, reader) = (&self.header, self.reader);
+        ensure!(cells != self.names, "line {line} repeats the header");
+        // Otherwise a cell that should have had quotes could spill unnoticed into a column that is left out.
+        ensure!(
+            cells.len() <= self.names.len() || header.last().is_some_and(Option::is_some),
+            "line {line} has more cells than the header; a cell that has the separator needs quotes"
+        );
+        let read = |spaces| read_row(cells, header, CellReader { spaces, ..reader }, line);
+        // That a row has totals matters more than the spaces around its label.
+        let (row, verdict) = match read(reader.spaces) {
+            Ok(row) => (row, Ok(())),
+            Err(error) if reader.spaces.is_none() => (read(Some(Spaces::Keep))?, Err(error)),
+            Err(error) => return Err(error),
+        };
+        let named = header
+            .iter()
+            .zip(cells)
+            .filter_map(|(column, cell)| Some((column.as_ref()?, cell.trim())));
+        self.totals.check(&row, named.clone(), line)?;
+        for (column, word) in named.filter(|_| reader.decimal.is_none()) {
+            if matches!(without_option(&column.ty), Type::F32 | Type::F64) {
+                self.evidence.note(word, line);
+            }
+        }
+        verdict.map(|()| row)
+    }
+}
+
+fn is_blank(cells: &[String]) -> bool {
+    cells.iter().all(|it| it.trim().is_empty())
 }
 
 /// How many columns are named by the first record that names any.
@@ -177,103 +234,9 @@ fn read_row(
             continue;
         };
         let value = reader
-            .read(cell, ty)
+            .read(&unmarked_inside(cell), ty)
             .map_err(|problem| anyhow!("line {line}, column `{name}`: {problem}"))?;
         row.insert(name.clone(), value);
     }
     Ok(row)
-}
-
-/// The records that are not blank.
-struct Records<R> {
-    reader: csv::Reader<Lines<io::Chain<R, &'static [u8]>>>,
-    record: ByteRecord,
-    /// Where the latest one began.
-    line: u64,
-}
-
-impl<R: BufRead> Records<R> {
-    fn new(text: R, separator: u8) -> Self {
-        let lines = Lines {
-            text: text.chain(END),
-            number: 1,
-            first_filled: None,
-            is_after_return: false,
-        };
-        let reader = ReaderBuilder::new()
-            .has_headers(false)
-            .flexible(true)
-            .delimiter(separator)
-            .from_reader(lines);
-        Self {
-            reader,
-            record: ByteRecord::new(),
-            line: 0,
-        }
-    }
-
-    fn next(&mut self) -> Result<Option<Vec<String>>> {
-        while self.reader.read_byte_record(&mut self.record)?
-            && self.record.as_slice() != END.trim_ascii()
-        {
-            let line = self
-                .reader
-                .get_mut()
-                .first_filled
-                .take()
-                .unwrap_or(self.line);
-            self.line = line;
-            ensure!(
-                !self.record.as_slice().ends_with(END),
-                "line {line} has a quote that is never closed"
-            );
-            let cells = self
-                .record
-                .iter()
-                .map(|it| str::from_utf8(it).map(str::to_owned));
-            let cells: Vec<_> = cells
-                .collect::<Result<_, _>>()
-                .map_err(|_| anyhow!("line {line} is not UTF-8; save the file as \"CSV UTF-8\""))?;
-            if cells.iter().any(|it| !it.trim().is_empty()) {
-                return Ok(Some(cells));
-            }
-        }
-        ensure!(
-            !self.reader.read_byte_record(&mut self.record)?,
-            "the file is not UTF-8"
-        );
-        Ok(None)
-    }
-}
-
-/// Gives a line at a time, and counts them. The library's own count is off after blank lines and carriage returns.
-struct Lines<R> {
-    text: R,
-    number: u64,
-    /// The first line with anything on it, of those given since this was last taken.
-    first_filled: Option<u64>,
-    is_after_return: bool,
-}
-
-impl<R: BufRead> Read for Lines<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let is_break = |byte: &u8| matches!(byte, b'\r' | b'\n');
-        let length = self
-            .text
-            .fill_buf()?
-            .split_inclusive(is_break)
-            .next()
-            .unwrap_or_default()
-            .read(buffer)?;
-        self.text.consume(length);
-        let given = &buffer[..length];
-        if !given.iter().all(is_break) {
-            self.first_filled.get_or_insert(self.number);
-        }
-        let ends_line =
-            given.last().is_some_and(is_break) && !(self.is_after_return && given == b"\n");
-        self.number += u64::from(ends_line);
-        self.is_after_return = given.ends_with(b"\r");
-        Ok(length)
-    }
 }

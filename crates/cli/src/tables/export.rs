@@ -2,13 +2,13 @@
 
 use std::io::{self, BufWriter, IsTerminal, Write};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reprise_past::Point;
 use reprise_types::{ErrorCode, Escaped, Field, Type, json};
 use reprise_world::edit::{STAMP_FIELD, stamps};
 use serde_json::Value;
 
-use super::cells::write_cell;
+use super::cells::write_record;
 use super::sources::columns_of;
 use crate::api::{Request, Target, path_step};
 use crate::output::list;
@@ -76,24 +76,21 @@ impl Format {
             Self::Csv => {
                 // CSV has no escapes, and a player's text must not drive a terminal.
                 let is_shown = io::stdout().is_terminal();
-                let safe = |cell: String| {
-                    if is_shown {
-                        Escaped(cell).to_string()
-                    } else {
-                        cell
-                    }
-                };
-                let mut csv = csv::Writer::from_writer(out);
-                csv.write_record(columns.iter().map(|it| &it.name))?;
+                let names = Vec::from_iter(columns.iter().map(|it| &*it.name));
+                let is_stamped = names.contains(&STAMP_FIELD);
+                writeln!(out, "{}", names.join(","))?;
                 for row in rows {
                     let row = row?;
-                    csv.write_record(
-                        columns
-                            .iter()
-                            .map(|it| safe(write_cell(&row[&it.name], &it.ty))),
-                    )?;
+                    let record = write_record(
+                        columns.iter().map(|it| (&row[&it.name], &it.ty)),
+                        is_stamped,
+                    );
+                    match is_shown {
+                        true => writeln!(out, "{}", Escaped(record))?,
+                        false => writeln!(out, "{record}")?,
+                    }
                 }
-                Ok(csv.flush()?)
+                Ok(())
             }
         }
     }
@@ -127,6 +124,15 @@ impl Export {
             Format::Csv => columns_of(&self.target.send(Request::get("schema"))?, &self.table)?,
             Format::Json | Format::Jsonl => Vec::new(),
         };
+        ensure!(
+            self.format != Format::Csv
+                || answer["rows"][0].as_object().is_none_or(|row| {
+                    row.keys()
+                        .filter(|it| *it != STAMP_FIELD)
+                        .eq(columns.iter().map(|it| &it.name))
+                }),
+            "a publish has just changed the table's columns; export it again"
+        );
         self.write(columns, list(&answer["rows"]).iter().cloned().map(Ok), out)
     }
 

@@ -185,8 +185,12 @@ impl Upload<'_> {
     }
 
     fn open(&self, source: &Source) -> Result<Parts> {
+        let cells = CellReader {
+            is_piecemeal: self.options.piecemeal,
+            ..self.options.cells
+        };
         source
-            .open(&self.schema, self.options.cells)
+            .open(&self.schema, cells)
             .map(Parts::new)
             .context(NOTHING)
     }

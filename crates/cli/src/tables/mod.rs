@@ -2,11 +2,16 @@
 
 mod cells;
 mod csv_rows;
+mod decimals;
 mod export;
 mod import;
 mod json_rows;
 mod lines;
+mod marks;
 mod reader;
+mod records;
+#[cfg(test)]
+mod round_trips;
 mod sources;
 mod totals;
 

@@ -84,7 +84,7 @@ mod tests {
     use reprise_types::evolution::parse_type;
 
     use super::*;
-    use crate::tables::cells::Decimal;
+    use crate::tables::decimals::Decimal;
     use crate::text::decoded;
 
     fn parts(file: Vec<u8>) -> Parts {
@@ -154,6 +154,62 @@ mod tests {
         }
         for row in ["c;3;0,3", "Summoner;3;0,3", "Total;4;0,5"] {
             assert_eq!(ending_in(row).unwrap().lines().count(), 3);
+        }
+    }
+
+    #[test]
+    fn a_quote_that_is_out_of_place_swallows_no_rows() {
+        for rows in [
+            "1,\"oak\n2,iron\n3,\"gold\"\n",
+            "1,\"Axe, old\r\n2,Bow\r\n4,\"Dart\"\r\n5,Egg",
+            "1,\"Big\" Bertha\n",
+        ] {
+            for separator in [",", "\t", ";"] {
+                let file = format!("item_id,name\n{rows}").replace(',', separator);
+                let refusal = read(&file, None).unwrap_err().to_string();
+                assert!(refusal.starts_with("line 2 has a quote"), "{refusal}");
+            }
+        }
+        let sound = "item_id,name\r\n\r\n\"1\" ,\"\"\"a\"\"\r\nb\"\r\n2,5\" nail\r\n3,\"\"";
+        assert_eq!(read(sound, None).unwrap().lines().count(), 3);
+    }
+
+    #[test]
+    fn a_point_that_may_mark_thousands_is_a_fraction_only_if_the_file_shows_so() {
+        let weights = |separator: &str, cells: [&str; 2]| {
+            let rows = cells.map(|it| format!("1{separator}{it}\n")).concat();
+            read(&format!("item_id{separator}weight\n{rows}"), None)
+        };
+        for (separator, cells) in [
+            ("\t", ["0,5", "1.250"]),
+            ("\t", ["1.250", "0,5"]),
+            ("|", ["1.250", "7"]),
+            (",", ["1.250", "\"0,5\""]),
+        ] {
+            let refusal = weights(separator, cells).unwrap_err().to_string();
+            assert!(refusal.contains("--decimal"), "{refusal}");
+        }
+        assert!(weights("\t", ["1.250", "0.5"]).is_ok());
+        assert!(weights(",", ["1.250", "7"]).is_ok());
+    }
+
+    #[test]
+    fn a_name_that_begins_as_a_label_does_is_data() {
+        let file = "item_id,name\n1,Ann\n2,Bob\n3,Sumi\n6,'Total\n";
+        assert!(read(file, None).unwrap().ends_with(":\"Total\"}\n"));
+    }
+
+    #[test]
+    fn a_row_of_totals_needs_no_label_to_be_refused() {
+        let refusal = read("name,item_id,weight\na,1,0.5\nb,2,2\n,3,2.5\n", None);
+        assert!(refusal.unwrap_err().to_string().contains("has the totals"));
+    }
+
+    #[test]
+    fn text_that_a_spreadsheet_has_spoiled_is_refused() {
+        for cell in ["7.6561198E+016", "\"7,65612E+16\"", "#N/A", "#REF!"] {
+            let refusal = read(&format!("item_id,name\n1,{cell}"), None).unwrap_err();
+            assert!(refusal.to_string().contains("apostrophe"), "{refusal}");
         }
     }
 

@@ -106,3 +106,19 @@ fn a_token_that_may_only_read_sees_every_page_on_a_phone_and_changes_nothing() {
         json!([{"text": "as it was"}])
     );
 }
+
+#[test]
+fn a_change_runs_as_it_was_pasted_and_once_however_often_it_is_sent() {
+    let mut stage = Stage::with("bank");
+    stage.run("open", json!({"first": 1, "count": 3, "balance": 0}));
+    let (url, token) = (stage.urls[0].clone(), stage.token.clone());
+
+    browse("console-changes.js", &[&url, &token], |_| {
+        stage.kill(2).unwrap();
+    });
+
+    assert_eq!(
+        stage.rows("SELECT SUM(balance) FROM account")[0]["sum"],
+        103
+    );
+}

@@ -54,5 +54,14 @@ fn a_flame_graph_names_the_costly_line_of_the_recorded_module_and_of_a_candidate
         .reads(&["replay", "--flame-graph", &page, "--reducer", "rob"])
         .unwrap_err();
     assert_says(idle, "no call of `rob` ran");
+    let own = folder.path().join("index.html").display().to_string();
+    fs::write(&own, "<p>The game").unwrap();
+    assert_says(
+        operator
+            .reads(&["replay", "--flame-graph", &own])
+            .unwrap_err(),
+        "left alone",
+    );
+    assert_eq!(fs::read_to_string(own).unwrap(), "<p>The game");
     browse("flame-graph.js", &[&page], |wish| panic!("cannot {wish}"));
 }

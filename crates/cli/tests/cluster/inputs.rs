@@ -389,3 +389,93 @@ fn a_retry_that_comes_after_a_receipts_lifetime_and_a_restart_does_not_run_again
     );
     stage.settle();
 }
+
+#[test]
+fn a_write_that_its_author_has_not_finished_is_never_run() {
+    let (stage, home) = (bank(), tempfile::tempdir().unwrap());
+    for ending in ["", ".tables\nWHERE id = 1;", ".quit\n"] {
+        let refusal = pipe(&stage, "sql", format!("DELETE FROM account\n{ending}"));
+        assert_says(refusal.unwrap_err(), "must end with a semicolon");
+    }
+
+    let typed = home.path().join("typed");
+    let lines = "DELETE FROM account\n.tables\n.help\nWHERE id = 1;\nUPDATE account SET balance = 0\n.quit\n";
+    std::fs::write(&typed, lines).unwrap();
+    // `script` gives the shell a terminal.
+    let mut shell = std::process::Command::new("script");
+    shell.args(["-qec", r#""$PROGRAM" sql --world bank"#, "/dev/null"]);
+    shell.envs(
+        stage
+            .command()
+            .get_envs()
+            .filter_map(|it| Some((it.0, it.1?))),
+    );
+    shell.envs([("PROGRAM", env!("CARGO_BIN_EXE_reprise")), ("TERM", "dumb")]);
+    output(
+        shell
+            .env("HOME", home.path())
+            .stdin(std::fs::File::open(typed).unwrap()),
+    )
+    .unwrap();
+
+    assert_eq!(balances(&stage), [10, 10]);
+}
+
+#[test]
+fn a_file_that_lacks_an_optional_column_does_not_erase_it() {
+    let stage = Stage::with("mischief");
+    crate::psql::put_samples(&stage);
+    pipe(
+        &stage,
+        "sql",
+        "UPDATE sample SET maybe = 'Owls' WHERE id = 2;",
+    )
+    .unwrap();
+    let rows = || stage.rows("SELECT * FROM sample ORDER BY id");
+    let before = rows();
+    let lacking = |id: u64| {
+        let mut row = before[1].clone();
+        row.as_object_mut().unwrap().remove("maybe");
+        row["id"] = id.into();
+        row.to_string()
+    };
+
+    for (command, file) in [
+        ("import sample", lacking(2)),
+        ("import sample --replace --overwrite", lacking(2)),
+        (
+            "import sample --columns a_u8,maybe",
+            "id,a_u8\n2,7".to_owned(),
+        ),
+    ] {
+        assert_says(
+            pipe(&stage, command, file).unwrap_err(),
+            "`maybe` is missing",
+        );
+    }
+    let sheet = pipe(&stage, "export sample --format csv", "").unwrap();
+    pipe(&stage, "import sample --replace", sheet).unwrap();
+    assert_eq!(rows(), before);
+
+    let said = pipe(&stage, "import sample", lacking(3) + &lacking(6));
+    assert_says(said.unwrap(), "1 added, 0 changed, 1 unchanged");
+    pipe(&stage, "import sample --columns maybe", "id,maybe\n2,").unwrap();
+    assert_eq!(rows()[1]["maybe"], Json::Null);
+}
+
+#[test]
+fn imported_rows_may_trade_unique_values_but_not_share_one() {
+    let stage = Stage::with("gamut");
+    let import = |[a, b, c]: [u8; 3]| {
+        let file = format!("name,slot,tag,zone,worth\na,,{a},0,0\nb,,{b},0,0\nc,,{c},0,0");
+        pipe(&stage, "import piece --replace", file)
+    };
+    import([1, 2, 3]).unwrap();
+
+    assert_says(import([2, 3, 1]).unwrap(), "0 added, 3 changed");
+    assert_says(import([3, 3, 1]).unwrap_err(), "line 2");
+
+    let tags = stage.rows("SELECT tag FROM piece ORDER BY name");
+    assert_eq!(tags, json!([{"tag": 2}, {"tag": 3}, {"tag": 1}]));
+    stage.settle();
+}

@@ -20,6 +20,7 @@ mod configuration;
 mod conformance;
 mod console;
 mod containers;
+mod copied_folders;
 mod damage;
 mod deleted;
 #[cfg(debug_assertions)]
@@ -56,6 +57,7 @@ mod packages;
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;
+mod prepared;
 mod presence;
 mod projects;
 mod proxies;

@@ -77,7 +77,7 @@ impl FromSql<'_> for Numeric {
     }
 }
 
-fn put_samples(stage: &Stage) -> Player {
+pub(crate) fn put_samples(stage: &Stage) -> Player {
     let player = Player::starting_at(stage, 0);
     let sample = Sample {
         id: Serial(1),

@@ -4,7 +4,7 @@ use reprise_types::pattern::Pattern;
 use reprise_types::write::{Arithmetic, Operation};
 use reprise_types::{Error, Field, Type};
 
-use super::{Binder, Bound, Term, arithmetic, is_float, is_integer};
+use super::{Binder, Bound, Step, Term, arithmetic, is_float, is_integer};
 use crate::bad_query;
 use crate::plan::{is_comparable, without_option};
 use crate::sql::{Comparison, Condition, Literal};
@@ -21,12 +21,13 @@ impl Binder<'_> {
                 return self.comparison(left, *comparison, right);
             }
             Condition::In(subject, list) => {
-                let subject = self.term(&subject.formula())?;
+                let formula = subject.formula();
                 self.scope
-                    .spend(list.len() * size_of_val(&subject.steps[..]))?;
+                    .spend(list.len() * formula.len() * size_of::<Step>())?;
+                let subject = self.bound(&formula)?;
                 let equals = |it: &Literal| {
                     self.comparison(
-                        Bound::Term(subject.clone()),
+                        subject.clone(),
                         Comparison::Equal,
                         Bound::Literal(it.clone()),
                     )
@@ -63,14 +64,33 @@ impl Binder<'_> {
     }
 
     fn comparison(&self, left: Bound, comparison: Comparison, right: Bound) -> Result<Term, Error> {
+        if let Some(term) = exact_comparison(&left, comparison, &right) {
+            return Ok(term);
+        }
+        let guard = unrounded(&left, &right).or_else(|| unrounded(&right, &left));
         let [left, right] = self.alike(left, right)?;
-        Ok(left.then(Some(right), comparison.operation(), Type::Bool))
+        let test = |it: Comparison| left.then(Some(right), it.operation(), Type::Bool);
+        Ok(match (comparison, &guard) {
+            (Comparison::Equal, Some(_)) => {
+                test(comparison).then(guard, Operation::And, Type::Bool)
+            }
+            (Comparison::NotEqual, Some(_)) => test(Comparison::Equal)
+                .then(guard, Operation::And, Type::Bool)
+                .then(None, Operation::Not, Type::Bool),
+            _ => test(comparison),
+        })
     }
 
     /// Makes two values comparable. A whole number that meets a float becomes one.
     pub(super) fn alike(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
+        let is_text = |it: &Bound| matches!(it, Bound::Literal(it) if it.is_text());
         let mut sides = match (left, right) {
-            (left, Bound::Term(right)) => [self.settle(left, Some(&right.field))?, right],
+            (left, right)
+                if !matches!(right, Bound::Literal(_)) || is_text(&left) && !is_text(&right) =>
+            {
+                let right = self.settle(right, None)?;
+                [self.settle(left, Some(&right.field))?, right]
+            }
             (left, right) => {
                 let left = self.settle(left, None)?;
                 let right = self.settle(right, Some(&left.field))?;
@@ -93,13 +113,45 @@ impl Binder<'_> {
                     "LIKE needs text, but `{name}` is of type {ty}"
                 )));
             }
-            Literal::Text(text) | Literal::Parameter(_, Some(text)) => text,
             _ if self.awaits_argument(pattern, ty) => "",
+            _ if pattern.is_text() => pattern.text().unwrap_or_default(),
             _ => return Err(bad_query("write a pattern in single quotes")),
         };
         Pattern::parse(text).map_err(|problem| bad_query(problem.0))?;
         Ok(Operation::Like(text.to_owned()))
     }
+}
+
+fn exact_comparison(left: &Bound, comparison: Comparison, right: &Bound) -> Option<Term> {
+    match (left, right) {
+        _ if !left.is_fractional() && !right.is_fractional() => None,
+        (Bound::Literal(it), _) | (_, Bound::Literal(it)) if it.is_awaited() => None,
+        (_, Bound::Literal(constant)) => left.ratio()?.compare_with_constant(comparison, constant),
+        (Bound::Literal(_), _) => exact_comparison(right, comparison.mirrored(), left),
+        _ => left.ratio()?.compare(comparison, right.ratio()?),
+    }
+}
+
+/// From 2⁵³ up, several integers round to one float, and so all seem equal to it. This gives a condition that holds
+/// for a smaller integer, and overflows for such a one.
+fn unrounded(integer: &Bound, float: &Bound) -> Option<Term> {
+    const HEADROOM: i128 = 1 << (i128::BITS - 1 - f64::MANTISSA_DIGITS);
+
+    let Bound::Term(integer) = integer else {
+        return None;
+    };
+    let is_wide = is_integer(&integer.field.ty)
+        && without_option(&integer.field.ty).number_bytes() == Some(8);
+    (is_wide && float.is_fractional()).then(|| {
+        let times = Operation::Arithmetic(Arithmetic::Multiply);
+        (integer.clone())
+            .then(Some(Term::integer(HEADROOM)), times, Type::I64)
+            .then(
+                Some(Term::integer(0)),
+                Operation::Compare([true; 3]),
+                Type::Bool,
+            )
+    })
 }
 
 fn check_alike(left: &Field, right: &Field) -> Result<(), Error> {

@@ -6,13 +6,13 @@ use reprise_types::{Error, Field, Identity, Type};
 use super::{Binder, Bound, Term, is_float, is_integer};
 use crate::bad_query;
 use crate::plan::{check_literal, compared_float, whole_number, without_option};
-use crate::sql::Literal;
+use crate::sql::{Literal, SqlType};
 
 impl Binder<'_> {
     /// A constant means what it does in an ordinary query when it is compared with `other`, and else what it looks like.
     pub(super) fn settle(&self, bound: Bound, other: Option<&Field>) -> Result<Term, Error> {
         let literal = match bound {
-            Bound::Term(term) => return Ok(term),
+            Bound::Term(term) | Bound::Decimal(term, _) => return Ok(term),
             Bound::Literal(literal) => literal,
         };
         let own = Field::new("value", own_type(&literal));
@@ -36,43 +36,55 @@ impl Binder<'_> {
         Ok(Term::constant(operation, ty))
     }
 
-    /// The result's types must be known before any argument is, so one is whole unless it meets a float.
+    /// The result's types must be known before any argument is, so one that has no type is whole unless it meets a fraction.
     pub(super) fn operands(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
-        let has_float = [&left, &right]
-            .iter()
-            .any(|it| matches!(it, Bound::Term(term) if is_float(&term.field.ty)));
-        let float = has_float.then(|| Field::new("value", Type::F64));
+        let [for_left, for_right] =
+            [&right, &left].map(|it| fraction_beside(it).unwrap_or(self.bare_number));
         Ok([
-            self.settle(left, float.as_ref())?,
-            self.settle(right, float.as_ref())?,
+            self.operand(left, for_left)?,
+            self.operand(right, for_right)?,
         ])
     }
 
-    /// Notes the type of a parameter, if its argument has yet to come.
+    /// Text is read as a number of this type.
+    fn operand(&self, bound: Bound, ty: SqlType) -> Result<Term, Error> {
+        match &bound {
+            Bound::Literal(literal) if literal.is_text() => {
+                let term = self.settle(Bound::Literal(literal.clone().cast_to(ty)?), None);
+                self.scope.expect(literal, ty);
+                term
+            }
+            _ => self.settle(bound, None),
+        }
+    }
+
+    /// Those of `COALESCE`. A number among them is shown and not compared, so it keeps its own digits.
+    pub(super) fn alternatives(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
+        if !left.is_fractional() && !right.is_fractional() {
+            return self.alike(left, right);
+        }
+        let [left, right] = self.operands(left, right)?.map(Bound::Term);
+        self.alike(left, right)
+    }
+
+    /// Whether its argument has yet to come. If so, the type that it meets is noted.
     pub(crate) fn awaits_argument(&self, literal: &Literal, ty: &Type) -> bool {
-        let Literal::Parameter(place, None) = *literal else {
-            return false;
-        };
-        self.scope
-            .parameters
-            .borrow_mut()
-            .insert(place, without_option(ty).clone());
-        true
+        self.scope.expect(literal, SqlType::of(ty));
+        literal.is_awaited()
     }
 
     fn constant(&self, literal: &Literal, ty: &Type) -> Option<Operation> {
         let text = match literal {
             Literal::Bool(flag) => return Some(Operation::Bool(*flag)),
             Literal::Caller => return Some(Operation::Identity(self.scope.viewer)),
-            Literal::Number(text) | Literal::Text(text) | Literal::Hex(text) => text,
-            Literal::Parameter(_, argument) => argument.as_ref()?,
+            _ => literal.text()?,
         };
         Some(match ty {
-            Type::Bool => Operation::Bool(text.starts_with(['t', 'T', '1'])),
+            Type::Bool => Operation::Bool(literal.flag()?),
             Type::F32 | Type::F64 => Operation::Float(compared_float(literal, text, ty)?.to_bits()),
-            Type::String => Operation::Text(text.clone()),
-            Type::Bytes => Operation::Blob(hex::decode(text).ok()?.into()),
-            Type::Identity => Operation::Identity(Identity::parse(text)?),
+            Type::String => Operation::Text(text.to_owned()),
+            Type::Bytes => Operation::Blob(hex::decode(literal.hex_digits()?).ok()?.into()),
+            Type::Identity => Operation::Identity(Identity::parse(literal.hex_digits()?)?),
             Type::Enum(variants) => {
                 Operation::Variant(variants.iter().position(|it| it.name == *text)? as u8)
             }
@@ -81,13 +93,24 @@ impl Binder<'_> {
     }
 }
 
-fn own_type(literal: &Literal) -> Type {
-    match literal {
-        Literal::Bool(_) => Type::Bool,
-        Literal::Number(text) if whole_number(text).is_none() => Type::F64,
-        Literal::Number(_) | Literal::Parameter(..) => Type::I64,
-        Literal::Text(_) => Type::String,
-        Literal::Hex(_) => Type::Bytes,
-        Literal::Caller => Type::Identity,
+/// The type that a parameter needs beside this, if that is not an integer.
+fn fraction_beside(other: &Bound) -> Option<SqlType> {
+    other.is_fractional().then(|| match other {
+        Bound::Literal(it) if !it.sql_type().is_some_and(SqlType::is_float) => SqlType::Numeric,
+        _ => SqlType::Float8,
+    })
+}
+
+pub(super) fn own_type(literal: &Literal) -> Type {
+    use SqlType::{Bool, Bytea, Float4, Float8, Numeric, Text};
+
+    match (literal, literal.sql_type()) {
+        (Literal::Bool(_), _) | (_, Some(Bool)) => Type::Bool,
+        (Literal::Text(_), _) | (_, Some(Text)) => Type::String,
+        (Literal::Hex(_), _) | (_, Some(Bytea)) => Type::Bytes,
+        (Literal::Caller, _) => Type::Identity,
+        (Literal::Number(text), _) if text.parse::<i128>().is_err() => Type::F64,
+        (_, Some(Float4 | Float8 | Numeric)) => Type::F64,
+        (Literal::Number(_) | Literal::Given(_), _) => Type::I64,
     }
 }

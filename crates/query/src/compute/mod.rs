@@ -5,13 +5,15 @@
 
 mod conditions;
 mod constants;
+mod ratio;
 
 use reprise_types::write::{Arithmetic, Operation};
 use reprise_types::{Error, Field, Type};
 
+use self::ratio::Ratio;
 use crate::limits::MAX_JOINED_TABLES;
 use crate::plan::{Column, Scope, check_order, integer_range, without_option};
-use crate::sql::{Aggregate, ColumnName, Function, Literal, OrderBy, Piece, Select};
+use crate::sql::{Aggregate, ColumnName, Function, Literal, OrderBy, Piece, Select, SqlType};
 use crate::{Query, bad_query, sql};
 
 #[derive(Clone, PartialEq)]
@@ -34,6 +36,8 @@ pub(crate) struct Term {
 enum Bound {
     Literal(Literal),
     Term(Term),
+    /// A float that comes only of integers and decimal constants, with its exact value.
+    Decimal(Term, Ratio),
 }
 
 pub(crate) struct Binder<'a> {
@@ -42,6 +46,32 @@ pub(crate) struct Binder<'a> {
     pub(crate) is_outer: [bool; MAX_JOINED_TABLES],
     /// Operations name these by their places.
     pub(crate) subqueries: Vec<(Select, Query)>,
+    /// What the rows are grouped by, once that is known. A group has these values only as a result shows them.
+    pub(crate) keys: Vec<Vec<Step>>,
+    /// The type of a parameter in arithmetic that has none of its own, and meets no fraction.
+    bare_number: SqlType,
+}
+
+impl Bound {
+    fn is_fractional(&self) -> bool {
+        match self {
+            Self::Literal(literal) => is_float(&constants::own_type(literal)),
+            Self::Term(term) | Self::Decimal(term, _) => is_float(&term.field.ty),
+        }
+    }
+
+    fn ratio(&self) -> Option<Ratio> {
+        match self {
+            Self::Literal(literal) => Ratio::of_constant(literal),
+            Self::Term(term) => Ratio::of_integer(term),
+            Self::Decimal(_, ratio) => Some(ratio.clone()),
+        }
+    }
+
+    /// The exact values of two operands, unless both are integers and so need none.
+    fn ratios(&self, other: &Self) -> Option<(Ratio, Ratio)> {
+        (self.is_fractional() || other.is_fractional()).then(|| self.ratio().zip(other.ratio()))?
+    }
 }
 
 impl Term {
@@ -50,6 +80,10 @@ impl Term {
             steps: vec![Step::Apply(operation)],
             field: Field::new("value", ty),
         }
+    }
+
+    fn integer(integer: i128) -> Self {
+        Self::constant(Operation::Integer(integer), Type::I64)
     }
 
     /// Applies an operation to this and any second operand.
@@ -68,6 +102,8 @@ impl<'a> Binder<'a> {
             scope,
             is_outer: Default::default(),
             subqueries: Vec::new(),
+            keys: Vec::new(),
+            bare_number: SqlType::Int8,
         }
     }
 
@@ -76,10 +112,33 @@ impl<'a> Binder<'a> {
         self.settle(bound, None)
     }
 
+    /// The value that a report would show, to be stored in a column of this type.
+    pub(crate) fn term_for(&mut self, formula: &[Piece], column: &Type) -> Result<Term, Error> {
+        // Only a division tells 2 from 2.0. Without one, an argument for a float may have a fraction.
+        let divides = |it: &Piece| {
+            matches!(
+                it,
+                Piece::Operator(Arithmetic::Divide | Arithmetic::Remainder)
+            )
+        };
+        if is_float(column) && !formula.iter().any(divides) {
+            self.bare_number = SqlType::of(column);
+        }
+        let bound = self.bound(formula);
+        self.bare_number = SqlType::Int8;
+        match bound? {
+            Bound::Decimal(term, ratio) if is_integer(column) => {
+                Ok(ratio.into_integer().unwrap_or(term))
+            }
+            bound => self.settle(bound, None),
+        }
+    }
+
     fn bound(&mut self, formula: &[Piece]) -> Result<Bound, Error> {
         let mut stack = Vec::new();
         for piece in formula {
             let mut pop = || stack.pop().expect("operands come before their operator");
+            let mut ratio = None;
             let term = match piece {
                 Piece::Literal(literal) => {
                     stack.push(Bound::Literal(literal.clone()));
@@ -98,16 +157,23 @@ impl<'a> Binder<'a> {
                 Piece::Field(name) => field_of(self.settle(pop(), None)?, name)?,
                 Piece::Total(aggregate) => total(*aggregate, self.settle(pop(), None)?)?,
                 Piece::Operator(operator) => {
-                    let right = pop();
-                    arithmetic(*operator, self.operands(pop(), right)?)?
+                    let (right, left) = (pop(), pop());
+                    check_dates(&left, *operator, &right)?;
+                    ratio = (left.ratios(&right)).and_then(|it| it.0.arithmetic(*operator, it.1));
+                    arithmetic(*operator, self.operands(left, right)?)?
                 }
                 Piece::Coalesce => {
-                    let right = pop();
-                    coalesce(self.alike(pop(), right)?)
+                    let (right, left) = (pop(), pop());
+                    ratio = (left.ratios(&right))
+                        .and_then(|it| it.0.combine(Operation::Coalesce, it.1));
+                    coalesce(self.alternatives(left, right)?)
                 }
             };
             self.scope.spend(term.field.footprint())?;
-            stack.push(Bound::Term(term));
+            stack.push(match ratio {
+                Some(ratio) if !self.keys.contains(&term.steps) => Bound::Decimal(term, ratio),
+                _ => Bound::Term(term),
+            });
         }
         Ok(stack.pop().expect("a formula has a value"))
     }
@@ -207,6 +273,22 @@ fn field_of(term: Term, name: &str) -> Result<Term, Error> {
     )))
 }
 
+/// PostgreSQL counts days where a number is added to a date, or one date is taken from another. Here those would be
+/// microseconds.
+fn check_dates(left: &Bound, operator: Arithmetic, right: &Bound) -> Result<(), Error> {
+    let is_date =
+        |it: &Bound| matches!(it, Bound::Literal(it) if it.sql_type() == Some(SqlType::Date));
+    let is_time = |it: &Bound| matches!(it, Bound::Term(it) if matches!(without_option(&it.field.ty), Type::Timestamp | Type::Duration));
+    let counts_days = (is_date(left) && !is_time(right))
+        || (is_date(right) && !is_time(left) && operator != Arithmetic::Subtract);
+    match counts_days {
+        true => Err(bad_query(
+            "arithmetic counts microseconds, and not days; write that date as a TIMESTAMP",
+        )),
+        false => Ok(()),
+    }
+}
+
 fn arithmetic(operator: Arithmetic, [left, right]: [Term; 2]) -> Result<Term, Error> {
     let ty = match [widest(&left)?, widest(&right)?] {
         [Type::I64, Type::I64] => Type::I64,
@@ -233,10 +315,7 @@ fn total(aggregate: Aggregate, argument: Term) -> Result<Term, Error> {
         }
     };
     Ok(Term {
-        field: Field::new(
-            &format!("{:?}", aggregate.function).to_lowercase(),
-            ty.clone(),
-        ),
+        field: Field::new(&aggregate.function.name(), ty.clone()),
         steps: vec![Step::Total(aggregate, Box::new(argument), ty)],
     })
 }

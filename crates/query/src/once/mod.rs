@@ -5,6 +5,7 @@ mod groups;
 mod join;
 mod output;
 mod report;
+mod sum;
 mod total;
 
 use std::cmp::Ordering;

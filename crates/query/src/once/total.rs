@@ -2,8 +2,9 @@
 
 use std::hash::{Hash, Hasher};
 
-use reprise_types::{Error, Field, Type, Value};
+use reprise_types::{Data, Error, Field, Type};
 
+use super::sum::Sum;
 use crate::bad_query;
 use crate::plan::{Column, Datum, RowRef, Scope, check_order, without_option};
 use crate::sql::Term;
@@ -24,11 +25,8 @@ pub(crate) enum Total {
 /// A total so far.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tally<'a> {
-    count: u64,
-    /// Wide enough for 2^63 values of any column, so only the final sum can be out of range.
-    integer: i128,
-    float: f64,
-    saw_non_finite: bool,
+    /// A count uses only the number of values in this.
+    sum: Sum,
     /// The row whose value stands for the group's.
     chosen: Option<RowRef<'a>>,
 }
@@ -36,8 +34,7 @@ pub(crate) struct Tally<'a> {
 /// A live total has no chosen row.
 impl Hash for Tally<'_> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let float = (self.float.to_bits(), self.saw_non_finite);
-        (self.count, self.integer, float).hash(hasher);
+        self.sum.hash(hasher);
     }
 }
 
@@ -96,10 +93,9 @@ fn sum_type(Field { name, ty }: &Field) -> Result<Type, Error> {
 
 impl<'a> Tally<'a> {
     pub(crate) fn of_rows(count: u64) -> Self {
-        Self {
-            count,
-            ..Self::default()
-        }
+        let mut tally = Self::default();
+        tally.sum.count = count;
+        tally
     }
 
     /// Whether a `MIN` or a `MAX` has yet to meet a value.
@@ -120,55 +116,42 @@ impl<'a> Tally<'a> {
                     self.chosen = Some(rows[side]);
                 }
             }
-            Total::Rows => self.count += 1,
+            Total::Rows => self.sum.count += 1,
             Total::Count(Column { side, place }) => {
-                self.count += u64::from(rows[side].datum(place) != Datum::Null);
+                self.sum.count += u64::from(rows[side].datum(place) != Datum::Null);
             }
             Total::Sum(Column { side, place }) => {
                 let ty = &rows[side].fields[usize::from(place)].ty;
-                let value = Value::from_packed(ty, rows[side].packed(place));
-                self.add_value(&value.expect("the row was checked"));
+                self.sum
+                    .add(ty, rows[side].packed(place))
+                    .expect("the row and the column's type were checked");
             }
         }
     }
 
     /// Whether it has counted and added up the same as another.
     pub(crate) fn has_numbers_of(&self, other: &Self) -> bool {
-        (self.count, self.integer) == (other.count, other.integer)
+        (self.sum.count, self.sum.integer) == (other.sum.count, other.sum.integer)
     }
 
     /// Takes back what another has added up. It is for counts, and sums of whole numbers. The result may be a
     /// difference, whose count is below zero.
     pub(crate) fn subtract(&mut self, other: &Tally<'_>) {
-        self.count = self.count.wrapping_sub(other.count);
-        self.integer -= other.integer;
+        self.sum.count = self.sum.count.wrapping_sub(other.sum.count);
+        self.sum.integer -= other.sum.integer;
     }
 
     /// Takes in what another has added up, under the same conditions.
     pub(crate) fn absorb(&mut self, other: &Tally<'_>) {
-        self.count = self.count.wrapping_add(other.count);
-        self.integer += other.integer;
-    }
-
-    fn add_value(&mut self, value: &Value) {
-        match value {
-            Value::Option(value) => return value.iter().for_each(|value| self.add_value(value)),
-            Value::Integer(integer) => self.integer += integer,
-            Value::Float(float) => {
-                self.float += float;
-                self.saw_non_finite |= !float.is_finite();
-            }
-            _ => unreachable!("only numbers are summed"),
-        }
-        self.count += 1;
+        self.sum.count = self.sum.count.wrapping_add(other.sum.count);
+        self.sum.integer += other.sum.integer;
     }
 
     /// Appends the result.
     pub(crate) fn pack(&self, total: Total, field: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
         match (total, self.chosen) {
-            (Total::Rows | Total::Count(_) | Total::Sum(_), _) => {
-                return self.pack_number(field, row);
-            }
+            (Total::Rows | Total::Count(_), _) => row.extend(self.sum.count.to_packed()),
+            (Total::Sum(_), _) => return self.sum.pack(field, row),
             (_, None) => row.push(0),
             (Total::Plain(column), Some(chosen)) => row.extend(chosen.packed(column.place)),
             (Total::Min(column) | Total::Max(column), Some(chosen)) => {
@@ -179,26 +162,5 @@ impl<'a> Tally<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Sums are the numbers whose type is optional.
-    fn pack_number(&self, Field { name, ty }: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
-        let overflow = || {
-            let ty = without_option(ty);
-            bad_query(format!(
-                "`{name:.64}` does not fit in {ty}; add up fewer rows at a time"
-            ))
-        };
-        if !self.float.is_finite() && !self.saw_non_finite {
-            return Err(overflow());
-        }
-
-        let sum = |sum| Value::Option((self.count > 0).then(|| Box::new(sum)));
-        let value = match ty {
-            Type::Option(inner) if **inner == Type::F64 => sum(Value::Float(self.float)),
-            Type::Option(_) => sum(Value::Integer(self.integer)),
-            _ => Value::Integer(self.count.into()),
-        };
-        value.pack(ty, row).map_err(|_| overflow())
     }
 }

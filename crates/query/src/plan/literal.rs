@@ -7,7 +7,7 @@ use reprise_types::{Error, Field, Identity, Type};
 
 use super::{Cut, Datum, is_comparable, without_option};
 use crate::bad_query;
-use crate::sql::Literal;
+use crate::sql::{Floor, Literal};
 
 /// The cuts just before and just after `literal`, among the values of `field`. They are the same
 /// cut for a number that the column cannot hold, so `level < 300` is true of every `u8`.
@@ -17,13 +17,21 @@ pub(super) fn locate(
     viewer: Identity,
 ) -> Result<[Cut; 2], Error> {
     let ty = without_option(&field.ty);
-    let span = match (integer_range(ty), literal) {
+    let span = match (integer_range(ty), literal, literal.sql_type()) {
+        (.., Some(own)) if !own.suits(ty) => None,
         // Until its argument comes, any place will do.
-        (_, Literal::Parameter(_, None)) => {
+        _ if literal.is_awaited() => {
             (is_comparable(ty) || matches!(ty, Type::Enum(_))).then_some([Cut::FIRST; 2])
         }
-        (Some(range), Literal::Number(digits) | Literal::Parameter(_, Some(digits))) => {
-            whole_number(digits).map(|number| locate_integer(number, range))
+        (Some(range), _, Some(own)) if own.is_number() => {
+            let floor = literal.text().and_then(|it| Floor::of(it, 1));
+            floor.map(|it| match locate_integer(it.integer, range) {
+                [_, after] if !it.is_exact => [after.clone(), after],
+                around => around,
+            })
+        }
+        (Some(range), Literal::Number(_) | Literal::Given(_), _) => {
+            (literal.text().and_then(whole_number)).map(|number| locate_integer(number, range))
         }
         _ => datum(literal, ty, viewer).map(|datum| locate_datum(datum, literal, ty)),
     };
@@ -89,10 +97,7 @@ pub(crate) fn compared_float(literal: &Literal, text: &str, ty: &Type) -> Option
 
 /// How a numeral compares with the float that it is read as.
 fn side_of_float(literal: &Literal, ty: &Type) -> Option<Ordering> {
-    let (Literal::Number(text) | Literal::Text(text) | Literal::Parameter(_, Some(text))) = literal
-    else {
-        return None;
-    };
+    let text = literal.text()?;
     let read: f64 = match ty {
         Type::F32 => f32::from_str(text).ok()?.into(),
         Type::F64 => text.parse().ok()?,
@@ -128,23 +133,24 @@ pub(super) fn locate_integer(number: i128, (least, most): (i128, i128)) -> [Cut;
 }
 
 fn datum(literal: &Literal, ty: &Type, viewer: Identity) -> Option<Datum<'static>> {
-    use Literal::{Bool, Caller, Hex, Number, Parameter, Text};
+    use Literal::{Caller, Given, Hex, Number, Text};
+    let text = literal.text();
     Some(match (ty, literal) {
-        (Type::Bool, Bool(flag)) => Datum::Number((*flag).into()),
-        (Type::Bool, Parameter(_, Some(text))) => match &*text.to_ascii_lowercase() {
-            "t" | "true" | "1" => Datum::Number(1),
-            "f" | "false" | "0" => Datum::Number(0),
-            _ => return None,
-        },
-        (_, Parameter(_, Some(text))) => return datum(&Text(text.clone()), ty, viewer),
-        (Type::F32, Number(text) | Text(text)) => Datum::float(f32::from_str(text).ok()?.into()),
-        (Type::F64, Number(text) | Text(text)) => Datum::float(text.parse().ok()?),
-        (Type::String, Text(text)) => Datum::Bytes(text.clone().into_bytes().into()),
-        (Type::Bytes, Hex(digits) | Text(digits)) => Datum::Bytes(hex::decode(digits).ok()?.into()),
-        (Type::Identity, Hex(digits) | Text(digits)) => Datum::Number(Identity::parse(digits)?.0),
+        (Type::Bool, _) => Datum::Number(literal.flag()?.into()),
+        (Type::F32, Number(_) | Text(_) | Given(_)) => {
+            Datum::float(f32::from_str(text?).ok()?.into())
+        }
+        (Type::F64, Number(_) | Text(_) | Given(_)) => Datum::float(text?.parse().ok()?),
+        (Type::String, Text(_) | Given(_)) => Datum::Bytes(text?.as_bytes().to_vec().into()),
+        (Type::Bytes, Hex(_) | Text(_) | Given(_)) => {
+            Datum::Bytes(hex::decode(literal.hex_digits()?).ok()?.into())
+        }
+        (Type::Identity, Hex(_) | Text(_) | Given(_)) => {
+            Datum::Number(Identity::parse(literal.hex_digits()?)?.0)
+        }
         (Type::Identity, Caller) => Datum::Number(viewer.0),
-        (Type::Enum(variants), Text(name)) => {
-            Datum::Number(variants.iter().position(|variant| variant.name == *name)? as u128)
+        (Type::Enum(variants), Text(_) | Given(_)) => {
+            Datum::Number(variants.iter().position(|it| Some(&*it.name) == text)? as u128)
         }
         _ => return None,
     })

@@ -175,7 +175,7 @@ impl Top {
 fn behind_alias<'a>(name: &'a ColumnName, select: &'a Select) -> &'a ColumnName {
     let renamed = select.items.iter().find_map(|item| match item {
         Item::One {
-            term: Term::Column(column) | Term::Shifted(column, _),
+            term: Term::Column(column) | Term::Shifted(column, ..),
             alias: Some(alias),
         } if name.table.is_none() && *alias == name.column => Some(column),
         _ => None,

@@ -15,7 +15,7 @@ use super::{
     Column, ColumnSet, Cover, Cut, Datum, Filter, Pattern, Subquery, ValueSet, without_option,
 };
 use crate::limits::{MAX_PLAN_BYTES, PLAN_BYTES_PER_PART};
-use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Select};
+use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Select, SqlType};
 use crate::{Catalog, bad_query};
 
 /// One of a query's tables.
@@ -44,8 +44,8 @@ pub(crate) struct Scope<'a> {
     is_subquery: bool,
     /// Set if a test fails unless its row alone decides it.
     is_predicate: bool,
-    /// The type of the column that each parameter has met, by its place.
-    pub(crate) parameters: Rc<RefCell<BTreeMap<usize, Type>>>,
+    /// The type that each parameter has met, by its place.
+    parameters: Rc<RefCell<BTreeMap<usize, SqlType>>>,
     /// The memory of all that has been bound for the query, in this scope or another.
     footprint: Rc<Cell<usize>>,
 }
@@ -328,19 +328,30 @@ impl<'a> Scope<'a> {
     fn locate(&self, literal: &Literal, column: Column) -> Result<[Cut; 2], Error> {
         let field = self.field(column);
         // A constant is at both ends of its span.
-        self.spend(PLAN_BYTES_PER_PART + 2 * literal.text_bytes())?;
-        if let Literal::Parameter(place, None) = literal {
-            self.spend(field.ty.footprint())?;
-            (self.parameters.borrow_mut()).insert(*place, field.ty.clone());
-        }
+        self.spend(PLAN_BYTES_PER_PART + 2 * literal.text().map_or(0, str::len))?;
+        self.expect(literal, SqlType::of(&field.ty));
         locate(literal, field, self.viewer)
+    }
+
+    /// Notes the type that a constant has met, if it is a parameter that has none of its own.
+    pub(crate) fn expect(&self, literal: &Literal, ty: SqlType) {
+        if let Some(place) = literal.open_parameter() {
+            let mut parameters = self.parameters.borrow_mut();
+            let met = parameters.entry(place).or_insert(ty);
+            *met = met.shared_with(ty);
+        }
+    }
+
+    /// Completes the types that are declared or cast. A parameter that has met none is a number of rows, or a shift.
+    pub(crate) fn parameter_types(&self, known: &[Option<SqlType>]) -> Vec<SqlType> {
+        let met = self.parameters.borrow();
+        let type_at = |place: usize| known[place].or(met.get(&place).copied());
+        Vec::from_iter((0..known.len()).map(|it| type_at(it).unwrap_or(SqlType::Int8)))
     }
 
     /// Lets a rule name someone, as in `:caller = 0x…`.
     fn viewer_against(&self, literal: &Literal) -> Result<std::cmp::Ordering, Error> {
-        if let Literal::Parameter(place, None) = literal {
-            (self.parameters.borrow_mut()).insert(*place, Type::Identity);
-        }
+        self.expect(literal, SqlType::of(&Type::Identity));
         let [cut, _] = locate(literal, &Field::new(":caller", Type::Identity), self.viewer)?;
         Ok(Datum::Number(self.viewer.0).cmp(&cut.datum))
     }
@@ -359,11 +370,8 @@ impl<'a> Scope<'a> {
             )));
         }
         self.locate(pattern, column)?;
-        let pattern = Pattern::parse(match pattern {
-            Literal::Text(text) | Literal::Parameter(_, Some(text)) => text,
-            _ => "",
-        })
-        .map_err(|problem| bad_query(problem.0))?;
+        let pattern = Pattern::parse(pattern.text().unwrap_or_default())
+            .map_err(|problem| bad_query(problem.0))?;
 
         let (range, is_exact) = super::pattern::range(&pattern);
         let like = Filter::Like(column, pattern, wanted);

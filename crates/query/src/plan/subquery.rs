@@ -69,7 +69,7 @@ impl Subquery {
             _ if select.is_grouped() || select.offset.is_some() => return Err(too_elaborate()),
             ([Item::One { term, .. }], _) => match (term, test) {
                 (Term::Column(name), _) => (name, 0),
-                (Term::Shifted(name, shift), Test::Compare(_)) => (name, *shift),
+                (Term::Shifted(name, shift, _), Test::Compare(_)) => (name, *shift),
                 _ => return Err(too_elaborate()),
             },
             _ => return Err(too_elaborate()),

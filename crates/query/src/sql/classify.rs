@@ -1,6 +1,6 @@
 //! Which planner a parsed query needs. There is one grammar, and only an administrator's one-off query may use all of it.
 
-use super::{ColumnName, Condition, Item, Literal, Operand, Piece, Select, Term};
+use super::{ColumnName, Condition, Item, Operand, Piece, Select, Term};
 
 impl Select {
     /// Whether its rows stand for groups of rows.
@@ -34,7 +34,7 @@ impl Select {
             Term::Column(name) | Term::Sum(name) | Term::Min(name) | Term::Max(name) => {
                 is_column(name)
             }
-            Term::Shifted(name, _) => may_shift && is_column(name),
+            Term::Shifted(name, ..) => may_shift && is_column(name),
             Term::Formula(_) => false,
         };
         !self.computes()
@@ -72,8 +72,8 @@ impl Condition {
             Self::Compare(
                 Operand::Literal(_) | Operand::Subquery(_),
                 _,
-                Operand::Literal(Literal::Number(_)),
-            ) => false,
+                Operand::Literal(right),
+            ) if right.is_number() => false,
             Self::Compare(left, _, right) => is_ordinary(left) && is_ordinary(right),
             Self::InSubquery(subject, select) => {
                 is_ordinary(subject) && select.is_ordinary_subquery(false)

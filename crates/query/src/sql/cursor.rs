@@ -7,7 +7,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
 use super::lexer::{Plain, tokenize};
-use super::{Arguments, ColumnName};
+use super::{Arguments, ColumnName, Given, Literal, SqlType};
 use crate::bad_query;
 use crate::limits::MAX_LISTED_VALUES;
 
@@ -17,7 +17,8 @@ pub(super) struct Cursor<'a> {
     pub(super) parser: Parser<'static>,
     pub(super) comparisons: usize,
     pub(super) listed_values: usize,
-    pub(super) parameters: usize,
+    /// From `$1`, the type of each that is declared or cast.
+    pub(super) parameters: Vec<Option<SqlType>>,
     pub(super) subqueries: usize,
     /// How many brackets, `NOT`s and subqueries it is inside.
     pub(super) depth: usize,
@@ -41,7 +42,7 @@ impl<'a> Cursor<'a> {
             parser: Parser::new(&Plain).with_tokens_with_locations(tokens),
             comparisons: 0,
             listed_values: 0,
-            parameters: 0,
+            parameters: Vec::new(),
             subqueries: 0,
             depth: 0,
             is_rule: false,
@@ -149,23 +150,39 @@ impl<'a> Cursor<'a> {
         Ok(ColumnName { table, column })
     }
 
-    /// Takes a `$1`, if one is next, and returns its place and its argument.
-    pub(super) fn take_parameter(&mut self) -> Result<Option<(usize, Option<String>)>, Error> {
+    /// Takes a `$1`, if one is next.
+    pub(super) fn take_parameter(&mut self) -> Result<Option<Literal>, Error> {
         let Token::Placeholder(name) = self.peek() else {
             return Ok(None);
         };
-        let given = self.arguments.map_or(MAX_LISTED_VALUES, <[_]>::len);
-        let number = name.strip_prefix('$').and_then(|it| it.parse().ok());
-        let number: usize = number
-            .filter(|it| (1..=given).contains(it))
+        let number = name
+            .strip_prefix('$')
+            .and_then(|it| it.parse::<usize>().ok());
+        let place = number
+            .and_then(|it| it.checked_sub(1))
             .ok_or_else(no_parameter)?;
-
-        let argument = self.arguments.map(|it| it[number - 1].clone());
-        self.length += argument.as_ref().map_or(0, String::len);
+        let (declared, text) = match self.arguments {
+            Arguments::Given(all) if let Some(it) = all.get(place) => {
+                (it.ty, Some(it.text.clone()))
+            }
+            Arguments::Awaited(types) if place < MAX_LISTED_VALUES => {
+                (types.get(place).copied().flatten(), None)
+            }
+            _ => return Err(no_parameter()),
+        };
+        self.length += text.as_ref().map_or(0, String::len);
         check_length(self.length)?;
-        self.parameters = self.parameters.max(number);
         self.parser.advance_token();
-        Ok(Some((number - 1, argument)))
+
+        self.parameters
+            .resize(self.parameters.len().max(place + 1), None);
+        self.parameters[place] = declared.or(self.parameters[place]);
+        let (place, ty) = (Some(place), None);
+        let parameter = Literal::Given(Given { place, ty, text });
+        declared
+            .into_iter()
+            .try_fold(parameter, Literal::cast_to)
+            .map(Some)
     }
 
     /// Says that the next token is not `what`, and what to do about it.

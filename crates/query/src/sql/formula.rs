@@ -7,7 +7,7 @@ use reprise_types::write::Arithmetic::{self, Add, Divide, Multiply, Remainder, S
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use super::{ColumnName, Cursor, Literal, Operand, Select, Term};
+use super::{ColumnName, Cursor, Literal, Operand, Select, SqlType, Term};
 use crate::bad_query;
 use crate::limits::{MAX_NESTING, MAX_REPORT_TERMS};
 
@@ -42,6 +42,12 @@ pub(crate) enum Function {
     Max,
 }
 
+impl Function {
+    pub(crate) fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
 impl Term {
     pub(super) fn of(formula: Formula) -> Self {
         Self::simple(&formula).unwrap_or(Self::Formula(formula))
@@ -69,16 +75,16 @@ impl Term {
                 Piece::Literal(amount),
                 Piece::Operator(sign @ (Add | Subtract)),
             ] => {
-                let amount: u64 = match amount {
-                    Literal::Number(text) | Literal::Parameter(_, Some(text)) => {
-                        text.parse().ok()?
-                    }
-                    Literal::Parameter(_, None) => 1,
-                    _ => return None,
+                let amount: u64 = match (amount, amount.sql_type()) {
+                    (Literal::Text(_) | Literal::Hex(_), _) => return None,
+                    (_, Some(ty)) if !ty.is_integer() && ty != SqlType::Text => return None,
+                    _ if amount.is_awaited() => 1,
+                    _ => amount.text()?.parse().ok()?,
                 };
                 Self::Shifted(
                     name.clone(),
                     if *sign == Add { 1 } else { -1 } * i128::from(amount),
+                    formula.to_vec(),
                 )
             }
             _ => return None,
@@ -102,15 +108,7 @@ impl Term {
             Self::Sum(name) => total(Piece::Column(name), Function::Sum),
             Self::Min(name) => total(Piece::Column(name), Function::Min),
             Self::Max(name) => total(Piece::Column(name), Function::Max),
-            Self::Shifted(name, amount) => {
-                let sign = if amount < 0 { Subtract } else { Add };
-                vec![
-                    Piece::Column(name),
-                    number(amount.abs()),
-                    Piece::Operator(sign),
-                ]
-            }
-            Self::Formula(formula) => formula,
+            Self::Shifted(.., formula) | Self::Formula(formula) => formula,
         }
     }
 }
@@ -286,6 +284,11 @@ impl Cursor<'_> {
             return Err(bad_query(format!(
                 "a time has at most {MAX_REPORT_TERMS} terms"
             )));
+        }
+        if let [Piece::Literal(date)] = &mut formula[..]
+            && date.sql_type() == Some(SqlType::Date)
+        {
+            *date = date.clone().cast_to(SqlType::Timestamp)?;
         }
         formula.extend_from_within(..);
         for (seconds, operator) in [(unit, Remainder), (shift, Add), (unit, Remainder)] {

@@ -1,28 +1,146 @@
-//! The grammar of a constant, with the times and the casts that people and drivers write.
+//! Constants, and their grammar.
 //!
-//! A rule may have neither of those, since every release must be able to read it.
+//! A rule may have no times and no casts, since every release must be able to read it.
+
+use std::fmt;
 
 use reprise_types::Error;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
 use super::cursor::no_parameter;
-use super::{Cursor, Literal};
+use super::{Cursor, SqlType};
 use crate::bad_query;
 
-impl Cursor<'_> {
-    pub(super) fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
-        match self.take_bare_literal()? {
-            Some(literal) if !self.is_rule && self.take(&Token::DoubleColon) => {
-                self.cast(literal).map(Some)
-            }
-            literal => Ok(literal),
+/// A constant, which takes the type of the column that it meets.
+#[derive(Clone, Debug)]
+pub(crate) enum Literal {
+    Bool(bool),
+    Number(String),
+    Text(String),
+    Hex(String),
+    Caller,
+    Given(Given),
+}
+
+/// The argument of a parameter, or a constant that has been given a type.
+#[derive(Clone, Debug)]
+pub(crate) struct Given {
+    /// From 0, if it is a parameter's.
+    pub(super) place: Option<usize>,
+    /// Only a parameter can be without one.
+    pub(super) ty: Option<SqlType>,
+    /// `None` until the argument comes. A time is its microseconds, and bytes are `\x` and their digits.
+    pub(super) text: Option<String>,
+}
+
+impl Literal {
+    /// Its numeral, text or hexadecimal digits.
+    pub(crate) fn text(&self) -> Option<&str> {
+        match self {
+            Self::Number(text) | Self::Text(text) | Self::Hex(text) => Some(text),
+            Self::Given(given) => given.text.as_deref(),
+            Self::Bool(_) | Self::Caller => None,
         }
     }
 
+    /// Its text, for a column of bytes or identities.
+    pub(crate) fn hex_digits(&self) -> Option<&str> {
+        let text = self.text()?;
+        let digits = text.strip_prefix("\\x");
+        digits
+            .filter(|_| matches!(self, Self::Given(_)))
+            .or(Some(text))
+    }
+
+    /// Its value, for a column of booleans.
+    pub(crate) fn flag(&self) -> Option<bool> {
+        match self {
+            Self::Bool(flag) => Some(*flag),
+            Self::Given(_) => self
+                .clone()
+                .cast_to(SqlType::Bool)
+                .ok()?
+                .text()?
+                .parse()
+                .ok(),
+            _ => None,
+        }
+    }
+
+    /// The type that a client or a cast has given it.
+    pub(crate) fn sql_type(&self) -> Option<SqlType> {
+        match self {
+            Self::Given(given) => given.ty,
+            _ => None,
+        }
+    }
+
+    /// Whether it is a number by itself, and not only beside one. A time is.
+    pub(crate) fn is_number(&self) -> bool {
+        matches!(self, Self::Number(_))
+            || self
+                .sql_type()
+                .is_some_and(|it| it.is_number() || it.is_time())
+    }
+
+    /// Whether it is text, which may be read as some other type.
+    pub(crate) fn is_text(&self) -> bool {
+        match self {
+            Self::Given(given) => matches!(given.ty, None | Some(SqlType::Text)),
+            other => matches!(other, Self::Text(_)),
+        }
+    }
+
+    /// Whether it is a parameter whose argument has yet to come.
+    pub(crate) fn is_awaited(&self) -> bool {
+        matches!(self, Self::Given(Given { text: None, .. }))
+    }
+
+    /// Its place, if it is such a parameter and the client must be told its type.
+    pub(crate) fn open_parameter(&self) -> Option<usize> {
+        match self {
+            Self::Given(Given {
+                place,
+                ty: None,
+                text: None,
+            }) => *place,
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Literal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = self.text().unwrap_or_default();
+        match self {
+            Self::Bool(flag) => write!(formatter, "{flag}"),
+            Self::Text(_) => write!(formatter, "'{text:.64}'"),
+            Self::Hex(_) => write!(formatter, "0x{text:.64}"),
+            Self::Caller => formatter.write_str(":caller"),
+            Self::Given(Given {
+                place: Some(place), ..
+            }) => write!(formatter, "${}", place + 1),
+            Self::Number(_) | Self::Given(_) => write!(formatter, "{text:.64}"),
+        }?;
+        (self.sql_type()).map_or(Ok(()), |it| write!(formatter, "::{}", it.name()))
+    }
+}
+
+impl Cursor<'_> {
+    pub(super) fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
+        let Some(mut literal) = self.take_bare_literal()? else {
+            return Ok(None);
+        };
+        while !self.is_rule && self.take(&Token::DoubleColon) {
+            literal = self.cast(literal)?;
+        }
+        Ok(Some(literal))
+    }
+
     fn take_bare_literal(&mut self) -> Result<Option<Literal>, Error> {
-        if let Some((place, argument)) = self.take_parameter()? {
-            return Ok(Some(Literal::Parameter(place, argument)));
+        if let Some(parameter) = self.take_parameter()? {
+            return Ok(Some(parameter));
         }
         let (literal, tokens) = match (self.peek(), self.peek_second()) {
             (Token::Number(digits, false), _) => (Literal::Number(digits.clone()), 1),
@@ -33,82 +151,35 @@ impl Cursor<'_> {
             (Token::HexStringLiteral(digits), _) => (Literal::Hex(digits.clone()), 1),
             (Token::Word(word), _) if word.keyword == Keyword::TRUE => (Literal::Bool(true), 1),
             (Token::Word(word), _) if word.keyword == Keyword::FALSE => (Literal::Bool(false), 1),
-            (Token::Word(word), Token::SingleQuotedString(text))
-                if !self.is_rule && matches!(word.keyword, Keyword::TIMESTAMP | Keyword::DATE) =>
-            {
-                (time(text, word.keyword)?, 2)
+            (Token::Word(word), Token::SingleQuotedString(text)) if !self.is_rule => {
+                let ty = match word.keyword {
+                    Keyword::TIMESTAMP => SqlType::Timestamp,
+                    Keyword::DATE => SqlType::Date,
+                    _ => return Ok(None),
+                };
+                (Literal::Text(text.clone()).cast_to(ty)?, 2)
             }
             (Token::Colon, Token::Word(word)) if word.value == "caller" => (Literal::Caller, 2),
             (Token::Colon, _) => return Err(no_parameter()),
             _ => return Ok(None),
         };
         (0..tokens).for_each(|_| self.parser.advance_token());
-        Ok(Some(literal))
+        self.check_end_of(&literal).map(|()| Some(literal))
     }
 
-    /// A cast is taken only where it needs no rounding.
-    fn cast(&mut self, literal: Literal) -> Result<Literal, Error> {
-        let name = self.name("a type")?.to_ascii_lowercase();
-        self.take_keyword(Keyword::PRECISION);
-        for word in [Keyword::WITH, Keyword::WITHOUT] {
-            _ = self
-                .parser
-                .parse_keywords(&[word, Keyword::TIME, Keyword::ZONE]);
+    /// The tokenizer ends a numeral at its last digit, so the rest of `1_000` would be taken for a column's name.
+    /// A rule names no columns, and one that has been published must still be read.
+    fn check_end_of(&self, literal: &Literal) -> Result<(), Error> {
+        match (literal, &self.parser.token_at(self.parser.index()).token) {
+            (Literal::Number(_) | Literal::Hex(_), Token::Word(tail))
+                if tail.quote_style.is_none() && !self.is_rule =>
+            {
+                Err(bad_query(format!(
+                    "`{literal}{:.40}` is not a number; write plain digits, with a space before any word",
+                    tail.value
+                )))
+            }
+            _ => Ok(()),
         }
-        let text = match &literal {
-            Literal::Number(text) | Literal::Text(text) | Literal::Parameter(_, Some(text)) => {
-                text.as_str()
-            }
-            // Until its argument comes, any number will do.
-            Literal::Parameter(_, None) => "1",
-            _ => "",
-        };
-        let (is_whole, is_parameter) = (
-            text.parse::<i128>().is_ok(),
-            matches!(literal, Literal::Parameter(..)),
-        );
-        Ok(match &*name {
-            "smallint" | "int" | "integer" | "bigint" | "int2" | "int4" | "int8" if is_whole => {
-                match is_parameter {
-                    true => literal,
-                    false => Literal::Number(text.to_owned()),
-                }
-            }
-            "float" | "float8" | "double" | "numeric" if text.parse::<f64>().is_ok() => {
-                Literal::Number(format!("{text}{}", if is_whole { ".0" } else { "" }))
-            }
-            "text" | "varchar" | "json" if is_parameter || matches!(literal, Literal::Text(_)) => {
-                literal
-            }
-            "bool" | "boolean" if is_parameter || matches!(literal, Literal::Bool(_)) => literal,
-            "bytea" if is_parameter => literal,
-            "bytea" if text.starts_with("\\x") => Literal::Hex(text[2..].to_owned()),
-            "date" | "timestamp" | "timestamptz" if is_parameter && is_whole => literal,
-            "date" => time(text, Keyword::DATE)?,
-            "timestamp" | "timestamptz" => time(text, Keyword::TIMESTAMP)?,
-            _ => {
-                return Err(bad_query(format!(
-                    "{literal} cannot be cast to {name:.64}; write the value without a cast"
-                )));
-            }
-        })
     }
-}
-
-/// Reads `2027-01-31`, or for a timestamp also `2027-01-31 09:00:00`, in UTC.
-fn time(text: &str, kind: Keyword) -> Result<Literal, Error> {
-    let full = match kind == Keyword::TIMESTAMP && text.contains(':') {
-        true => text.strip_suffix("+00:00").unwrap_or(text).to_owned(),
-        false => format!("{text} 00:00:00"),
-    };
-    let since = humantime::parse_rfc3339_weak(&full)
-        .ok()
-        .and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-    since
-        .map(|it| Literal::Number(it.as_micros().to_string()))
-        .ok_or_else(|| {
-            bad_query(format!(
-                "'{text:.64}' is not a time in UTC, such as '2027-01-31' or '2027-01-31 09:00:00'"
-            ))
-        })
 }

@@ -4,37 +4,43 @@
 //! of its whole one. So whatever is outside the subset is refused by construction, and the parse
 //! never backtracks. `journal/decisions/parsing-sql.md` has the reasons.
 
+mod arguments;
+mod casts;
 mod classify;
 mod condition;
 mod cursor;
+mod decimal;
 mod formula;
 mod lexer;
 mod literal;
 mod select;
+mod time;
 mod write;
 
 use std::cmp::Ordering;
-use std::fmt;
 use std::sync::Arc;
 
 use reprise_types::Error;
 use reprise_types::write::Operation;
 
+pub(crate) use arguments::Arguments;
+pub use arguments::{Argument, Execution, SqlType};
 use cursor::Cursor;
+pub(crate) use decimal::{Floor, whole_multiple};
 pub(crate) use formula::{Aggregate, Formula, Function, Piece};
 pub use lexer::{Lexeme, LexemeKind, lex};
+use literal::Given;
+pub(crate) use literal::Literal;
+pub use time::{read_time, write_time};
 pub use write::is_write;
-pub(crate) use write::{Change, parse_writes};
-
-/// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
-pub(crate) type Arguments<'a> = Option<&'a [String]>;
+pub(crate) use write::{Change, Writes, parse_writes};
 
 pub(crate) fn parse_select(sql: &str, arguments: Arguments<'_>) -> Result<Select, Error> {
     Cursor::parse_all(sql, arguments, Cursor::statement)
 }
 
 pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
-    Cursor::parse_all(sql, Some(&[]), |cursor| {
+    Cursor::parse_all(sql, Arguments::Given(&[]), |cursor| {
         cursor.is_rule = true;
         cursor.condition()
     })
@@ -54,8 +60,8 @@ pub(crate) struct Select {
     pub(crate) order: Vec<OrderBy>,
     pub(crate) limit: Option<usize>,
     pub(crate) offset: Option<usize>,
-    /// The highest number after a `$`.
-    pub(crate) parameters: usize,
+    /// From `$1` to the highest, the type of each that is declared or cast.
+    pub(crate) parameters: Vec<Option<SqlType>>,
     pub(crate) has_subqueries: bool,
 }
 
@@ -80,8 +86,8 @@ pub(crate) enum Term {
     Sum(ColumnName),
     Min(ColumnName),
     Max(ColumnName),
-    /// A column plus a whole number, which any subquery may select.
-    Shifted(ColumnName, i128),
+    /// A column plus a whole number, which any subquery may select, and that as it was written.
+    Shifted(ColumnName, i128, Formula),
     Formula(Formula),
 }
 
@@ -124,18 +130,6 @@ pub(crate) enum Operand {
     /// The value in its first row.
     Subquery(Arc<Select>),
     Formula(Formula),
-}
-
-/// A constant, which has no type until it meets a column.
-#[derive(Clone, Debug)]
-pub(crate) enum Literal {
-    Bool(bool),
-    Number(String),
-    Text(String),
-    Hex(String),
-    Caller,
-    /// Its place from 0, and its argument. That is never read as SQL, whatever it holds.
-    Parameter(usize, Option<String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -245,28 +239,6 @@ impl Condition {
             }
             Self::InSubquery(..) | Self::Like(..) => false,
             Self::Compare(..) | Self::In(..) | Self::IsNull(_) => true,
-        }
-    }
-}
-
-impl Literal {
-    pub(crate) fn text_bytes(&self) -> usize {
-        match self {
-            Self::Text(text) | Self::Hex(text) | Self::Parameter(_, Some(text)) => text.len(),
-            _ => 0,
-        }
-    }
-}
-
-impl fmt::Display for Literal {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Bool(flag) => write!(formatter, "{flag}"),
-            Self::Number(digits) => write!(formatter, "{digits:.64}"),
-            Self::Text(text) => write!(formatter, "'{text:.64}'"),
-            Self::Hex(digits) => write!(formatter, "0x{digits:.64}"),
-            Self::Parameter(place, _) => write!(formatter, "${}", place + 1),
-            Self::Caller => formatter.write_str(":caller"),
         }
     }
 }

@@ -7,7 +7,7 @@ use reprise_types::limits::MAX_COLUMNS;
 use sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
 use sqlparser::tokenizer::Token;
 
-use super::{Cursor, FromTable, Item, Literal, OrderBy, Select, Term};
+use super::{Cursor, FromTable, Item, OrderBy, Select, SqlType, Term, whole_multiple};
 use crate::bad_query;
 use crate::limits::{MAX_JOINED_TABLES, MAX_SUBQUERIES};
 
@@ -17,7 +17,7 @@ impl Cursor<'_> {
         let select = self.select()?;
         Ok(Select {
             is_explained,
-            parameters: self.parameters,
+            parameters: self.parameters.clone(),
             has_subqueries: self.subqueries > 0,
             ..select
         })
@@ -169,12 +169,15 @@ impl Cursor<'_> {
         if !matches!(self.peek(), Token::Number(..) | Token::Placeholder(_)) {
             return Err(self.expected("a number of rows"));
         }
-        let count = match self.take_literal()? {
-            Some(Literal::Number(text) | Literal::Parameter(_, Some(text))) => text.parse().ok(),
-            // Until its argument comes, any number will do.
-            Some(Literal::Parameter(_, None)) => Some(1),
-            _ => None,
-        };
+        let count = self
+            .take_literal()?
+            .and_then(|count| match count.sql_type() {
+                // Until its argument comes, any number will do.
+                _ if count.is_awaited() => Some(1),
+                Some(ty) if ty.is_number() => whole_multiple(count.text()?, 1)?.try_into().ok(),
+                Some(ty) if ty != SqlType::Text => None,
+                _ => count.text()?.parse().ok(),
+            });
         count
             .map(Some)
             .ok_or_else(|| bad_query(format!("{clause:?} must be a number of rows")))

@@ -4,7 +4,7 @@ use reprise_types::Error;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use super::{Arguments, ColumnName, Condition, Cursor, Formula, lex};
+use super::{Arguments, ColumnName, Condition, Cursor, Formula, SqlType, lex};
 
 /// What one statement does to its table.
 pub(crate) enum Change {
@@ -26,17 +26,24 @@ pub fn is_write(sql: &str) -> bool {
             .is_some_and(|it| it.is("INSERT") || it.is("UPDATE") || it.is("DELETE"))
 }
 
-/// Each statement, after the name of its table.
-pub(crate) fn parse_writes(
-    sql: &str,
-    arguments: Arguments<'_>,
-) -> Result<Vec<(String, Change)>, Error> {
+pub(crate) struct Writes {
+    /// Each statement, after the name of its table.
+    pub(crate) statements: Vec<(String, Change)>,
+    /// As in a [`Select`](super::Select).
+    pub(crate) parameters: Vec<Option<SqlType>>,
+}
+
+pub(crate) fn parse_writes(sql: &str, arguments: Arguments<'_>) -> Result<Writes, Error> {
     Cursor::parse_all(sql, arguments, |cursor| {
         let mut statements = vec![cursor.write()?];
         while cursor.take(&Token::SemiColon) && cursor.peek() != &Token::EOF {
             statements.push(cursor.write()?);
         }
-        Ok(statements)
+        let parameters = cursor.parameters.clone();
+        Ok(Writes {
+            statements,
+            parameters,
+        })
     })
 }
 
@@ -72,7 +79,10 @@ impl Cursor<'_> {
         ))
     }
 
-    fn bracketed<T>(&mut self, item: fn(&mut Self) -> Result<T, Error>) -> Result<Vec<T>, Error> {
+    pub(super) fn bracketed<T>(
+        &mut self,
+        item: fn(&mut Self) -> Result<T, Error>,
+    ) -> Result<Vec<T>, Error> {
         self.require(&Token::LParen)?;
         let items = self.list(item)?;
         self.require(&Token::RParen).map(|()| items)

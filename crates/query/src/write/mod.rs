@@ -5,10 +5,15 @@ mod subqueries;
 mod values;
 
 use reprise_types::write::{Effect, Expression, Operation, Statement, Subquery, Write};
-use reprise_types::{Bytes, Error, ErrorCode, Field, Identity, Signature, Table, TableKind, Type};
+use reprise_types::{
+    Bytes, Error, ErrorCode, Field, Identity, Signature, Table, TableKind, Type, wire,
+};
 
+use crate::limits::MAX_WRITE_PLAN_BYTES;
 use crate::plan::Scope;
-use crate::sql::{Arguments, Change, ColumnName, Formula, parse_writes};
+use crate::sql::{
+    Arguments, Change, ColumnName, Execution, Formula, SqlType, Writes, parse_writes,
+};
 use crate::{Catalog, Outline, bad_query, compute};
 
 /// Binds one statement, or one of its subqueries, to its table.
@@ -20,21 +25,41 @@ struct Binder<'a> {
 }
 
 impl Catalog {
-    /// Plans statements that are to be one transaction, with text for `$1`, `$2` and so on.
-    pub fn write(&self, sql: &str, arguments: &[String], author: Identity) -> Result<Write, Error> {
-        let statements = bind_writes(sql, Some(arguments), &Scope::new(self, author))?;
+    /// Plans statements that are to be one transaction. With no executions, all of the text is run once, without arguments.
+    pub fn write(
+        &self,
+        sql: &str,
+        executions: &[Execution],
+        author: Identity,
+    ) -> Result<Write, Error> {
+        let runs = executions
+            .iter()
+            .map(|it| (&sql[it.span.clone()], &it.arguments[..]));
+        let whole = executions.is_empty().then_some((sql, &[][..]));
+        let (mut statements, mut bytes) = (Vec::new(), sql.len());
+        for (text, arguments) in runs.chain(whole) {
+            let (bound, _) =
+                bind_writes(text, Arguments::Given(arguments), &Scope::new(self, author))?;
+            bytes += wire::Size::of(&bound).bytes;
+            if bytes > MAX_WRITE_PLAN_BYTES {
+                return Err(ErrorCode::TooLarge.because(format!(
+                    "one transaction's writes may take {MAX_WRITE_PLAN_BYTES} bytes to log; send fewer at a time"
+                )));
+            }
+            statements.extend(bound);
+        }
         let sql = sql.to_owned();
         Ok(Write { sql, statements })
     }
 
-    pub(crate) fn outline_write(&self, sql: &str, author: Identity) -> Result<Outline, Error> {
-        let scope = Scope::new(self, author);
-        bind_writes(sql, None, &scope)?;
-        let mut met = scope.parameters.take();
-        let count = met.last_key_value().map_or(0, |(place, _)| place + 1);
-        let parameters = (0..count)
-            .map(|it| met.remove(&it).unwrap_or(Type::String))
-            .collect();
+    pub(crate) fn outline_write(
+        &self,
+        sql: &str,
+        declared: &[Option<SqlType>],
+        author: Identity,
+    ) -> Result<Outline, Error> {
+        let (_, parameters) =
+            bind_writes(sql, Arguments::Awaited(declared), &Scope::new(self, author))?;
         Ok(Outline {
             parameters,
             columns: Vec::new(),
@@ -42,11 +67,12 @@ impl Catalog {
     }
 }
 
+/// Also gives the types of the parameters.
 fn bind_writes(
     sql: &str,
     arguments: Arguments<'_>,
     scope: &Scope<'_>,
-) -> Result<Vec<Statement>, Error> {
+) -> Result<(Vec<Statement>, Vec<SqlType>), Error> {
     if !scope.viewer.is_owner() {
         return Err(ErrorCode::Forbidden.because("writing by SQL needs an admin token"));
     }
@@ -54,7 +80,7 @@ fn bind_writes(
         let mut subqueries = Vec::new();
         let mut binder = Binder::new(&table, &table, scope.clone(), &mut subqueries)?;
         let (effect, signature) = (
-            binder.effect(&change, arguments.is_some())?,
+            binder.effect(&change, matches!(arguments, Arguments::Given(_)))?,
             Signature::of_table(binder.table),
         );
         Ok(Statement {
@@ -64,10 +90,15 @@ fn bind_writes(
             effect,
         })
     };
-    parse_writes(sql, arguments)?
+    let Writes {
+        statements,
+        parameters,
+    } = parse_writes(sql, arguments)?;
+    let statements = statements
         .into_iter()
         .map(bind)
-        .collect()
+        .collect::<Result<_, Error>>()?;
+    Ok((statements, scope.parameter_types(&parameters)))
 }
 
 impl<'a> Binder<'a> {

@@ -130,7 +130,7 @@ fn a_value_is_stored_as_its_columns_type_or_refused() {
         )
     };
 
-    let Ok(Effect::Insert(rows)) = insert(r#"2 + 3 * 4, 'it''s', 1 / 2, '{"B": [1]}'"#) else {
+    let Ok(Effect::Insert(rows)) = insert(r#"2 + 3 * 4, 'it''s', 1 / 2.0, '{"B": [1]}'"#) else {
         panic!("it is refused")
     };
     let ty = Type::Struct(game.catalog.schema().tables[0].columns.clone());

@@ -30,22 +30,30 @@ pub fn pack_arguments_text(reducer: &Reducer, text: &[u8]) -> Result<Bytes, Erro
 }
 
 /// Packs the rows of a text that has one object after another, unless they take more than `limit`.
-pub fn pack_rows_text(columns: &[Field], text: &[u8], limit: usize) -> Result<Vec<Bytes>, Error> {
+/// `finish` takes each row, with the places of the optional columns that it left out.
+pub fn pack_rows_text<T>(
+    columns: &[Field],
+    text: &[u8],
+    limit: usize,
+    mut finish: impl FnMut(&[u8], &[usize]) -> Result<T, Error>,
+) -> Result<Vec<T>, Error> {
     let mut ends = serde_json::Deserializer::from_slice(text).into_iter::<IgnoredAny>();
     let (mut rows, mut total_bytes, mut start) = (Vec::new(), 0, 0);
     while let Some(found) = ends.next() {
         let (number, end) = (rows.len() + 1, ends.byte_offset());
         let mut json = serde_json::Deserializer::from_slice(&text[start..end]);
         start = end;
-        let row = (found.map_err(not_json))
-            .and_then(|_| Packer::pack(Shape::Fields(columns), &mut json))
+        let Packer {
+            out: row, left_out, ..
+        } = (found.map_err(not_json))
+            .and_then(|_| Packer::read(Shape::Fields(columns), &mut json))
             .map_err(|it| ErrorCode::BadArguments.because(format!("row {number}: {it}")))?;
         total_bytes += row.len();
         if total_bytes > limit {
             let advice = format!("an import's rows may take {limit} bytes; send fewer");
             return Err(ErrorCode::TooLarge.because(advice));
         }
-        rows.push(Bytes::copy_from_slice(&row));
+        rows.push(finish(&row, &left_out)?);
     }
     Ok(rows)
 }
@@ -89,6 +97,8 @@ struct Packer {
     /// A field that is left out costs its sender nothing, and a byte when it is packed. So those are
     /// counted down from the most that any value could hold.
     room: usize,
+    /// The places of the fields that the latest object to end has left out.
+    left_out: Vec<usize>,
     /// What does not fit the type, and where. Any other failure is one of syntax.
     problem: Option<String>,
 }
@@ -101,7 +111,12 @@ struct Part<'a> {
 
 impl Packer {
     fn pack<'de>(shape: Shape<'_>, json: impl Deserializer<'de>) -> Result<Vec<u8>, String> {
+        Self::read(shape, json).map(|it| it.out)
+    }
+
+    fn read<'de>(shape: Shape<'_>, json: impl Deserializer<'de>) -> Result<Self, String> {
         let mut packer = Self {
+            left_out: Vec::new(),
             out: Vec::new(),
             room: MAX_ROW_BYTES,
             problem: None,
@@ -111,7 +126,7 @@ impl Packer {
             packer: &mut packer,
         };
         match part.deserialize(json) {
-            Ok(()) => Ok(packer.out),
+            Ok(()) => Ok(packer),
             Err(error) => Err((packer.problem).unwrap_or_else(|| not_json(error))),
         }
     }
@@ -135,8 +150,10 @@ impl Packer {
         given: &[Option<Range<usize>>],
         start: usize,
     ) -> Result<(), E> {
-        let left_out = given.iter().filter(|it| it.is_none()).count();
-        let Some(room) = self.room.checked_sub(left_out) else {
+        self.left_out.clear();
+        self.left_out
+            .extend((0..given.len()).filter(|&it| given[it].is_none()));
+        let Some(room) = self.room.checked_sub(self.left_out.len()) else {
             return self.fail(format!("it would take more than {MAX_ROW_BYTES} bytes"));
         };
         self.room = room;
@@ -333,7 +350,7 @@ mod tests {
             br#"{"shapes": [{"Dot": {"y": -1, "x": 0.5}}, "Empty"], "name": "a", "name": "b"}
                        {"shapes": [{"Empty": null}]}"#;
 
-        let rows = pack_rows_text(&columns(), text, 100).unwrap();
+        let rows = pack_rows_text(&columns(), text, 100, |row, _| Ok(row.to_vec())).unwrap();
 
         let ty = Type::Struct(columns());
         assert_eq!(
@@ -365,7 +382,8 @@ mod tests {
             (r#"{"shapes": ["Full"]}"#, r#"found "Full""#),
             (r#"{"shapes": []} {"#, "row 2: it is not JSON"),
         ] {
-            let refusal = pack_rows_text(&columns(), text.as_bytes(), 100).unwrap_err();
+            let refusal =
+                pack_rows_text(&columns(), text.as_bytes(), 100, |_, _| Ok(())).unwrap_err();
             assert!(refusal.message.contains(problem), "{refusal}");
         }
     }

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use reprise_store::Tables;
-use reprise_types::{Error, ErrorCode, Field, Reader, Table, TableId, WorldNonce, row, wire};
+use reprise_types::{
+    ColumnSet, Error, ErrorCode, Field, Reader, Table, TableId, WorldNonce, row, wire,
+};
 
-use crate::edit::{Edit, Expected, Version, hash_table, hash_value};
+use crate::edit::{Edit, Expected, Version, hash_table, hash_value, lacks};
 
 const ON_CONFLICTS: &str =
     "export it again, or use `--overwrite` (`?overwrite=true`) to erase the change";
@@ -14,13 +16,23 @@ const ON_CONFLICTS: &str =
 pub(super) struct CheckedEdit<'a> {
     table: &'a Table,
     edit: Edit,
+    /// The optional columns that its row lacked.
+    lacking: ColumnSet,
 }
 
 impl<'a> CheckedEdit<'a> {
     pub(super) fn decode(table: &'a Table, encoded: &[u8]) -> Result<Self, Error> {
         let malformed = |problem| ErrorCode::BadArguments.because(format!("{problem}"));
-        let edit = wire::decode(encoded).map_err(malformed)?;
-        let checked = Self { table, edit };
+        let mut edit: Edit = wire::decode(encoded).map_err(malformed)?;
+        let mut lacking = ColumnSet::default();
+        if let Expected::Lacking(columns, inner) = edit.expected {
+            (lacking, edit.expected) = (columns, *inner);
+        }
+        let checked = Self {
+            table,
+            edit,
+            lacking,
+        };
 
         let mut reader = Reader::new(&checked.edit.values);
         for (_, column) in checked.given_columns() {
@@ -84,7 +96,9 @@ impl<'a> CheckedEdit<'a> {
         let mut row = Vec::with_capacity(current.len());
         for (place, old) in row::columns(columns, current).enumerate() {
             let new = values[place].unwrap_or(old);
-            if new != old {
+            if new != old && self.lacking.contains(place as u16) {
+                return Err(lacks(&columns[place]));
+            } else if new != old {
                 self.check_overwrite(&columns[place], old, exported.map(|it| it[place]))?;
             }
             row.extend_from_slice(new);
@@ -100,7 +114,7 @@ impl<'a> CheckedEdit<'a> {
     fn version(&self) -> Option<&Version> {
         match &self.edit.expected {
             Expected::Exported(version) | Expected::Inherited(version) => Some(version),
-            Expected::Anything | Expected::NoRow => None,
+            Expected::Anything | Expected::NoRow | Expected::Lacking(..) => None,
         }
     }
 

@@ -129,6 +129,9 @@ impl Game {
             table,
             most_replaced,
             replaced_bytes: 0,
+            postponed: Features::at(revision)
+                .imports_trade_unique_values
+                .then(Vec::new),
             counts,
         };
         match has_edits {
@@ -147,12 +150,15 @@ struct Writer<'a> {
     /// Whether the table had no rows when the import began.
     was_empty: bool,
     replaced_bytes: u64,
+    /// The rows that are to be tried again at the end, after their numbers, if the revision allows that.
+    postponed: Option<Vec<(u64, Vec<u8>)>>,
     counts: &'a mut Counts,
 }
 
 impl Writer<'_> {
     /// Whole rows overwrite whatever has their keys, and have no result.
     fn write_rows(&mut self, import: &Import) -> Result<Bytes, Error> {
+        self.postponed = None;
         if import.is_whole {
             let sound =
                 (import.rows.iter()).filter(|it| row::check(&self.table.columns, it).is_ok());
@@ -177,6 +183,9 @@ impl Writer<'_> {
         // A second row with one key may have failed only because the first had been written.
         check_distinct(keys)?;
         written?;
+        for (number, row) in self.postponed.take().into_iter().flatten() {
+            self.upsert(number, &row)?;
+        }
 
         let Counts {
             added,
@@ -208,9 +217,13 @@ impl Writer<'_> {
             Some(_) => self.counts.changed += 1,
             None => self.counts.added += 1,
         }
+        let earlier_changes = self.store.pending().len();
         self.upsert(number, &row)?;
         // A counter may have given it another key.
-        if let Some((last, change)) = keys.last_mut().zip(self.store.pending().last()) {
+        if let Some((last, change)) = keys
+            .last_mut()
+            .zip(self.store.pending()[earlier_changes..].last())
+        {
             last.0 = xxh3_128(&change.key);
         }
         Ok(())
@@ -233,8 +246,14 @@ impl Writer<'_> {
 
     fn upsert(&mut self, number: u64, row: &[u8]) -> Result<(), Error> {
         let earlier_changes = self.store.pending().len();
-        let written = self.store.upsert(self.id, row);
-        written.map_err(|error| refusal(format!("row {number}: {error}")))?;
+        if let Err(error) = self.store.upsert(self.id, row) {
+            // A later row may yet give up the unique value that this one wants, or want the one that it has.
+            let Some(postponed) = &mut self.postponed else {
+                return Err(refusal(format!("row {number}: {error}")));
+            };
+            postponed.push((number, row.to_vec()));
+            self.store.delete(self.id, &self.key_of(row));
+        }
         let change = self.store.pending().get(earlier_changes);
         let replaced = change.and_then(|change| change.before.as_ref());
         self.replaced_bytes += replaced.map_or(0, |row| row.len() as u64);

@@ -222,6 +222,7 @@ impl<'a> Binder<'a> {
         }
         self.report.keys = Some(self.grouped.len());
 
+        self.terms.keys.clone_from(&self.grouped);
         let having = self.terms.all(&select.having)?;
         self.report.having = self.of_group(&having.steps)?;
         Ok(())
@@ -271,7 +272,9 @@ impl<'a> Binder<'a> {
                         Field::new("", optional(&argument.field.ty)),
                     )?;
                     self.report.totals.push(*total);
-                    self.report.group_fields.push(Field::new("", ty.clone()));
+                    self.report
+                        .group_fields
+                        .push(Field::new(&total.function.name(), ty.clone()));
                     self.grouped.push(vec![step.clone()]);
                     continue;
                 }

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
 use reprise_types::write::{Expression, Found, Operation, operand, pack};
-use reprise_types::{Bytes, Error, Field, Malformed, Schema, TableId, Type, Value, row};
+use reprise_types::{Bytes, Data, Error, Field, Malformed, Schema, TableId, Value, row};
 
 use self::matches::{Inputs, Join, Matcher, Test};
 use super::join::JoinPlan;
-use crate::plan::{Datum, Halt, RowRef, SortKey, without_option};
+use super::sum::Sum;
+use crate::plan::{Datum, Halt, RowRef, SortKey};
 use crate::sql::{Aggregate, Function};
 use crate::{Budget, Query, bad_query};
 
@@ -214,13 +215,11 @@ impl Report {
         let mut rows = Vec::new();
         for (mut row, tallies) in groups {
             for (place, tally) in tallies.iter().enumerate() {
-                tally
-                    .pack(
-                        self.totals[place].function,
-                        &self.group_fields[keys + place].ty,
-                        &mut row,
-                    )
-                    .map_err(failure)?;
+                tally.pack(
+                    self.totals[place].function,
+                    &self.group_fields[keys + place],
+                    &mut row,
+                )?;
             }
             budget.spend_rows(self.having.len() / OPERATIONS_PER_ROW)?;
             if having.holds(&row).map_err(failure)? {
@@ -234,9 +233,7 @@ impl Report {
 /// A total so far. Its argument's type is always optional.
 #[derive(Clone, Default)]
 struct Tally {
-    count: u64,
-    integer: i128,
-    float: f64,
+    sum: Sum,
     extreme: Option<Vec<u8>>,
     seen: BTreeSet<Vec<u8>>,
 }
@@ -256,21 +253,16 @@ impl Tally {
             budget.spend_bytes(2 * size_of::<Vec<u8>>() + packed.len())?;
             self.seen.insert(packed.to_vec());
         }
-        self.count += 1;
         let wanted = match total.function {
-            Function::Count => return Ok(()),
-            Function::Min => Ordering::Less,
-            Function::Max => Ordering::Greater,
-            Function::Sum | Function::Avg => {
-                match Value::from_packed(without_option(&field.ty), &packed[1..])
-                    .map_err(failure)?
-                {
-                    Value::Integer(integer) => self.integer += integer,
-                    Value::Float(float) => self.float += float,
-                    _ => unreachable!("only numbers are added up"),
-                }
+            Function::Count => {
+                self.sum.count += 1;
                 return Ok(());
             }
+            Function::Sum | Function::Avg => {
+                return self.sum.add(&field.ty, packed).map_err(failure);
+            }
+            Function::Min => Ordering::Less,
+            Function::Max => Ordering::Greater,
         };
         if self
             .extreme
@@ -287,18 +279,14 @@ impl Tally {
         Ok(())
     }
 
-    fn pack(&self, function: Function, ty: &Type, row: &mut Vec<u8>) -> Result<(), Malformed> {
-        let number = match function {
-            Function::Count => return Value::Integer(self.count.into()).pack(ty, row),
-            Function::Min | Function::Max => {
-                row.extend_from_slice(self.extreme.as_deref().unwrap_or(&[0]));
-                return Ok(());
-            }
-            Function::Avg => Value::Float((self.integer as f64 + self.float) / self.count as f64),
-            Function::Sum if *without_option(ty) == Type::F64 => Value::Float(self.float),
-            Function::Sum => Value::Integer(self.integer),
-        };
-        Value::Option((self.count > 0).then(|| Box::new(number))).pack(ty, row)
+    fn pack(&self, function: Function, field: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
+        match function {
+            Function::Count => row.extend(self.sum.count.to_packed()),
+            Function::Min | Function::Max => row.extend(self.extreme.as_deref().unwrap_or(&[0])),
+            Function::Sum => self.sum.pack(field, row)?,
+            Function::Avg => self.sum.pack_mean(field, row)?,
+        }
+        Ok(())
     }
 }
 

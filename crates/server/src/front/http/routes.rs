@@ -231,17 +231,17 @@ async fn of_world(
 }
 
 async fn sql(http: &mut HttpRequest) -> Result<RequestKind, Error> {
-    let (sql, arguments) = (text_body(http, MAX_SQL_BYTES).await?, Vec::new());
+    let sql = text_body(http, MAX_SQL_BYTES).await?;
     let freshness = freshness(http)?;
     Ok(match reprise_query::is_write(&sql) {
         true => RequestKind::Write {
             sql,
-            arguments,
+            arguments: Vec::new(),
             key: idempotency_key(http)?,
         },
         false => RequestKind::Sql {
             sql,
-            arguments,
+            arguments: Vec::new(),
             freshness,
         },
     })

@@ -34,6 +34,7 @@ use self::settings::Settings;
 use self::statement::Reader;
 use self::wire::Wire;
 use crate::front::address_limiter::Visit;
+use crate::front::clients::Answer;
 use crate::front::http::Front;
 
 /// A first message begins with its length, which is short. HTTP and TLS never begin so.
@@ -144,14 +145,20 @@ async fn sign_in<'a>(
         settings,
     } = claim?;
     let (bearer, token) = front.identify(Ok(&password), visit)?;
-    let reader = Reader {
+    let mut reader = Reader {
         front,
         visit,
         world,
         bearer: bearer.clone(),
         token,
+        nonce: None,
     };
     reader.ask(RequestKind::Schema).await?;
+    if bearer.identity.is_owner()
+        && let Answer::Json(status) = reader.ask(RequestKind::Status).await?
+    {
+        reader.nonce = status["nonce"].as_str().and_then(|it| it.parse().ok());
+    }
 
     // Guests cost nothing, and must not be able to shut an administrator out.
     let place = (!bearer.identity.is_owner())

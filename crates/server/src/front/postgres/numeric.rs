@@ -22,24 +22,25 @@ pub(super) fn encode(number: i128) -> Vec<u8> {
     words.flat_map(u16::to_be_bytes).collect()
 }
 
-/// Gives a numeral with an exponent, or the name of a value that is no number.
-pub(super) fn decode(bytes: &[u8]) -> Option<String> {
+/// Gives a numeral with an exponent, or the name of a value that is no number, and how many decimals it shows.
+pub(super) fn decode(bytes: &[u8]) -> Option<(String, u16)> {
     let (words, []) = bytes.as_chunks() else {
         return None;
     };
     let words = Vec::from_iter(words.iter().copied().map(u16::from_be_bytes));
-    let (&[count, weight, sign, _scale], digits) = words.split_first_chunk()?;
+    let (&[count, weight, sign, scale], digits) = words.split_first_chunk()?;
     if digits.len() != usize::from(count) || digits.iter().any(|&it| it >= BASE) {
         return None;
     }
     let exponent = 4 * (i32::from(weight.cast_signed()) + 1 - i32::from(count));
     let digits = String::from_iter(digits.iter().map(|it| format!("{it:04}")));
-    Some(match sign {
+    let text = match sign {
         POSITIVE => format!("0{digits}e{exponent}"),
         NEGATIVE => format!("-0{digits}e{exponent}"),
         NOT_A_NUMBER => "NaN".to_owned(),
         INFINITY => "Infinity".to_owned(),
         NEGATIVE_INFINITY => "-Infinity".to_owned(),
         _ => return None,
-    })
+    };
+    Some((text, scale))
 }

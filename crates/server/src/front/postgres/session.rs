@@ -1,6 +1,6 @@
 //! A client that has signed in: its simple queries, and its prepared statements and their portals.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -13,17 +13,21 @@ use pgwire::messages::response::{
 };
 use pgwire::messages::startup::ParameterStatus;
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
+use reprise_query::{Argument, SqlType};
 use reprise_types::{Bytes, Error, ErrorCode, Field};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::settings::Settings;
 use super::statement::{Reader, Statement};
 use super::values::oid::{INT8, NUMERIC};
 use super::values::{self, Formats, Layout};
 use super::wire::Wire;
+use super::writes::Batch;
 use super::{arguments, parser, writes};
 use crate::front::http::Charge;
-use crate::limits::{MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS, PORTAL_LEASE};
+use crate::limits::{
+    MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS, PORTAL_LEASE, POSTGRES_SYNC_TIMEOUT,
+};
 
 /// The unnamed one is `None`.
 type Name = Option<String>;
@@ -36,6 +40,9 @@ pub(super) struct Session<'a> {
     portals: BTreeMap<Name, Portal>,
     /// The latest columns that have had a number too large for a binary `bigint`. They are described as `numeric`.
     wide_columns: VecDeque<Field>,
+    batch: Batch,
+    /// The statements that have been prepared since its first write. If it fails, the client takes them for skipped.
+    prepared_in_batch: BTreeSet<Name>,
     is_in_transaction: bool,
     /// A script goes on after its `BEGIN` is refused, and still counts on its `ROLLBACK`.
     has_refused_begin: bool,
@@ -47,6 +54,8 @@ struct Prepared {
     statement: Statement,
     /// Their PostgreSQL types.
     parameters: Vec<u32>,
+    /// Those that the client named itself.
+    declared: Vec<Option<SqlType>>,
     columns: Vec<Field>,
     /// Theirs. A client may rely on these for as long as it has the statement, so they never change.
     types: Vec<u32>,
@@ -56,8 +65,8 @@ struct Prepared {
 struct Portal {
     statement: Statement,
     layout: Layout,
-    /// Those of a write, which runs when the portal is first executed.
-    arguments: Option<Vec<String>>,
+    /// Those of a write, which joins the batch when the portal is first executed.
+    arguments: Option<Vec<Argument>>,
     /// The places of the columns that cannot be sent as the client expects, unless it asks for their types again.
     overflowing: Vec<usize>,
     rows: std::vec::IntoIter<Bytes>,
@@ -89,6 +98,8 @@ impl<'a> Session<'a> {
             statements: BTreeMap::new(),
             portals: BTreeMap::new(),
             wide_columns: VecDeque::new(),
+            batch: Batch::default(),
+            prepared_in_batch: BTreeSet::new(),
             is_in_transaction: false,
             has_refused_begin: false,
             is_skipping: false,
@@ -97,26 +108,51 @@ impl<'a> Session<'a> {
 
     pub(super) async fn run(mut self) -> io::Result<()> {
         self.be_ready();
+        let mut is_waited_for = false;
         loop {
-            let message = self.wire.hear().await?;
+            let message = self.hear(is_waited_for).await?;
             let is_last = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
+            is_waited_for = matches!(message, Frontend::Flush(_));
             if matches!(message, Frontend::Terminate(_)) {
                 return Ok(());
             }
             if !self.is_skipping
                 && let Err(failure) = self.handle(message).await
             {
-                match failure {
-                    Failure::Refusal(error) => self.wire.say_error("ERROR", &error),
-                    Failure::Stale(reason) => self.wire.say_statement_is_stale(&reason),
-                    Failure::Broken(error) => return Err(error),
-                }
-                self.is_skipping = true;
+                self.fail(failure)?;
             }
             if is_last {
                 self.be_ready();
             }
         }
+    }
+
+    /// Some drivers send `Flush` after every message, and go on at once. One that really waits for the answer to an
+    /// uncommitted write would wait for ever, so it is refused.
+    async fn hear(&mut self, is_waited_for: bool) -> io::Result<Frontend> {
+        if is_waited_for && self.batch.is_open() {
+            match timeout(POSTGRES_SYNC_TIMEOUT, self.wire.hear()).await {
+                Ok(message) => return message,
+                Err(_) => self.fail(writes::lacks_sync().into())?,
+            }
+        }
+        self.wire.hear().await
+    }
+
+    /// The error takes the place of the answer to the first write since the last `Sync`, if there is one.
+    fn fail(&mut self, failure: Failure) -> io::Result<()> {
+        self.batch = Batch::default();
+        self.wire.release(Vec::new());
+        for name in std::mem::take(&mut self.prepared_in_batch) {
+            self.statements.remove(&name);
+        }
+        match failure {
+            Failure::Refusal(error) => self.wire.say_error("ERROR", &error),
+            Failure::Stale(reason) => self.wire.say_statement_is_stale(&reason),
+            Failure::Broken(error) => return Err(error),
+        }
+        self.is_skipping = true;
+        Ok(())
     }
 
     fn be_ready(&mut self) {
@@ -151,8 +187,18 @@ impl<'a> Session<'a> {
                 self.wire.say(Backend::CloseComplete(CloseComplete::new()));
             }
             // What has been said is sent whenever there is nothing more to hear.
-            Frontend::Sync(_) | Frontend::Flush(_) => {}
+            Frontend::Flush(_) => {}
+            Frontend::Sync(_) => self.commit().await?,
             _ => Err(ErrorCode::Malformed.because("that message has no place here"))?,
+        }
+        Ok(self.batch.check_size(self.wire.held_bytes())?)
+    }
+
+    async fn commit(&mut self) -> Result<(), Error> {
+        if self.batch.is_open() {
+            let tags = std::mem::take(&mut self.batch).commit(&self.reader).await?;
+            self.wire.release(tags);
+            self.prepared_in_batch.clear();
         }
         Ok(())
     }
@@ -176,7 +222,7 @@ impl<'a> Session<'a> {
             }
             self.execute(&mut portal, usize::MAX).await?;
         }
-        Ok(())
+        Ok(self.commit().await?)
     }
 
     async fn prepare(&mut self, parse: Parse) -> Result<(), Error> {
@@ -192,15 +238,28 @@ impl<'a> Session<'a> {
         if !statements.is_empty() {
             return Err(one_at_a_time());
         }
-        let outline = self.reader.outline(&statement, &self.settings).await?;
-
-        // A client may say what it will send, or leave that to the server with a zero.
-        let parameters = outline.parameters.iter().enumerate().map(|(place, ty)| {
-            let declared = parse.type_oids.get(place).filter(|it| **it != 0);
-            declared
+        let declared = Vec::from_iter(
+            parse
+                .type_oids
+                .iter()
                 .copied()
-                .unwrap_or_else(|| values::type_of_parameter(ty))
-        });
+                .map(arguments::declared_type),
+        );
+        let outline = self
+            .reader
+            .outline(&statement, declared.clone(), &self.settings)
+            .await?;
+
+        // A client may say what it will send, or leave that to the server.
+        let parameters =
+            outline
+                .parameters
+                .iter()
+                .enumerate()
+                .map(|(place, &ty)| match declared.get(place) {
+                    Some(Some(_)) => parse.type_oids[place],
+                    _ => arguments::oid_of(ty),
+                });
         let type_of = |column: &Field| match values::type_of(&column.ty) {
             INT8 if self.wide_columns.contains(column) => NUMERIC,
             pg_type => pg_type,
@@ -208,9 +267,15 @@ impl<'a> Session<'a> {
         let prepared = Prepared {
             statement,
             parameters: parameters.collect(),
+            declared,
             types: outline.columns.iter().map(type_of).collect(),
             columns: outline.columns,
         };
+        if self.batch.is_open() {
+            self.prepared_in_batch
+                .retain(|it| self.statements.contains_key(it));
+            self.prepared_in_batch.insert(parse.name.clone());
+        }
         self.statements.insert(parse.name, prepared);
         self.wire.say(Backend::ParseComplete(ParseComplete::new()));
         Ok(())
@@ -231,7 +296,9 @@ impl<'a> Session<'a> {
         let formats = Formats::new(bind.parameter_format_codes, wanted)?;
         let given = bind.parameters.iter().zip(&prepared.parameters).enumerate();
         let given = given.map(|(place, (bytes, &pg_type))| {
-            arguments::read(bytes.as_deref(), pg_type, formats.is_binary(place))
+            let ty = prepared.declared.get(place).copied().flatten();
+            let text = arguments::read(bytes.as_deref(), pg_type, formats.is_binary(place));
+            text.map(|text| Argument { ty, text })
         });
         let given = given.collect::<Result<_, _>>()?;
         let formats = Formats::new(bind.result_column_format_codes, prepared.columns.len())?;
@@ -280,7 +347,10 @@ impl<'a> Session<'a> {
     }
 
     /// The portal sends text until it is told otherwise.
-    async fn open(&self, statement: Statement, arguments: Vec<String>) -> Result<Portal, Error> {
+    async fn open(&self, statement: Statement, arguments: Vec<Argument>) -> Result<Portal, Error> {
+        if statement.gives_rows() {
+            self.batch.check_next(&statement)?;
+        }
         let checked_at = Instant::now();
         let kept = matches!(statement, Statement::Write(_)).then(|| arguments.clone());
         let found = self
@@ -338,6 +408,9 @@ impl<'a> Session<'a> {
     }
 
     async fn execute(&mut self, portal: &mut Portal, most: usize) -> Result<(), Failure> {
+        self.batch.check_next(&portal.statement).inspect_err(|_| {
+            self.has_refused_begin |= matches!(portal.statement, Statement::Begin);
+        })?;
         if let Statement::Write(statements) = &portal.statement {
             writes::check_allowed(
                 self.is_in_transaction || self.has_refused_begin,
@@ -347,10 +420,8 @@ impl<'a> Session<'a> {
                 .arguments
                 .take()
                 .ok_or_else(|| no("unfinished portal"))?;
-            for tag in statements.run(&self.reader, arguments).await? {
-                self.wire
-                    .say(Backend::CommandComplete(CommandComplete::new(tag)));
-            }
+            self.batch.add(statements, arguments);
+            self.wire.hold();
             return Ok(());
         }
         let count = portal.rows.len().min(most);
@@ -414,6 +485,7 @@ impl<'a> Session<'a> {
                 "DEALLOCATE"
             }
             Statement::DiscardAll => {
+                self.has_refused_begin = false;
                 self.statements.clear();
                 self.settings.reset_all();
                 "DISCARD ALL"

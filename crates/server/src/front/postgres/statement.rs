@@ -5,8 +5,9 @@
 
 use reprise_auth::{Bearer, Need};
 use reprise_node::{Outline, Request, RequestKind};
+use reprise_query::{Argument, SqlType};
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Position, Type};
+use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Position, Type, WorldNonce};
 use serde_json::Value as Json;
 
 use super::catalog::Inquiry;
@@ -64,6 +65,8 @@ pub(super) struct Reader<'a> {
     pub(super) world: String,
     pub(super) bearer: Bearer,
     pub(super) token: String,
+    /// Of the world that had the name when an administrator signed in. Writes go to no other.
+    pub(super) nonce: Option<WorldNonce>,
 }
 
 impl Found {
@@ -98,6 +101,7 @@ impl Reader<'_> {
     pub(super) async fn outline(
         &self,
         statement: &Statement,
+        declared: Vec<Option<SqlType>>,
         settings: &Settings,
     ) -> Result<Outline, Error> {
         if let Statement::Catalog(sql) = statement {
@@ -111,7 +115,13 @@ impl Reader<'_> {
                 columns,
             });
         };
-        match self.ask(RequestKind::Outline { sql: sql.clone() }).await? {
+        match self
+            .ask(RequestKind::Outline {
+                sql: sql.clone(),
+                declared,
+            })
+            .await?
+        {
             Answer::Json(json) => Ok(serde_json::from_value(json).expect("it is an outline")),
             _ => unreachable!("an outline is JSON"),
         }
@@ -120,7 +130,7 @@ impl Reader<'_> {
     pub(super) async fn run(
         &self,
         statement: &Statement,
-        arguments: Vec<String>,
+        arguments: Vec<Argument>,
         settings: &Settings,
     ) -> Result<Found, Error> {
         let kind = match statement {
@@ -131,8 +141,13 @@ impl Reader<'_> {
             },
             Statement::ShowTables => RequestKind::Schema,
             Statement::Catalog(sql) => {
-                let (Outline { columns, .. }, rows) =
-                    self.read_catalog(sql, Some(arguments), settings).await?;
+                let (Outline { columns, .. }, rows) = self
+                    .read_catalog(
+                        sql,
+                        Some(arguments.into_iter().map(|it| it.text).collect()),
+                        settings,
+                    )
+                    .await?;
                 return self.hold(Rows {
                     position: Position(0),
                     columns,
@@ -192,17 +207,25 @@ impl Reader<'_> {
 
     pub(super) async fn ask(&self, kind: RequestKind) -> Result<Answer, Error> {
         let (world, token) = (self.world.clone(), Some(self.token.clone()));
-        match self
-            .front
-            .ask(Box::new(Request {
-                nonce: None,
-                world,
-                token,
-                address: self.visit.address(),
-                kind,
-            }))
-            .await?
-        {
+        let is_write = matches!(kind, RequestKind::Write { .. });
+        let request = Request {
+            nonce: self.nonce.filter(|_| is_write),
+            world,
+            token,
+            address: self.visit.address(),
+            kind,
+        };
+        // The gateway would advise an idempotency key, which this protocol cannot send.
+        let reword = |error: Error| {
+            match error.code {
+            ErrorCode::Unknown if is_write => error.code.because(
+                "the write may have committed, or may yet; look at its rows before you send it again",
+            ),
+            ErrorCode::Unknown => ErrorCode::Unavailable.because("no answer came in time; try again"),
+            _ => error,
+        }
+        };
+        match self.front.ask(Box::new(request)).await.map_err(reword)? {
             Answer::Elsewhere(url) => Err(ErrorCode::Elsewhere.because(format!(
                 "this node has no copy of that world; connect to the host and port of {url}"
             ))),

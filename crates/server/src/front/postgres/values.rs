@@ -27,6 +27,7 @@ pub(super) mod oid {
     pub(crate) const DATE: u32 = 1082;
     pub(crate) const TIMESTAMP: u32 = 1114;
     pub(crate) const TIMESTAMPTZ: u32 = 1184;
+    pub(crate) const INTERVAL: u32 = 1186;
     pub(crate) const NUMERIC: u32 = 1700;
 }
 
@@ -75,14 +76,6 @@ pub(super) fn type_of(ty: &Type) -> u32 {
         Type::Option(inner) => type_of(inner),
         Type::Struct(_) if *ty == vector() => INT2VECTOR,
         Type::List(_) | Type::Struct(_) | Type::Enum(_) => JSON,
-    }
-}
-
-/// An enum is compared with the name of a variant, whatever its payloads.
-pub(super) fn type_of_parameter(ty: &Type) -> u32 {
-    match type_of(ty) {
-        JSON => TEXT,
-        pg_type => pg_type,
     }
 }
 

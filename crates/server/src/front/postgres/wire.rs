@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use pgwire::messages::response::{ErrorResponse, SslResponse};
+use pgwire::messages::response::{CommandComplete, ErrorResponse, SslResponse};
 use pgwire::messages::{
     DecodeContext, PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
     ProtocolVersion, SslNegotiationMetaMessage,
@@ -26,8 +26,11 @@ pub(super) struct Wire {
     context: DecodeContext,
     heard: BytesMut,
     to_say: BytesMut,
-    /// Whether the SQL of the latest message, if it had any, was UTF-8.
-    is_text_valid: bool,
+    /// For each write that has yet to be acknowledged, what is to be said after that.
+    held: Vec<BytesMut>,
+    held_bytes: usize,
+    /// What was wrong with the latest message, though `pgwire` took it.
+    flaw: Option<Error>,
 }
 
 impl Wire {
@@ -37,7 +40,9 @@ impl Wire {
             context: DecodeContext::new(ProtocolVersion::PROTOCOL3_0),
             heard: BytesMut::new(),
             to_say: BytesMut::new(),
-            is_text_valid: true,
+            held: Vec::new(),
+            held_bytes: 0,
+            flaw: None,
         }
     }
 
@@ -57,8 +62,7 @@ impl Wire {
     pub(super) async fn hear(&mut self) -> io::Result<Frontend> {
         loop {
             self.flush_if_full().await?;
-            self.is_text_valid =
-                self.context.awaiting_frontend_startup || has_valid_text(&self.heard);
+            self.flaw = flaw_in(&self.heard).filter(|_| !self.context.awaiting_frontend_startup);
             let decoded = Frontend::decode(&mut self.heard, &self.context);
             if let Some(message) = decoded.map_err(io::Error::other)? {
                 self.follow(&message);
@@ -79,11 +83,9 @@ impl Wire {
         }
     }
 
-    /// `pgwire` puts another character in place of bytes that are not UTF-8, which would make a different query.
+    /// Fails unless the SQL of the latest message, if it had any, is all that the client sent.
     pub(super) fn check_text(&self) -> Result<(), Error> {
-        let advice =
-            || ErrorCode::BadQuery.because("that SQL is not UTF-8, which is the only encoding");
-        self.is_text_valid.then_some(()).ok_or_else(advice)
+        self.flaw.clone().map_or(Ok(()), Err)
     }
 
     /// The first messages of a connection do not say what kind they are.
@@ -98,8 +100,35 @@ impl Wire {
     }
 
     pub(super) fn say(&mut self, message: Backend) {
-        let written = message.encode(&mut self.to_say);
-        written.expect("our limits are within the protocol's");
+        let out = self.held.last_mut().unwrap_or(&mut self.to_say);
+        let before = out.len();
+        message
+            .encode(out)
+            .expect("our limits are within the protocol's");
+        let bytes = out.len() - before;
+        if !self.held.is_empty() {
+            self.held_bytes += bytes;
+        }
+    }
+
+    /// Leaves a gap for the acknowledgement of a write. Whatever is said from now on waits for it.
+    pub(super) fn hold(&mut self) {
+        self.held.push(BytesMut::new());
+    }
+
+    pub(super) fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Fills each gap with its acknowledgements. What follows a gap that gets none is never said.
+    pub(super) fn release(&mut self, tags: Vec<Vec<String>>) {
+        self.held_bytes = 0;
+        for (tags, after) in tags.into_iter().zip(std::mem::take(&mut self.held)) {
+            for tag in tags {
+                self.say(Backend::CommandComplete(CommandComplete::new(tag)));
+            }
+            self.to_say.extend_from_slice(&after);
+        }
     }
 
     pub(super) fn say_error(&mut self, severity: &str, error: &Error) {
@@ -137,17 +166,37 @@ impl Wire {
     }
 }
 
-/// Whether the strings that begin the first message are UTF-8, if it is a `Query` or a `Parse`.
-fn has_valid_text(messages: &[u8]) -> bool {
-    let (count, body) = match messages {
-        [b'Q', _, _, _, _, body @ ..] => (1, body),
-        [b'P', _, _, _, _, body @ ..] => (2, body),
-        _ => return true,
+/// Looks at the first message, if it is a whole `Query` or `Parse`. `pgwire` ends its SQL at the first NUL, and puts
+/// another character in place of bytes that are not UTF-8. Either would make a different statement.
+fn flaw_in(messages: &[u8]) -> Option<Error> {
+    let (&[kind @ (b'Q' | b'P'), length @ ..], rest) = messages.split_first_chunk::<5>()? else {
+        return None;
     };
-    (body.split(|&it| it == 0).take(count)).all(|it| str::from_utf8(it).is_ok())
+    let body = rest.get(..(u32::from_be_bytes(length) as usize).checked_sub(length.len())?)?;
+    let strings = if kind == b'Q' { 1 } else { 2 };
+    let mut parts = body.splitn(strings + 1, |&it| it == 0);
+    if !parts
+        .by_ref()
+        .take(strings)
+        .all(|it| str::from_utf8(it).is_ok())
+    {
+        return Some(
+            ErrorCode::BadQuery.because("that SQL is not UTF-8, which is the only encoding"),
+        );
+    }
+    let is_all_read = match (kind, parts.next()) {
+        (b'Q', Some([])) => true,
+        (b'P', Some(&[high, low, ref types @ ..])) => {
+            types.len() == size_of::<u32>() * usize::from(u16::from_be_bytes([high, low]))
+        }
+        _ => false,
+    };
+    (!is_all_read).then(|| {
+        ErrorCode::Malformed.because("invalid message format: SQL cannot have a NUL in it")
+    })
 }
 
-/// The nearest SQLSTATE.
+/// The nearest SQLSTATE. Each but the last says that nothing was changed.
 fn state(code: ErrorCode) -> &'static str {
     match code {
         ErrorCode::Unauthenticated => "28P01",
@@ -159,6 +208,11 @@ fn state(code: ErrorCode) -> &'static str {
         ErrorCode::Throttled | ErrorCode::Overloaded => "53000",
         ErrorCode::Malformed => "08P01",
         ErrorCode::Elsewhere => "08004",
-        _ => "57P03",
+        ErrorCode::Unavailable
+        | ErrorCode::DiskFull
+        | ErrorCode::ReducerFailed
+        | ErrorCode::NonceRequired => "57P03",
+        // This is `transaction_resolution_unknown`, which claims nothing.
+        _ => "08007",
     }
 }

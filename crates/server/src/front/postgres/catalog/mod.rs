@@ -121,7 +121,7 @@ impl Inquiry {
         let column =
             |it: &Field| Field::new(&it.name, Type::Option(Box::new(value::shown_as(&it.ty))));
         let outline = Outline {
-            parameters: vec![Type::String; binder.parameters],
+            parameters: vec![reprise_query::SqlType::Text; binder.parameters],
             columns: plan.columns.iter().map(column).collect(),
         };
         let Some(arguments) = self.arguments else {

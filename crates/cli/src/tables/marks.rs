@@ -1,0 +1,97 @@
+//! The apostrophes that keep text as it is while a spreadsheet opens and saves it.
+//!
+//! A spreadsheet runs `=1+1`, and turns `007`, `3-4` and `true` into a number, a date and a boolean. An export puts an
+//! apostrophe before such text, and an import removes one from just the same places.
+
+use std::borrow::Cow;
+
+use super::totals::is_label;
+
+/// The first cell of a row that has only nulls, which would otherwise look like an empty row.
+pub(super) const NULL_ROW: &str = "\\N";
+/// Where a spreadsheet may begin a cell, if it is set up for another separator and so overlooks our quotes.
+pub(super) const BREAKS: [char; 4] = [';', '\t', '\r', '\n'];
+const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+const BOOLEANS: &str =
+    "true false wahr falsch vrai faux verdadero falso vero waar onwaar истина ложь";
+/// The words that a number, a time or an amount may have.
+const UNITS: &str = "e t z a p am pm r kr zł chf 年 月 日";
+/// Three letters of one are enough for a date.
+const MONTHS: &str = "january february march april may june july august september october november december \
+                      märz mai juni juli oktober dezember";
+
+pub(super) fn marked(text: &str) -> String {
+    format!("{}{text}", if needs_mark(text) { "'" } else { "" })
+}
+
+pub(super) fn unmarked(cell: &str) -> &str {
+    cell.strip_prefix('\'')
+        .filter(|it| needs_mark(it))
+        .unwrap_or(cell)
+}
+
+/// Marks each formula that follows one of the [`BREAKS`].
+pub(super) fn marked_inside(cell: &str) -> String {
+    let pieces = cell.split_inclusive(BREAKS).enumerate();
+    pieces
+        .flat_map(|(place, it)| [if place > 0 && is_formula(it) { "'" } else { "" }, it])
+        .collect()
+}
+
+pub(super) fn unmarked_inside(cell: &str) -> Cow<'_, str> {
+    if !cell.contains(BREAKS) {
+        return cell.into();
+    }
+    let pieces = cell.split_inclusive(BREAKS).enumerate();
+    pieces
+        .map(|(place, it)| {
+            it.strip_prefix('\'')
+                .filter(|_| place > 0 && is_formula(it))
+                .unwrap_or(it)
+        })
+        .collect()
+}
+
+/// Whether it is what a spreadsheet leaves of a long number, or of a formula that has failed.
+pub(super) fn is_spoiled(text: &str) -> bool {
+    const ERRORS: [&str; 7] = [
+        "#N/A", "#REF!", "#NAME?", "#VALUE!", "#DIV/0!", "#NUM!", "#NULL!",
+    ];
+    let is_rounded = |(significand, exponent): (&str, &str)| {
+        significand.replace(',', ".").parse::<f64>().is_ok()
+            && exponent.parse::<u16>().is_ok_and(|it| it >= 11)
+    };
+    ERRORS.contains(&text) || text.split_once("E+").is_some_and(is_rounded)
+}
+
+fn needs_mark(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
+    matches!(text, "" | NULL_ROW)
+        || text.trim() != text
+        || is_formula(text)
+        || is_spoiled(text)
+        || is_label(text)
+        || is_converted(&text.to_lowercase())
+}
+
+/// A spreadsheet may drop spaces, quotes and control characters before it looks.
+fn is_formula(text: &str) -> bool {
+    let is_dropped =
+        |it: char| it.is_whitespace() || it.is_control() || matches!(it, '\'' | '"' | '\u{feff}');
+    text.trim_start_matches(is_dropped)
+        .starts_with(FORMULA_STARTS)
+}
+
+/// Takes text in lower case.
+fn is_converted(text: &str) -> bool {
+    let is_part_of_value = |word: &str| {
+        word.is_empty()
+            || UNITS.split(' ').any(|it| it == word)
+            || (word.len() >= 3 && MONTHS.split(' ').any(|it| it.starts_with(word)))
+    };
+    BOOLEANS.split(' ').any(|it| it == text)
+        || (text.contains(char::is_numeric)
+            && text
+                .split(|it: char| !it.is_alphabetic())
+                .all(is_part_of_value))
+}

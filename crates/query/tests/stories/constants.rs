@@ -1,0 +1,201 @@
+//! A constant means what was written, in a query and in a write, or it is refused.
+
+use reprise_query::Budget;
+use reprise_types::evolution::parse_type;
+use reprise_types::write::{Effect, Expression};
+use reprise_types::{Identity, Schema, TableId, Visibility, json, row};
+use serde_json::{Value as Json, json};
+
+use crate::game::{Game, table};
+
+/// As large as a Steam id. Floats are 16 apart there.
+const FIRST_ID: u64 = 76_561_198_243_149_160;
+const HOUR: u64 = 3_600_000_000;
+/// 2027-01-31.
+const MIDNIGHT: u64 = 1_801_353_600_000_000;
+const COLUMNS: [(&str, &str); 9] = [
+    ("id", "u64"),
+    ("gold", "u32"),
+    ("rating", "f64"),
+    ("began", "timestamp"),
+    ("lasted", "duration"),
+    ("weight", "option<f32>"),
+    ("note", "string"),
+    ("huge", "f64"),
+    ("trip", "{took: option<duration>}"),
+];
+
+/// It has a row for each hour of a day.
+fn game() -> Game {
+    let columns = COLUMNS.map(|(name, ty)| (name, parse_type(ty).unwrap()));
+    let mut game = Game::with_schema(Schema {
+        tables: vec![table("t", Visibility::Public, &columns, &[&[0]])],
+        reducers: Vec::new(),
+    });
+    for n in 0..24 {
+        let (id, began) = (FIRST_ID + n, MIDNIGHT + n * HOUR + HOUR / 2);
+        game.put(
+            "t",
+            json!([id, n * 10, 0.5, began, n, null, "7", 1e308, {"took": n}]),
+        );
+    }
+    game.commit();
+    game
+}
+
+/// The first value of the result.
+fn ask(game: &Game, sql: &str) -> Result<Json, String> {
+    let query = (game.catalog.query(sql, Identity::OWNER)).map_err(|it| it.message)?;
+    let rows = (query.run(game.store.tables(), Budget::UNLIMITED)).map_err(|it| it.message)?;
+    let first = row::column(query.columns(), &rows[0], 0);
+    Ok(json::from_packed(&query.columns()[0].ty, first).unwrap())
+}
+
+fn effect(game: &Game, sql: &str) -> Result<Effect, String> {
+    let write = game.catalog.write(sql, &[], Identity::OWNER);
+    Ok(write.map_err(|it| it.message)?.statements.remove(0).effect)
+}
+
+fn deleted(game: &Game, condition: &str) -> Result<usize, String> {
+    let Effect::Delete(search) = effect(game, &format!("DELETE FROM t WHERE {condition}"))? else {
+        unreachable!()
+    };
+    let test = Expression::new(&search.condition, &game.catalog.schema().tables[0].columns);
+    let (test, rows) = (test.unwrap(), game.store.tables().rows(TableId(0)));
+    rows.map(|row| test.holds(row).map(usize::from).map_err(|it| it.0.into()))
+        .sum()
+}
+
+/// What the last row gets, which has 230 gold.
+fn stored(game: &Game, assignment: &str) -> Result<Json, String> {
+    let Effect::Update(_, values) = effect(game, &format!("UPDATE t SET {assignment}"))? else {
+        unreachable!()
+    };
+    let (columns, mut packed) = (&game.catalog.schema().tables[0].columns, Vec::new());
+    let ty = &columns[usize::from(values[0].0)].ty;
+    let last = game.store.tables().rows(TableId(0)).last().unwrap();
+    let value = Expression::new(&values[0].1, columns).unwrap();
+    value.pack(last, ty, &mut packed).map_err(|it| it.0)?;
+    Ok(json::from_packed(ty, &packed).unwrap())
+}
+
+#[test]
+fn integers_and_decimals_are_compared_without_rounding() {
+    let game = game();
+    for (condition, rows) in [
+        ("id = 76561198243149169::numeric", 1),
+        ("id = '76561198243149169.00'::numeric(20, 2)", 1),
+        ("id = 76561198243149169.0", 1),
+        ("id = 7.6561198243149169e16", 1),
+        ("id = 76561198243149169.5", 0),
+        ("id <> 76561198243149169.5", 24),
+        ("id IN (76561198243149169.0, 76561198243149170.5)", 1),
+        ("id < 76561198243149162.5", 3),
+        ("76561198243149162.5 <= id", 21),
+        ("id - 76561198243149169::numeric = 0", 1),
+        ("id = 76561198243149168 + 1.0", 1),
+        ("id * 1.0 = 76561198243149169", 1),
+        ("id / -2.0 > -38280599121574581", 2),
+        ("id % 2.0 = 1", 12),
+        ("COALESCE(id, 0.5) IN (76561198243149169)", 1),
+        ("gold * 1.1 > 110", 13),
+        ("gold > -0.5", 24),
+        ("gold < 1e-999999999", 1),
+        ("gold < 1e999999999", 24),
+        ("gold < 'NaN'::float8", 24),
+        ("1.0 * began * began * began > 0", 24),
+    ] {
+        assert_eq!(deleted(&game, condition), Ok(rows), "{condition}");
+        let count = format!("SELECT COUNT(*) FROM t WHERE {condition} OR gold + 1 = 0");
+        assert_eq!(ask(&game, &count), Ok(json!(rows)), "{condition}");
+    }
+    assert!(deleted(&game, "id = rating * 2 * 76561198243149168").is_err());
+    let grouped = "SELECT gold * 0.5 + 1 FROM t GROUP BY gold * 0.5 HAVING gold * 0.5 + 1 > 115";
+    assert_eq!(ask(&game, grouped), Ok(json!(116.0)));
+}
+
+#[test]
+fn a_times_offset_is_honoured_or_refused() {
+    let game = game();
+    for (time, rows) in [
+        ("'2027-01-31T12:00:00.250000+09:00'::timestamptz", Some(3)),
+        ("'2027-01-31 01:00-02'::timestamp with time zone", Some(3)),
+        ("'2027-01-31T03:00:00.25+00:00'::timestamp", Some(3)),
+        ("'2027-01-31 12:00:00'::timestamp::date", Some(0)),
+        ("DATE '1969-12-31'", Some(0)),
+        ("TIMESTAMP '2027-01-31' + 3600000000", Some(1)),
+        ("TIMESTAMP '2027-01-31 12:00:00.25+09:00'", None),
+        ("'2027-01-31 12:00:00.25+09:00 or so'::timestamptz", None),
+        ("'2027-01-31 12:00:00'::date", None),
+        ("'27-01-31'::date", None),
+        ("DATE '2027-02-30'", None),
+        ("DATE '2027-02-07' - 7", None),
+    ] {
+        let found = deleted(&game, &format!("began < {time}"));
+        assert_eq!(found.ok(), rows, "{time}");
+    }
+    assert!(deleted(&game, "gold < DATE '2027-01-31'").is_err());
+}
+
+#[test]
+fn an_update_stores_what_a_report_shows() {
+    let game = game();
+    for formula in ["gold / 100 * 100", "1 / 2", "gold / 100.0", "gold * 1.1"] {
+        let shown = ask(&game, &format!("SELECT {formula} FROM t WHERE gold = 230"));
+        let kept = stored(&game, &format!("rating = {formula}"));
+        assert_eq!(kept.unwrap().as_f64(), shown.unwrap().as_f64(), "{formula}");
+    }
+    assert_eq!(
+        stored(&game, "id = id + 2::numeric"),
+        Ok(json!(FIRST_ID + 25))
+    );
+    assert_eq!(stored(&game, "gold = gold + '5'"), Ok(json!(235)));
+    assert_eq!(stored(&game, "rating = 4.75::FLOAT(53)"), Ok(json!(4.75)));
+    for refused in [
+        "gold = gold * 1.01",
+        "gold = gold / 100.0 * 110",
+        "gold = 1.5::int",
+        "rating = 1.255::numeric(5, 2)",
+        "note = 'abc'::varchar(2)",
+        "gold = 1::int precision",
+    ] {
+        assert!(stored(&game, refused).is_err(), "{refused}");
+    }
+}
+
+#[test]
+fn nothing_may_follow_a_numeral_unseen() {
+    for numeral in ["1_000_000", "0b11", "0o17", "10k", "1e", "1.5x"] {
+        let answer = ask(&game(), &format!("SELECT lasted + {numeral} FROM t"));
+        assert!(answer.is_err(), "{numeral}: {answer:?}");
+    }
+}
+
+#[test]
+fn every_total_of_every_type_is_answered_or_refused() {
+    let game = game();
+    for column in COLUMNS.map(|it| it.0).into_iter().chain(["trip.took"]) {
+        for total in ["SUM(", "AVG(", "MIN(", "COUNT(", "AVG(DISTINCT "] {
+            for argument in [column.to_owned(), format!("COALESCE({column}, {column})")] {
+                let answer = ask(&game, &format!("SELECT {total}{argument}) * 1 FROM t"));
+                let plain = ask(&game, &format!("SELECT {total}{column} + 0) FROM t"));
+                assert!(plain.is_err() || answer == plain, "{total}{argument})");
+            }
+        }
+    }
+    assert_eq!(ask(&game, "SELECT AVG(lasted) FROM t"), Ok(json!(11.5)));
+}
+
+#[test]
+fn a_sum_of_floats_that_does_not_fit_is_an_error_in_a_report_too() {
+    for total in ["SUM(huge)", "COALESCE(SUM(huge), 0)", "AVG(huge)"] {
+        let answer = ask(&game(), &format!("SELECT {total} FROM t"));
+        assert!(answer.unwrap_err().contains("does not fit"), "{total}");
+    }
+}
+
+#[test]
+fn a_default_for_a_narrow_float_keeps_its_digits() {
+    let answer = ask(&game(), "SELECT COALESCE(weight, 123456789) FROM t");
+    assert_eq!(answer, Ok(json!(123_456_789.0)));
+}
