@@ -67,6 +67,8 @@ pub enum ToReplicator {
     Propose(Vec<Proposal>),
     /// Tells the ticket's gateway when this copy has executed all that was committed before now.
     Sync(Ticket),
+    /// A client has made a request of a match, which may need nothing else of the replicator.
+    Use,
     /// The world's changes keep reaching a gateway late.
     Slow,
     /// They have lately waited at least this long between their commit and a gateway.
@@ -94,6 +96,8 @@ pub enum ToReplicator {
         /// Whether to log the end, and not only to get ready.
         is_order: bool,
     },
+    /// The same as an order, which gives up whatever the world has yet to deliver.
+    ForceEnd(Ticket),
     /// The same as an order, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Ticket, Position),
     /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
@@ -141,6 +145,8 @@ pub struct Progress {
     pub departures: DisconnectCosts,
     /// The processes that have sessions attached, and how many.
     pub processes: Vec<(NodeId, BootId, usize)>,
+    /// Whether some player without a connection has yet to be seen to leave.
+    pub has_departures: bool,
     /// The upgrade that is under way.
     pub upgrade: Option<(Arc<Standing>, Candidate)>,
     pub effort: Effort,

@@ -6,7 +6,7 @@ use reprise_actor::{Ending, Ticket, ToReplicator};
 use reprise_directory::{self as directory, calls};
 use reprise_types::input::Action;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Error, ErrorCode, Position, Type, WorldId};
+use reprise_types::{Error, ErrorCode, Features, Position, Type, WorldId};
 use serde_json::json;
 
 use crate::Api;
@@ -94,6 +94,13 @@ impl Api<'_> {
         let is_order = deletion.is_ordered;
         let end = match idle_at.filter(|_| is_order) {
             Some(position) => ToReplicator::EndIfIdle(ticket, position),
+            // Before that revision, a world that has something to deliver is abandoned instead.
+            None if is_order
+                && is_forced
+                && Features::at(self.directory.revision()).forced_ends =>
+            {
+                ToReplicator::ForceEnd(ticket)
+            }
             None => ToReplicator::End { ticket, is_order },
         };
         self.tell_replicator(world, end);

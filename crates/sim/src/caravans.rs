@@ -42,7 +42,7 @@ pub(crate) struct Caravans {
     orders: BTreeMap<String, String>,
     /// How often each has come.
     attempts: BTreeMap<String, u32>,
-    /// Whether an operator has deleted one of them, so that its crates are gone.
+    /// Whether an operator has given up the outbox of one of them, and the crates in it.
     pub(crate) has_lost_one: bool,
 }
 
@@ -94,11 +94,13 @@ impl Simulation {
         Some((realm, self.checker.histories[realm].world()))
     }
 
+    /// A deleted world is as it was at its end, and its crates still count.
+    fn caravan_histories(&self) -> impl Iterator<Item = (Realm, &World)> {
+        NAMES.iter().filter_map(|it| self.caravan(it))
+    }
+
     fn caravan_worlds(&self) -> impl Iterator<Item = (Realm, &World)> {
-        NAMES
-            .iter()
-            .filter_map(|it| self.caravan(it))
-            .filter(|it| !self.is_deleted(it.0))
+        self.caravan_histories().filter(|it| !self.is_deleted(it.0))
     }
 
     /// An accepted loss takes one world back alone, which may lose or double what had crossed.
@@ -118,8 +120,9 @@ impl Simulation {
         {
             return Ok(());
         }
+        let has_deleted_one = self.caravan_histories().any(|it| self.is_deleted(it.0));
         let caravans = self.caravans.as_mut().expect("trade has begun");
-        if caravans.has_lost_one {
+        if caravans.has_lost_one || has_deleted_one {
             return self.count_crates().map(drop);
         }
         let may_publish = caravans.turns.is_multiple_of(TURNS_PER_PUBLISH);
@@ -136,6 +139,15 @@ impl Simulation {
     }
 
     pub(crate) fn ask_caravan(&mut self, name: &str, kind: RequestKind) {
+        let node = self.settings.any_node(&mut self.dice);
+        self.ask_caravan_at(node, name, kind);
+    }
+
+    pub(crate) fn has_crates(&self, name: &str) -> bool {
+        (self.caravan(name)).is_some_and(|it| !rows::<u64>(it.1, "cargo").is_empty())
+    }
+
+    pub(crate) fn ask_caravan_at(&mut self, node: NodeId, name: &str, kind: RequestKind) {
         let (world, token) = (name.into(), Some(ADMIN_TOKEN.into()));
         let request = Box::new(Request {
             nonce: None,
@@ -144,7 +156,6 @@ impl Simulation {
             token,
             kind,
         });
-        let node = self.settings.any_node(&mut self.dice);
         self.deliver(
             node,
             Mail::Gateway(
@@ -249,7 +260,7 @@ impl Simulation {
     /// Returns the crates that are in some world, each of which must be in only one.
     fn count_crates(&self) -> Checked<BTreeSet<u64>> {
         let mut found = BTreeSet::new();
-        for (_, world) in self.caravan_worlds() {
+        for (_, world) in self.caravan_histories() {
             for id in rows::<u64>(world, "cargo") {
                 require!(
                     Promise::Messages,
@@ -286,7 +297,7 @@ impl Simulation {
         };
         let (mut found, mut stocked, mut is_whole) =
             (self.count_crates()?, 0, !caravans.has_lost_one);
-        for (realm, world) in self.caravan_worlds() {
+        for (realm, world) in self.caravan_histories() {
             stocked += CRATES * u64::from(is_stocked(world));
             // After an accepted loss, even of nothing, a world cannot be sure what it had sent.
             found.extend(
@@ -306,7 +317,7 @@ impl Simulation {
         );
 
         let notes = Vec::from_iter(
-            self.caravan_worlds()
+            self.caravan_histories()
                 .flat_map(|it| rows::<(u64, bool, String)>(it.1, "note")),
         );
         for order in caravans.orders.keys().filter(|_| is_whole) {

@@ -151,6 +151,13 @@ features! {
     /// A session's call that was packed before its reducer's types grew is translated, and not refused.
     translates_calls: 6,
 
+    // Messages and deletions.
+
+    /// The world itself decides whether a parcel that its primary took for a stranger's is to be refused.
+    world_judges_strangers: 7,
+    /// A node tells a primary whether a deletion is forced.
+    forced_ends: 7,
+
     // The directory.
 
     /// The directory notes each copy that it takes from a world, until the primary has vouched for it.

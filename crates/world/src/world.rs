@@ -262,6 +262,11 @@ impl World {
             .min()
     }
 
+    /// Whether some player without a connection has yet to be seen to leave.
+    pub fn has_departures(&self) -> bool {
+        self.sessions.next_departure().is_some()
+    }
+
     /// The earliest expiry of a keyed receipt or an abandoned session.
     pub fn next_expiry(&self) -> Option<Timestamp> {
         let session = self.sessions.next_expiry().map(|(at, _)| at);

@@ -1,13 +1,19 @@
 //! Templates, the matches that are made from them, and who may make one.
 
 use std::process::Command;
+use std::time::Instant;
 
 use reprise_client::{Config, Match};
-use reprise_types::ErrorCode;
+use reprise_types::limits::PRESENCE_GRACE;
+use reprise_types::protocol::{ServerMessage, VERSION};
+use reprise_types::{ErrorCode, wire};
 use serde_json::json;
 
 use crate::outside::{crates, set_secret, ship};
-use crate::rig::{Player, Stage, assert_says, finish, output, repository, run, wait_until};
+use crate::rig::{
+    Player, Socket, Stage, assert_says, connect_from, find, finish, output, repository, run,
+    wait_until,
+};
 
 fn create(stage: &Stage, token: &str, key: &str) -> Result<Match, ErrorCode> {
     let config = Config::new(&stage.urls).token(token);
@@ -41,6 +47,28 @@ fn a_match_has_its_templates_rows_wherever_it_is_placed_and_lasts_while_it_has_a
     drop(ann);
     wait_until("the other to expire", || !is_listed("arena--one"));
     assert_eq!(notes(&stage, "arena"), json!([{"text": "map"}]));
+}
+
+#[test]
+fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena --expire-after 1");
+    // On a busy machine, the match may be gone before anyone has entered it.
+    let (socket, entered) = find("a player to enter", || {
+        create(&stage, &stage.token, "one").ok()?;
+        let began = Instant::now();
+        let mut socket = Socket::over(connect_from(1, &stage.urls[0]), "arena--one");
+        socket.send(wire::encode(&Socket::hello(VERSION, None)));
+        matches!(socket.receive()[..], [ServerMessage::Welcome(_), ..]).then_some((socket, began))
+    });
+
+    drop(socket);
+
+    wait_until("the match to expire", || stage.listed_worlds().len() == 1);
+    assert!(
+        entered.elapsed() >= PRESENCE_GRACE,
+        "`disconnect` never ran"
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reprise_actor::{Divergence, Effect, ExecutorEvent, Progress, State, StateGeneration};
-use reprise_replication::Log;
+use reprise_replication::{Group, Log};
 use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
@@ -123,6 +123,13 @@ impl Delivery {
 
     pub(crate) fn delivered(&self) -> LogIndex {
         self.delivered
+    }
+
+    /// The progress of a state that has run all that earlier primaries logged. One that is still being loaded or
+    /// replayed says nothing of what the world lacks.
+    pub(crate) fn inherited(&self, group: &Group) -> Option<&Progress> {
+        let entry = group.log().at(self.progress.index)?;
+        (self.is_running && entry.epoch == group.epoch()).then_some(&self.progress)
     }
 
     pub(crate) fn progress(&self) -> &Progress {

@@ -22,6 +22,8 @@ enum Reader {
     Part(Box<ToExecutor>),
     /// The copy itself, to learn whether it is current enough to serve.
     Service,
+    /// The node, to learn that its directory has all that was committed before this moment.
+    Node(Moment),
 }
 
 #[derive(Default)]
@@ -37,6 +39,8 @@ pub(crate) struct Reads {
     /// When the last round began, unless it has been answered.
     unanswered_since: Option<Moment>,
     catch_up: CatchUpState,
+    /// The last [`Reader::Node`] that was released, with the entry that it must see.
+    for_node: Option<(Moment, LogIndex)>,
 }
 
 /// Whether the copy has caught up since it was last unfit to serve. It does so in laps: it asks how
@@ -68,6 +72,15 @@ impl Reads {
     /// Asks the executor for something once it has every write that has been acknowledged so far.
     pub(crate) fn add_request(&mut self, request: ToExecutor) {
         self.push(Reader::Part(Box::new(request)));
+    }
+
+    /// Begins one of the node's [reads of the directory](crate::host::directory_reads), unless one is under way.
+    pub(crate) fn add_for_node(&mut self, now: Moment) {
+        let waiting = self.waiting.iter().map(|it| &it.1);
+        let mut readers = waiting.chain(self.granted.iter().map(|it| &it.1));
+        if self.for_node.is_none() && !readers.any(|it| matches!(it, Reader::Node(_))) {
+            self.push(Reader::Node(now));
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -197,7 +210,13 @@ impl Reads {
                         self.catch_up = CatchUpState::Running(lap, index);
                     }
                 }
+                Reader::Node(began) => self.for_node = Some((began, index)),
             }
+        }
+        let progress = delivery.progress();
+        if let Some((began, _)) = self.for_node.take_if(|it| it.1 <= progress.index) {
+            let stamp = (context.host.directory.stamp().0, progress.position);
+            context.host.directory_reads.unconfirmed = Some((began, stamp));
         }
     }
 }

@@ -5,7 +5,7 @@ use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::RecordBody;
 
 use super::WorldCopy;
-use crate::copy::ending;
+use crate::copy::ending::{self, Debt};
 use crate::host::context::Context;
 use crate::peers::message::Message;
 use crate::peers::reports::Answer;
@@ -52,9 +52,28 @@ impl WorldCopy {
         let last =
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
-        self.finisher.has_outbox =
-            !self.fence.is_up() && self.courier.is_busy(self.delivery.progress());
-        (self.finisher).advance(&self.group, last, reach, &self.archiver, context);
+        let debt = self.debt();
+        (self.finisher).advance(&mut self.group, debt, last, reach, &self.archiver, context);
+    }
+
+    pub(super) fn debt(&self) -> Debt {
+        if self.fence.is_up() {
+            return Debt::None;
+        }
+        let Some(progress) = self.delivery.inherited(&self.group) else {
+            return Debt::Unknown;
+        };
+        let is_given_up = progress.is_paused || progress.outside.is_held;
+        if !is_given_up && !progress.outside.outbox.is_settled() {
+            Debt::Outbox
+        } else if !is_given_up && self.courier.owes_receipts() && !self.finisher.is_closing() {
+            // Once an order has come, a steady sender must not keep the world from ending.
+            Debt::Receipts
+        } else if progress.index < self.group.last_index() {
+            Debt::NoneYet
+        } else {
+            Debt::None
+        }
     }
 
     /// The last entry that any copy may have run, if the world has ended. This one may be far behind.

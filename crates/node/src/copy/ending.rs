@@ -2,16 +2,18 @@
 //!
 //! The node that is asked to delete a world may have no copy of it, and talks to its primary:
 //!
-//! 1. The primary says that it is ready once it reaches a majority and has brought the archive up to
-//!    date. So a deletion that is bound to fail changes nothing.
+//! 1. The primary says that it is ready once it reaches a majority, has nothing to deliver, and has brought the
+//!    archive up to date. So a deletion that is bound to fail changes nothing.
 //! 2. It is then ordered to log the end, which no copy runs or gets past. Once that is committed, no
-//!    voters that have missed the deletion can answer a call or a fresh query.
+//!    voters that have missed the deletion can answer a call or a fresh query. Calls may have sent messages since
+//!    the first step. So it holds new inputs back until it has run its whole log, and looks at the outbox again.
 //! 3. It archives all that came before, marks the deletion there, and says so.
 //!    If no one is listening by then, it tells the
 //!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
 //!    the directory, so in time the other voters do so too.
 //!
-//! None of this waits for an executor, which may have stopped or be stuck, unless the world is to end only if idle.
+//! A forced end waits for no executor, since that may have stopped or be stuck. Nor does that of a fenced world, whose
+//! outbox a rewind carries over.
 
 use std::collections::BTreeMap;
 
@@ -63,6 +65,35 @@ fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>
     }
 }
 
+/// What a primary knows of the things that would be lost with its world.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Debt {
+    /// It has no state that could say.
+    Unknown,
+    /// Requests await their outcomes, or outcomes their reducers.
+    Outbox,
+    /// Only other worlds have yet to be told what became of their messages.
+    Receipts,
+    /// There is nothing so far, but some entries have yet to run.
+    NoneYet,
+    /// There is nothing after the log's last entry.
+    None,
+}
+
+impl Debt {
+    fn obstacle(self) -> Option<&'static str> {
+        match self {
+            Self::Unknown => {
+                Some("its primary has not run its log, and cannot tell what it has to deliver")
+            }
+            Self::Outbox | Self::Receipts => Some(
+                "it has messages, calls or failed outcomes to deliver, unless `reprise outbox hold` gives them up",
+            ),
+            Self::NoneYet | Self::None => None,
+        }
+    }
+}
+
 /// The primary's part.
 #[derive(Default)]
 pub(crate) struct Finisher {
@@ -76,8 +107,8 @@ pub(crate) struct Finisher {
     telling_directory: Retry,
     /// When a replica stops leaving that to the primary.
     step_in_at: Option<Moment>,
-    /// Whether messages or their outcomes are still on their way.
-    pub(crate) has_outbox: bool,
+    /// Whether an order waits for the whole log to be run.
+    is_closing: bool,
 }
 
 impl Finisher {
@@ -85,7 +116,7 @@ impl Finisher {
         &mut self,
         from: NodeId,
         is_order: bool,
-        group: &mut Group,
+        group: &Group,
         context: &Context<'_>,
     ) {
         if !group.is_primary() || context.world == WorldId::DIRECTORY {
@@ -94,10 +125,27 @@ impl Finisher {
         let until = context.now() + context.tuning().input_retry * RETRIES_REMEMBERED;
         self.askers.insert(from, until);
         self.told = None;
-        let epoch = Some(group.epoch());
-        if is_order && self.proposed_in != epoch && group.propose(Check::End.into_entry()) {
-            self.proposed_in = epoch;
+        self.is_closing |= is_order;
+    }
+
+    /// Logs the end, whatever the world owes, if it has been asked for.
+    pub(crate) fn end(&mut self, group: &mut Group) {
+        if self.is_asked() && !self.has_proposed(group) && group.propose(Check::End.into_entry()) {
+            self.proposed_in = Some(group.epoch());
         }
+    }
+
+    pub(crate) fn has_proposed(&self, group: &Group) -> bool {
+        self.proposed_in == Some(group.epoch())
+    }
+
+    /// Whether new inputs must wait, so that the state comes to the end of the log.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.is_closing
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.is_asked() && self.told == Some(Ending::Ready)
     }
 
     /// The end is logged only right after the last entry that has been run, so no write can come between.
@@ -115,12 +163,10 @@ impl Finisher {
         if is_in_use && group.is_primary() {
             return tell(from, Ending::InUse(position), progress.position, context);
         }
-        self.on_asked(
-            from,
-            has_run_all && progress.position == position,
-            group,
-            context,
-        );
+        self.on_asked(from, false, group, context);
+        if has_run_all && progress.position == position {
+            self.end(group);
+        }
     }
 
     pub(crate) fn is_asked(&self) -> bool {
@@ -136,13 +182,21 @@ impl Finisher {
     /// `last` is the last entry that the archive must have, if the world has ended.
     pub(crate) fn advance(
         &mut self,
-        group: &Group,
+        group: &mut Group,
+        debt: Debt,
         last: Option<LogIndex>,
         reach: Position,
         archiver: &Archiver,
         context: &mut Context<'_>,
     ) {
         (self.askers).retain(|_, until| group.is_primary() && !context.has_come(*until));
+        if self.is_closing && (debt != Debt::NoneYet || !self.is_asked()) {
+            self.is_closing = false;
+            if debt == Debt::None {
+                self.end(group);
+            }
+            context.again();
+        }
         if !self.is_asked() {
             self.owed = None;
             let is_complete =
@@ -163,18 +217,16 @@ impl Finisher {
 
         let owed = *self.owed.get_or_insert(archiver.cleared());
         let archived = is_archived(last.unwrap_or(owed), last.is_some(), archiver, context);
-        let ending = match (last, archived) {
-            (Some(_), Ok(())) => Ending::Complete,
-            (Some(_), Err(reason)) => Ending::Unarchived(reason),
-            _ if !context.reaches_majority() || context.is_out_of_room() => {
-                Ending::Unready("too few of its voters can write".to_owned())
-            }
-            _ if self.has_outbox => Ending::Unready(
-                "it has messages or calls to deliver, unless `reprise outbox hold` gives them up"
-                    .to_owned(),
-            ),
-            (None, Ok(())) => Ending::Ready,
-            (None, Err(reason)) => Ending::Unready(reason),
+        let obstacle = match context.reaches_majority() && !context.is_out_of_room() {
+            true => debt.obstacle(),
+            false => Some("too few of its voters can write"),
+        };
+        let ending = match (last, obstacle, archived) {
+            (Some(_), _, Ok(())) => Ending::Complete,
+            (Some(_), _, Err(reason)) => Ending::Unarchived(reason),
+            (None, Some(obstacle), _) => Ending::Unready(obstacle.to_owned()),
+            (None, None, Ok(())) => Ending::Ready,
+            (None, None, Err(reason)) => Ending::Unready(reason),
         };
         if self.told.as_ref() != Some(&ending) {
             for &node in self.askers.keys() {

@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use reprise_actor::{Pending, Report, ToExecutor};
 use reprise_directory::Match;
+use reprise_limits::Retry;
 use reprise_types::input::{Action, Input};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId};
 
 use super::WorldCopy;
 use crate::commit::intake::stamp;
+use crate::copy::ending::Debt;
 use crate::host::context::Context;
 use crate::limits::MAX_TEMPLATE_LOANS;
 use crate::peers::message::Message;
@@ -31,9 +33,11 @@ pub(super) struct Matches {
     filling: (Epoch, Filling),
     /// How often it has asked for the template. Each time it asks another voter.
     attempts: u32,
-    /// Since when no client has been connected or sent anything, as far as this primary knows, and whether that
-    /// has been found to be long enough.
-    empty_since: Option<(Moment, bool)>,
+    /// Since when no copy has had a player or a request, as far as this primary knows.
+    empty_since: Option<Moment>,
+    /// Whether this copy has had a request that the primary has not been told of.
+    has_untold_request: bool,
+    telling: Retry,
     /// The matches that are waiting for this world's rows, each with its primary and when that gives up.
     loans: BTreeMap<WorldId, (NodeId, Moment, Pending<Steps>)>,
 }
@@ -55,6 +59,25 @@ impl Matches {
         self.empty_since = None;
     }
 
+    /// This copy has had a request, which may never reach the primary by itself.
+    pub(super) fn on_request(&mut self) {
+        self.on_use();
+        self.has_untold_request = true;
+    }
+
+    fn tell_of_requests(&mut self, primary: Option<NodeId>, context: &mut Context<'_>) {
+        // A new primary starts its count afresh.
+        let primary = primary.filter(|&it| it != context.config().node);
+        self.has_untold_request &= primary.is_some();
+        if let Some(primary) = primary.filter(|_| self.has_untold_request)
+            && self.telling.fire(context.tuning().input_retry, context)
+        {
+            self.has_untold_request = false;
+            let (inputs, checks) = Default::default();
+            context.send(primary, Message::Forward { inputs, checks });
+        }
+    }
+
     pub(super) fn is_match(&self) -> bool {
         self.row.is_some()
     }
@@ -74,6 +97,7 @@ impl Matches {
 
     fn ask(&mut self, template: WorldId, context: &mut Context<'_>) {
         let own = context.config().node;
+        context.host.link_to_voters(template, context.now());
         let mut voters = context.host.likely_voters(template);
         voters.retain(|&it| context.host.peers.is_up(it));
         let first = voters
@@ -81,15 +105,17 @@ impl Matches {
             .position(|&it| it == own)
             .unwrap_or(context.world.0 as usize);
         let place = (first + self.attempts as usize).checked_rem(voters.len());
-        let lender = place.map(|it| voters[it]);
+        let Some(lender) = place.map(|it| voters[it]) else {
+            // A link that comes up gives it a turn sooner.
+            context.wake_after(context.tuning().input_retry);
+            return self.filling.1 = Filling::NotBegun;
+        };
 
         // The wait grows, so that a slow link is given the time that a large template takes.
         self.attempts = self.attempts.saturating_add(1);
         let until = context.wake_after(context.tuning().input_retry * 2 * self.attempts.min(60));
-        self.filling.1 = Filling::Asked(lender.unwrap_or(own), until);
-        if let Some(lender) = lender {
-            context.send_to_world(lender, template, Message::WantTemplate(context.world));
-        }
+        self.filling.1 = Filling::Asked(lender, until);
+        context.send_to_world(lender, template, Message::WantTemplate(context.world));
     }
 }
 
@@ -100,9 +126,17 @@ impl WorldCopy {
         !std::mem::replace(&mut self.matches.is_listed, true)
     }
 
-    /// Whether the world may be a match that cannot be entered yet.
-    pub(super) fn may_be_unfilled(&self) -> bool {
-        let is_open = self.delivery.progress().is_published && self.is_serving();
+    /// Whether the world may be a match that cannot be entered: not yet, or no longer. Only its primary knows that it
+    /// has not begun to end, and by being asked has started its count again.
+    pub(super) fn may_be_shut_match(&self) -> bool {
+        let stays = self
+            .matches
+            .row
+            .as_ref()
+            .is_some_and(|it| it.expire_after_s == 0)
+            || self.group.is_primary() && !self.finisher.has_proposed(&self.group);
+        let progress = self.delivery.inherited(&self.group);
+        let is_open = stays && progress.is_some_and(|it| it.is_published) && self.is_serving();
         !is_open && (self.matches.is_match() || !self.matches.is_listed)
     }
 
@@ -138,6 +172,8 @@ impl WorldCopy {
                 }
                 None => !context.has_come(*until),
             });
+
+        self.matches.tell_of_requests(self.group.primary(), context);
 
         let Some(Match {
             template,
@@ -210,46 +246,48 @@ impl WorldCopy {
                 std::mem::take(&mut self.matches.filling.1),
                 Filling::NotBegun
             );
-        if after.is_zero() || has_just_opened || !progress.processes.is_empty() {
+        let has_players = !progress.processes.is_empty() || progress.has_departures;
+        if after.is_zero() || has_just_opened || has_players {
             self.matches.empty_since = None;
         }
-        if after.is_zero() || !progress.processes.is_empty() {
+        if after.is_zero() || has_players {
             return;
         }
         // One that cannot be filled goes too, once no request can still be waiting for it.
         let is_unfilled = self.is_serving() && !progress.is_published;
         let grace = context.tuning().request_timeout * u32::from(is_unfilled);
-        let (since, is_due) = self
-            .matches
-            .empty_since
-            .get_or_insert((context.now(), false));
-        // An alarm that rings this late shows that the machine was frozen, and then no player could have come.
-        if !*is_due && context.now() > *since + after + grace + context.tuning().node_lost {
-            *since = context.now();
-        }
-        *is_due = context.has_come(*since + after + grace);
-        if !*is_due {
+        let since = *self.matches.empty_since.get_or_insert(context.now());
+        // No player could come during a freeze, and a copy that has gone may have had no time to tell of a request.
+        let (peers, thawed_at) = (&context.host.peers, context.host.freezes.thawed_at());
+        let losses = self.group.copies().filter_map(|it| peers.down_since(it));
+        let since = losses.fold(since.max(thawed_at), Moment::max);
+        self.matches.empty_since = Some(since);
+        if !context.has_come(since + after + grace) {
             return;
         }
-        // Only a state that has run the whole log can tell that there is no player and nothing to deliver.
-        let has_run_all = progress.index == self.group.last_index() && !self.intake.has_inputs();
         self.wake(context);
-        if has_run_all && self.is_serving() && !self.has_work_pending() && !self.finisher.is_asked()
+        if !self.is_serving() || self.has_work_pending() {
+            return;
+        }
+        // Like any world, it ends only once it is ready. Until then it can be entered again.
+        if !self.finisher.is_asked() {
+            (self.finisher).on_asked(context.config().node, false, &self.group, context);
+            context.again();
+        } else if self.finisher.is_ready() && self.debt() == Debt::None && !self.intake.has_inputs()
         {
             reached("node: an empty match expires");
-            self.finisher
-                .on_asked(context.config().node, true, &mut self.group, context);
-            context.again();
+            self.finisher.end(&mut self.group);
+            context.wake_after(context.tuning().entry_gap);
         }
     }
 
     /// Whether the world has begun something that it must finish before it sleeps or expires.
     pub(super) fn has_work_pending(&self) -> bool {
         let progress = self.delivery.progress();
-        // A held outbox can wait on disk, but would be lost with its match.
+        // A held outbox and failed outcomes can wait on disk, but would be lost with a match.
         let has_outbox = progress.has_outbox()
-            || self.matches.is_match() && progress.outside.outbox.waiting() > 0;
-        progress.upgrade.is_some() || has_outbox || self.courier.is_busy(progress)
+            || self.matches.is_match() && !progress.outside.outbox.is_settled();
+        progress.upgrade.is_some() || has_outbox || self.courier.owes_receipts()
     }
 }
 

@@ -21,6 +21,7 @@ fn needs_state(message: &Message) -> bool {
         message,
         Message::Forward { .. }
             | Message::End { .. }
+            | Message::ForceEnd
             | Message::EndIfIdle(_)
             | Message::Abandon { .. }
             | Message::Snapshot(SnapshotMessage::Want { .. })
@@ -47,7 +48,7 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut | Message::Relayed { .. } => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
-                self.note_forwarded(!inputs.is_empty(), context);
+                self.note_forwarded(!inputs.is_empty() || checks.is_empty(), context);
                 self.courier.on_checks(&checks);
                 self.intake.add(inputs, checks);
             }
@@ -60,7 +61,11 @@ impl WorldCopy {
                 self.moves.on_offer(from, order, serves, context)
             }
             Message::End { is_order } => {
-                (self.finisher).on_asked(from, is_order, &mut self.group, context)
+                (self.finisher).on_asked(from, is_order, &self.group, context)
+            }
+            Message::ForceEnd => {
+                self.finisher.on_asked(from, false, &self.group, context);
+                self.finisher.end(&mut self.group);
             }
             Message::EndIfIdle(position) => {
                 let progress = self.delivery.progress();
@@ -100,10 +105,10 @@ impl WorldCopy {
     }
 
     /// Hash checks alone show no client at the replica that has forwarded them.
-    fn note_forwarded(&mut self, has_inputs: bool, context: &mut Context<'_>) {
+    fn note_forwarded(&mut self, has_client: bool, context: &mut Context<'_>) {
         let now = context.now();
         self.turns.want_inputs_moved(now);
-        if has_inputs {
+        if has_client {
             self.standby.on_use(now);
             self.on_use(context);
         }
@@ -114,13 +119,16 @@ impl WorldCopy {
             return self.wake_for_mail(from, mail, context);
         }
         self.turns.want_inputs_moved(context.now());
-        self.courier.on_mail(
+        let is_use = self.courier.on_mail(
             from,
             mail,
             (&self.group, &self.delivery),
             &mut self.intake,
             context,
         );
+        if is_use {
+            self.matches.on_use();
+        }
     }
 
     fn on_fetched(
@@ -210,6 +218,10 @@ impl WorldCopy {
 
     /// Returns whether the copy needs a turn.
     pub(crate) fn on_messages_lost(&mut self, peer: NodeId, now: Moment) -> bool {
+        // They may have told of a request.
+        if self.group.copies().any(|it| it == peer) {
+            self.matches.on_use();
+        }
         self.group.on_messages_lost(peer, now)
     }
 }

@@ -169,6 +169,7 @@ impl WorldCopy {
             ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
+            ToReplicator::Use => self.matches.on_request(),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::StandingWait(wait) => self.system_inputs.on_standing_wait(
                 wait,
@@ -199,6 +200,7 @@ impl WorldCopy {
             | ToReplicator::Loss(..)
             | ToReplicator::AwaitStart(_)
             | ToReplicator::End { .. }
+            | ToReplicator::ForceEnd(_)
             | ToReplicator::EndIfIdle(..)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
@@ -404,6 +406,11 @@ impl WorldCopy {
         }
     }
 
+    /// For the copy of the directory.
+    pub(crate) fn read_for_node(&mut self, context: &mut Context<'_>) {
+        self.reads.add_for_node(context.now());
+    }
+
     pub(crate) fn save_commit(&mut self, context: &mut Context<'_>) {
         self.group.save_commit(context);
     }
@@ -483,7 +490,10 @@ impl WorldCopy {
         (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);
         if self.fence.has_ended() {
             self.intake.clear();
-        } else if !is_stateless && self.beginner.advance(group, &self.delivery, context) {
+        } else if !is_stateless
+            && !self.finisher.is_closing()
+            && self.beginner.advance(group, &self.delivery, context)
+        {
             self.courier.advance(
                 (group, &self.delivery),
                 is_behind,

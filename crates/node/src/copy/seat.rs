@@ -113,7 +113,7 @@ impl WorldCopy {
         let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
-        !self.may_be_unfilled()
+        !self.may_be_shut_match()
             && self.group.commit() > LogIndex(0)
             && !(is_founding && configuration.lives().any(is_stale))
     }

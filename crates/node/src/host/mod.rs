@@ -6,6 +6,8 @@ pub(crate) mod backlog;
 pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
+pub(crate) mod directory_reads;
+pub(crate) mod freezes;
 pub(crate) mod lost;
 pub(crate) mod stutter;
 pub(crate) mod writes;
@@ -73,8 +75,10 @@ pub(crate) struct Host {
     pub borrowed: Backlog,
     pub deletions: Deletions,
     pub abandonments: Abandonments,
-    /// The worlds that this node's primaries send messages to, and until when it keeps links to their voters.
+    /// The worlds that this node's primaries send to, and until when it keeps links to their voters.
     pub receivers: BTreeMap<WorldId, Moment>,
+    pub directory_reads: directory_reads::DirectoryReads,
+    pub freezes: freezes::Freezes,
 }
 
 /// How much memory the node has left, and when to measure that again.
@@ -103,6 +107,12 @@ impl Host {
             true => self.writes.is_full(),
             false => self.peers.is_disk_full(node),
         }
+    }
+
+    /// In a large fleet, two nodes have no link unless one of them asks for it.
+    pub(crate) fn link_to_voters(&mut self, world: WorldId, now: Moment) {
+        let until = now + crate::limits::CHANNEL_LINGER;
+        self.are_links_stale |= self.receivers.insert(world, until).is_none();
     }
 
     /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.

@@ -82,7 +82,11 @@ impl HostCalls {
         if let Some(first) = outbox.unbound(destination, u64::MAX).next()
             && self.binding.is_due(first.number, pass.context)
         {
-            pass.bind(first, is_named.map(|_| Address::default()));
+            pass.bind(
+                first,
+                outbox.last_number(),
+                is_named.map(|_| Address::default()),
+            );
         }
 
         self.calls

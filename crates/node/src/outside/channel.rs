@@ -2,6 +2,7 @@
 //! repeating them until their receipt has been logged.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use reprise_actor::Proposal;
 use reprise_directory as directory;
@@ -46,6 +47,8 @@ pub(super) struct Channel {
     /// Since when the directory has lacked the name, and the history that the first message is bound to.
     nameless_since: Option<Moment>,
     unlisted_since: Option<Moment>,
+    /// A moment at which the messages up to this number had been made, and their receiver was not known here.
+    unfound: Option<(Moment, u64)>,
     empty_since: Option<Moment>,
 }
 
@@ -106,18 +109,41 @@ impl Channel {
         let Some(first) = pass.latest.outbox.unbound(name, u64::MAX).next() else {
             return;
         };
-        let context = &mut *pass.context;
+        let (context, last) = (&mut *pass.context, pass.latest.outbox.last_number());
         let to = directory::find(context.host.agreed_directory.tables(), name).map(address_of);
-        // This node may be a moment late in hearing of a new world.
-        self.nameless_since = to
-            .is_none()
-            .then(|| self.nameless_since.unwrap_or(context.now()));
-        let is_sure = self
-            .nameless_since
-            .is_none_or(|it| context.has_come(it + context.tuning().node_lost));
-        if is_sure && self.binding.is_due(first.number, context) {
-            pass.bind(first, to);
+        let through = match to {
+            Some(_) => {
+                (self.nameless_since, self.unfound) = (None, None);
+                Some(last)
+            }
+            None => self.refusable(first.number..=last, context),
+        };
+        if let Some(through) = through
+            && self.binding.is_due(first.number, context)
+        {
+            pass.bind(first, through, to);
         }
+    }
+
+    /// The last of the unbound messages whose receiver is known not to have existed when they were made.
+    fn refusable(
+        &mut self,
+        unbound: RangeInclusive<u64>,
+        context: &mut Context<'_>,
+    ) -> Option<u64> {
+        let now = context.now();
+        self.unfound.take_if(|it| it.1 < *unbound.start());
+        let (made_by, through) = *self.unfound.get_or_insert((now, *unbound.end()));
+        // A game may send to a match that it has only just asked for.
+        let grace = *self.nameless_since.get_or_insert(now) + context.tuning().node_lost;
+        if !context.has_come(grace) {
+            return None;
+        }
+        if !context.knows_directory_at(made_by.max(grace)) {
+            reached("node: a message waits for the directory");
+            return None;
+        }
+        Some(through)
     }
 
     /// This input goes ahead of the calls that wait. What they send is then refused, or goes to the name's next world.
@@ -219,8 +245,8 @@ impl Channel {
             to.id <= directory::newest_world(tables),
             directory::world(tables, context.world).is_some(),
         );
-        let since = *self.unlisted_since.get_or_insert(context.now());
-        is_passed || is_known && context.has_come(since + UNLISTED_RECEIVER_TIMEOUT)
+        let due = *self.unlisted_since.get_or_insert(context.now()) + UNLISTED_RECEIVER_TIMEOUT;
+        is_passed || is_known && context.has_come(due) && context.knows_directory_at(due)
     }
 
     /// Gives up on what is in flight if its node is down or silent, and turns to the next voter.
@@ -239,7 +265,7 @@ impl Channel {
         context.wake_after(tuning.peer_retry);
 
         let host = &mut *context.host;
-        host.are_links_stale |= host.receivers.insert(world, now + CHANNEL_LINGER).is_none();
+        host.link_to_voters(world, now);
         let is_reachable = self
             .node
             .is_some_and(|it| self.is_relayed || host.peers.is_up(it));

@@ -100,10 +100,10 @@ impl Pass<'_, '_> {
         self.intake.add(vec![proposal], Vec::new());
     }
 
-    /// Binds the unbound requests for one destination, of which this is the `first`. With `None`, they are refused.
-    fn bind(&mut self, first: &Outgoing, to: Option<Address>) {
+    /// Binds the unbound requests for one destination, from the `first` up to a number. With `None`, they are refused.
+    fn bind(&mut self, first: &Outgoing, through: u64, to: Option<Address>) {
         let name = first.request.target.destination().to_owned();
-        let (through, is_refusal) = (self.latest.outbox.last_number(), to.is_none());
+        let is_refusal = to.is_none();
         let input = OutsideInput::Bind { name, through, to };
         match is_refusal {
             true => self.settle(Input::from(input).into(), first),
@@ -180,6 +180,7 @@ fn mail_of(input: OutsideInput) -> Mail {
 }
 
 impl Courier {
+    /// Returns whether it has brought messages from another world that this one accepts.
     pub(crate) fn on_mail(
         &mut self,
         from: NodeId,
@@ -187,7 +188,7 @@ impl Courier {
         (group, delivery): (&Group, &Delivery),
         intake: &mut Intake,
         context: &mut Context<'_>,
-    ) {
+    ) -> bool {
         let proposal = match mail {
             Mail::Input(proposal) => *proposal,
             Mail::Redirect(world, primary) => {
@@ -196,11 +197,11 @@ impl Courier {
                         .for_each(|it| it.on_redirect((from, world), primary));
                     traffic.seen = None;
                 }
-                return;
+                return false;
             }
         };
         let (Some(Input::Outside(input)), true) = (proposal.decoded(), proposal.is_intact()) else {
-            return;
+            return false;
         };
         match &**input {
             OutsideInput::Parcel(parcel) if !group.is_primary() => {
@@ -211,22 +212,28 @@ impl Courier {
                     context,
                 );
             }
+            // Its sender repeats it.
+            OutsideInput::Parcel(_) if delivery.inherited(group).is_none() => {}
             OutsideInput::Parcel(parcel) => {
                 let (progress, now) = (delivery.progress(), context.now());
                 let is_stranger = !progress.outside.accepts(&parcel.from);
                 // Any tenant may send to any world, so refusing must take little of its time or its log.
                 if is_stranger && !self.strangers.fire(STRANGER_INTERVAL, context) {
-                    return;
+                    return false;
                 }
                 let traffic = self.traffic.get_or_insert_default();
                 let Some(taken) = traffic.on_parcel(from, parcel, progress, now) else {
-                    return;
+                    return false;
                 };
                 let inputs = match progress.schema.as_ref().filter(|_| !is_stranger) {
                     Some(schema) => shares::singly(parcel, taken, schema),
+                    None if Features::at(progress.revision).world_judges_strangers => {
+                        vec![Input::from(OutsideInput::Unaccepted(parcel.emptied())).into()]
+                    }
                     None => vec![Input::from(OutsideInput::Parcel(parcel.emptied())).into()],
                 };
                 intake.add(inputs, Vec::new());
+                return !is_stranger && parcel.from.id != context.world;
             }
             OutsideInput::Receipt(receipt) => {
                 if let Some(traffic) = &mut self.traffic
@@ -238,6 +245,7 @@ impl Courier {
             }
             _ => {}
         }
+        false
     }
 
     /// A replica has forwarded these for the log.
@@ -254,11 +262,9 @@ impl Courier {
         self.traffic.iter_mut().for_each(|it| it.seen = None);
     }
 
-    /// Whether the world has something to deliver, or a sender has yet to be told of its messages.
-    pub(crate) fn is_busy(&self, progress: &Progress) -> bool {
-        let is_at_work = |it: &Traffic| progress.has_outbox() || !it.owed.is_empty();
-        let may_send = !progress.is_paused && !progress.outside.is_held;
-        may_send && self.traffic.as_deref().is_some_and(is_at_work)
+    /// Whether a sender has yet to be told of its messages.
+    pub(crate) fn owes_receipts(&self) -> bool {
+        self.traffic.as_ref().is_some_and(|it| !it.owed.is_empty())
     }
 
     /// Whether this copy leads, and has yet to see that the world's secrets are well sealed.

@@ -157,7 +157,7 @@ pub(crate) enum Message {
         /// It knows that it is meant to have none. A wiped voter has only not made its copy yet.
         has_left: bool,
     },
-    /// Inputs for the primary to log.
+    /// Inputs for the primary to log. With nothing in it, it says that a client has used the sender's copy of a match.
     Forward {
         inputs: Vec<reprise_actor::Proposal>,
         checks: Vec<Check>,
@@ -227,6 +227,8 @@ pub(crate) enum Message {
         to: NodeId,
         input: Box<reprise_actor::Proposal>,
     },
+    /// An order to end, which gives up whatever the world has yet to deliver. From revision 7.
+    ForceEnd,
 }
 
 impl Message {

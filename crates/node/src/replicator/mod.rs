@@ -36,7 +36,7 @@ use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 use crate::peers::calendar::VettedCalendar;
 pub use crate::peers::message::leadership_claimed;
-use crate::peers::message::{FleetRevision, Health};
+use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
 use crate::replicator::fleet::controller::FleetController;
@@ -132,6 +132,7 @@ impl Actor for Replicator {
         if self.notes.has_ended() {
             return;
         }
+        self.host.freezes.on_poll(now.steady);
         self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
@@ -198,6 +199,8 @@ impl Actor for Replicator {
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
         self.review_retirement(effects);
+        let deadline = self.deadline();
+        self.host.freezes.expect_poll(deadline, now.steady);
     }
 
     fn deadline(&self) -> Option<Moment> {
@@ -271,6 +274,8 @@ impl Replicator {
                 deletions: Deletions::default(),
                 abandonments: Abandonments::default(),
                 receivers: BTreeMap::new(),
+                directory_reads: Default::default(),
+                freezes: Default::default(),
             },
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
@@ -311,10 +316,18 @@ impl Replicator {
                 self.await_start(world, ticket, now, effects);
             }
             ToReplicator::End { ticket, is_order } => {
-                self.ask_for_end((world, ticket), is_order, None, now, effects);
+                self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
+            }
+            ToReplicator::ForceEnd(ticket) => {
+                self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
             }
             ToReplicator::EndIfIdle(ticket, position) => {
-                self.ask_for_end((world, ticket), true, Some(position), now, effects);
+                self.ask_for_end(
+                    (world, ticket),
+                    || Message::EndIfIdle(position),
+                    now,
+                    effects,
+                );
             }
             ToReplicator::Abandon {
                 ticket,

@@ -87,6 +87,9 @@ impl Replicator {
                     copy.on_local(calls, context)
                 });
             }
+            if std::mem::take(&mut self.host.directory_reads.is_wanted) {
+                self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::read_for_node);
+            }
             while let Some((world, message)) = self.host.local_messages.pop() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }

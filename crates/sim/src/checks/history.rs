@@ -306,8 +306,12 @@ impl History {
         let (mut output, revision) = (Output::default(), self.revision());
         let next = Position(self.position().0 + 1);
         output.transcript = self.sequel.is_some().then(Vec::new);
+        let received = self.replay.outside().totals.received;
         let applied = self.replay.apply(batch, &mut output);
         applied.map_err(|fault| NoBreakdown.broken(format!("a replay failed: {fault}")))?;
+        if self.replay.outside().totals.received > received {
+            super::parcels::check_arrival(&batch.inputs[0], &self.replay)?;
+        }
         (self.sent).note_input(LogIndex(self.entries.len() as u64 + 1), &self.replay);
         self.has_been_capped |= matches!(batch.inputs[0], Input::Cap(Some(_)));
         self.note_refusal_of_restore(&batch.inputs[0], &output);

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use reprise_types::outside::{Message, Parcel, StreamId, Target};
+use reprise_types::input::Input;
+use reprise_types::outside::{Message, OutsideInput, Parcel, StreamId, Target};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, NodeId, Position};
 use reprise_world::World;
@@ -57,6 +58,21 @@ impl SentMessages {
         let through = self.right_through.entry(node).or_default();
         *through = position.max(*through);
     }
+}
+
+/// A world has taken messages from this input. Only those of a sender that it does not accept may have come empty.
+pub(super) fn check_arrival(input: &Input, receiver: &World) -> Checked {
+    if let Input::Outside(input) = input
+        && let OutsideInput::Parcel(parcel) = &**input
+    {
+        let name = &parcel.from.name;
+        require!(
+            Messages,
+            *parcel != parcel.emptied() || !receiver.outside().accepts(&parcel.from),
+            "a message of {name}, which is accepted, is refused as a stranger's"
+        );
+    }
+    Ok(())
 }
 
 impl Checker {

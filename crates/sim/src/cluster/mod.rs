@@ -248,6 +248,15 @@ impl Simulation {
         self.agenda.now() + Duration::from_micros(self.dice.within(1..=longest))
     }
 
+    /// Lets every actor that has been made to hang go on with its mail.
+    pub(crate) fn release_hung_actors(&mut self) {
+        for node in self.settings.node_ids() {
+            for address in std::mem::take(&mut self.machine(node).hung) {
+                self.wake(node, address);
+            }
+        }
+    }
+
     fn wake(&mut self, node: NodeId, address: Address) {
         if self.machine(node).hung.contains(&address) {
             return;

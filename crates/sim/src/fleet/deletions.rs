@@ -92,6 +92,23 @@ impl Simulation {
         left.is_some() && directory::last_position(self.directory(), BARE_NAME).is_some()
     }
 
+    /// A world ends with nothing to deliver, unless an operator has given that up.
+    fn check_ending(&self, world: WorldId) -> Checked {
+        let state = self.checker.history(world)?.world();
+        let (outside, outbox) = (state.outside(), &state.outside().outbox);
+        let is_given_up = outside.is_held
+            || state.is_paused()
+            || self.fleet.deletions.was_forced(world)
+            || self.checker.ledger.is_forfeit(world);
+        let owed = outbox.waiting() + outbox.failed_count();
+        require!(
+            Promise::Messages,
+            is_given_up || owed == 0,
+            "world {world} ends with {owed} requests in its outbox"
+        );
+        Ok(())
+    }
+
     /// Only a world that was meant is deleted. Unless that was forced, it has ended first.
     pub(crate) fn review_deletions(&self) -> Checked {
         let deletions = &self.fleet.deletions;
@@ -111,6 +128,7 @@ impl Simulation {
                 deletions.has_ended(world) || deletions.was_forced(world),
                 "the name of world {world} is free before it has ended"
             );
+            self.check_ending(world)?;
         }
         Ok(())
     }

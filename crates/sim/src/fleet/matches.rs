@@ -20,6 +20,8 @@ pub(crate) struct Matches {
     stages: BTreeMap<WorldId, (Moment, Stage)>,
     /// The matches that had been empty for long enough when they logged their end.
     pub(super) expired: BTreeSet<WorldId>,
+    /// When each match was last announced.
+    pub(crate) announced: BTreeMap<WorldId, Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,8 +39,9 @@ impl Simulation {
             return Ok(());
         }
         let (now, state) = (self.now(), self.checker.history(world)?.world());
-        let is_in_use =
-            state.attached_processes().next().is_some() || state.outside().outbox.waiting() > 0;
+        let is_in_use = state.attached_processes().next().is_some()
+            || state.has_departures()
+            || state.outside().outbox.waiting() > 0;
         let stage = match (is_in_use, state.is_published()) {
             (true, _) => Stage::InUse,
             (false, true) => Stage::Empty,
@@ -69,7 +72,7 @@ impl Simulation {
     }
 
     /// Only a match is announced with its URLs.
-    pub(super) fn check_announcement(&self, answer: &serde_json::Value) -> Checked {
+    pub(super) fn check_announcement(&mut self, answer: &serde_json::Value) -> Checked {
         let name = answer["name"]
             .as_str()
             .filter(|_| answer["urls"].is_array());
@@ -82,6 +85,8 @@ impl Simulation {
             self.checker.history(row.id)?.is_open() || self.checker.ledger.is_forfeit(row.id),
             "a match is announced before it has been filled: {answer}"
         );
+        let now = self.now();
+        self.fleet.matches.announced.insert(row.id, now);
         Ok(())
     }
 

@@ -24,7 +24,7 @@ pub(crate) struct Fleet {
     /// The machines that are gone for good, with their disks.
     pub(crate) lost: BTreeSet<NodeId>,
     pub(crate) deletions: deletions::Deletions,
-    matches: matches::Matches,
+    pub(crate) matches: matches::Matches,
 }
 
 impl Simulation {

@@ -231,7 +231,7 @@ impl Simulation {
     }
 
     /// Only a creation is answered with one world and its voters, and no template's terms.
-    pub(crate) fn order_answered(&self, answer: &serde_json::Value) -> Checked {
+    pub(crate) fn order_answered(&mut self, answer: &serde_json::Value) -> Checked {
         let created = answer["id"]
             .as_u64()
             .filter(|_| answer["voters"].is_array() && answer["template"].is_null());

@@ -54,6 +54,9 @@ pub enum OutsideInput {
     Route(Address),
     /// Ends that early, since the history has been deleted. What is already bound may still have a receipt to come.
     CloseRoute(Address),
+    /// An [emptied](Parcel::emptied) parcel. Its messages are refused, unless their sender has been accepted by now.
+    /// Then nothing happens, and the sender repeats them. From revision 7.
+    Unaccepted(Parcel),
 }
 
 impl From<OutsideInput> for crate::input::Input {

@@ -131,7 +131,12 @@ impl Game {
                     out,
                 )?;
             }
-            OutsideInput::Parcel(parcel) => self.take_parcel(parcel, clock, out)?,
+            OutsideInput::Unaccepted(parcel) if self.outside.accepts(&parcel.from) => {
+                reached("world: a stranger has been accepted meanwhile");
+            }
+            OutsideInput::Parcel(parcel) | OutsideInput::Unaccepted(parcel) => {
+                self.take_parcel(parcel, clock, out)?
+            }
             OutsideInput::Receipt(Receipt {
                 from,
                 position,

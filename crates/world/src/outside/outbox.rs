@@ -107,6 +107,11 @@ impl Outbox {
         self.entries.len()
     }
 
+    /// Whether nothing would be lost with it: no request awaits its outcome, and no outcome its reducer.
+    pub fn is_settled(&self) -> bool {
+        self.waiting() + self.failed_count() == 0
+    }
+
     /// What it all weighs.
     pub fn bytes(&self) -> u64 {
         self.bytes

@@ -1,7 +1,7 @@
 //! Asking a world's primary for [its end](crate::copy::ending), on behalf of a gateway that is deleting it.
 
 use reprise_actor::{Effect, Now, Ticket};
-use reprise_types::{Position, WorldId};
+use reprise_types::WorldId;
 
 use crate::copy::ending::RETRIES_REMEMBERED;
 use crate::peers::message::{Body, Message};
@@ -12,8 +12,7 @@ impl Replicator {
     pub(crate) fn ask_for_end(
         &mut self,
         (world, ticket): (WorldId, Ticket),
-        is_order: bool,
-        idle_at: Option<Position>,
+        message: impl Fn() -> Message,
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
@@ -23,7 +22,7 @@ impl Replicator {
         let is_new = (self.host.deletions.0.insert((world, ticket), until)).is_none();
         self.host.are_links_stale |= is_new;
         for voter in self.host.likely_voters(world) {
-            let message = idle_at.map_or(Message::End { is_order }, Message::EndIfIdle);
+            let message = message();
             match voter == own {
                 true => self.deliver(own, world, message, now, effects),
                 false => (self.host.peers).send(voter, Body::World(world, message), effects),

@@ -1,5 +1,7 @@
 //! Scenarios in which a match is made from a game that is being played.
 
+use std::time::Duration;
+
 use reprise_directory::{self as directory, Template};
 use reprise_node::FleetRequest;
 use reprise_types::{Position, WorldId};
@@ -9,6 +11,9 @@ use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Address, Ending};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
+
+/// How long these matches may be empty.
+pub(super) const EXPIRY: Duration = Duration::from_secs(2);
 
 impl Simulation {
     /// The seed decides whether the primary has asked for the template by then, or logged some of it, or all.
@@ -36,9 +41,7 @@ impl Simulation {
             states.any(|it| Some(it.state) == state),
             "the match has rows that {name} has not had since position {seen}"
         );
-        self.until("the match to expire", |it| {
-            directory::is_deleted(it.directory(), world)
-        })?;
+        self.until_expired(world)?;
         self.finish()
     }
 
@@ -84,10 +87,40 @@ impl Simulation {
         self.finish()
     }
 
+    /// The directory, the template and the match each have three nodes of their own, so the last two have no link.
+    pub(super) fn match_is_far_from_its_template(&mut self) -> Checked {
+        self.gather()?;
+        let game = self.play()?;
+        let world = self.open_a_match(game)?;
+        let voters = [WorldId::DIRECTORY, game, world].map(|it| self.voters(it));
+        require!(
+            Promise::Progress,
+            std::collections::BTreeSet::from_iter(voters.concat()).len() == 9,
+            "the scenario's worlds share a node: {voters:?}"
+        );
+        self.until_expired(world)?;
+        self.finish()
+    }
+
+    pub(super) fn open_a_match(&mut self, template: WorldId) -> Checked<WorldId> {
+        let name = self.checker.history(template)?.name.clone();
+        let world = self.begin_a_match(template, &name)?;
+        self.until("the match to open", |it| {
+            it.checker.history(world).is_ok_and(|it| it.is_open())
+        })?;
+        Ok(world)
+    }
+
+    pub(super) fn until_expired(&mut self, world: WorldId) -> Checked {
+        self.until("the match to expire", |it| {
+            directory::is_deleted(it.directory(), world)
+        })
+    }
+
     fn begin_a_match(&mut self, game: WorldId, name: &str) -> Checked<WorldId> {
         let terms = Template {
             max_matches: 1,
-            expire_after_s: 2,
+            expire_after_s: EXPIRY.as_secs() as u32,
             ..Template::default()
         };
         let is_template = |it: &Self| directory::template(it.directory(), game).is_some();

@@ -77,7 +77,6 @@ impl Simulation {
         }
         self.until_trade_is_quiet()?;
 
-        (self.caravans.iter_mut()).for_each(|it| it.has_lost_one = true);
         for turn in 0.. {
             require!(Promise::Upkeep, turn < 30_000, "the world is not deleted");
             let primary = self.leading_voter(sender);
@@ -142,7 +141,7 @@ impl Simulation {
         self.finish()
     }
 
-    fn until_trade_is_quiet(&mut self) -> Checked {
+    pub(super) fn until_trade_is_quiet(&mut self) -> Checked {
         self.until("trade to be quiet", |it| {
             !(NAMES.iter().filter_map(|name| it.caravan(name))).any(|it| is_busy(it.1))
         })
@@ -162,7 +161,7 @@ impl Simulation {
         self.finish()
     }
 
-    fn open_trade(&mut self) -> Checked<[WorldId; 3]> {
+    pub(super) fn open_trade(&mut self) -> Checked<[WorldId; 3]> {
         self.gather()?;
         self.play()?;
         let calm = std::mem::replace(&mut self.storm.ends, NEVER);
