@@ -33,7 +33,7 @@ fn a_rewind_refuses_another_clusters_folder() {
     let refusal = output(rewind.arg(folder.path())).unwrap_err();
 
     assert_says(refusal, "another world of that name");
-    poisoning.stage.order("world delete poisoned --yes");
+    poisoning.stage.order("world delete poisoned --yes --force");
 }
 
 #[test]
