@@ -84,8 +84,7 @@ pub fn unsent_pool(memory_bytes: u64) -> PoolLimits {
 
 /// How much of the directory each node audits at each change of it.
 pub(crate) const DIRECTORY_AUDIT_BYTES: usize = 128 << 10;
-/// The most that the rows and indexes of a template may come to. It crosses to each match in one message.
-pub const MAX_TEMPLATE_BYTES: u64 = 16 << 20;
+pub use reprise_directory::MAX_TEMPLATE_BYTES;
 
 #[cfg(test)]
 mod tests {

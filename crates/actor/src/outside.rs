@@ -38,6 +38,8 @@ impl std::fmt::Debug for OutsideRequest {
 
 /// One attempt at an HTTP call.
 pub struct Fetch {
+    /// Whose it is.
+    pub world: reprise_types::WorldId,
     /// As the reducer made it.
     pub request: HttpRequest,
     /// The values of its secrets, in order.

@@ -91,6 +91,8 @@ pub enum Ending {
     Complete,
     /// It was to end only if idle at this position, and is not. All of a node's deletions of the world hear it.
     InUse(Position),
+    /// As `Complete`, with its final receipts for the directory. From revision 7.
+    CompleteWith(reprise_types::Bytes),
 }
 
 /// Why a copy that knows of its world's end turns clients away.

@@ -184,6 +184,12 @@ impl Progress {
         self.outside.outbox.waiting() > 0 && !self.outside.is_held
     }
 
+    /// Whether a majority has borne out what became of every message that the world has taken.
+    pub fn are_inboxes_agreed(&self) -> bool {
+        let agreed = self.checks.agreed_outside.as_ref();
+        self.outside.totals.received == agreed.map_or(0, |it| it.totals.received)
+    }
+
     /// Whether a message, a call or a receipt waits for a majority to attest the world's hashes.
     pub fn awaits_agreement(&self) -> bool {
         self.outside.news()

@@ -73,10 +73,10 @@ impl Api<'_> {
         {
             return self.call_again(from, pending);
         }
-        if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&pending.kind, answer)
+        if let (RequestKind::Publish(_), Answer::Ran(outcome)) = (&pending.kind, answer)
             && from != WorldId::DIRECTORY
         {
-            let stepped = self.follow_publish(from, outcome.position, publication.until);
+            let stepped = self.follow_publish(from, outcome.position, ticket, &mut pending);
             return self.act_on(ticket, pending, stepped);
         }
         if let (RequestKind::Call { .. }, Requester::Http(id, ..)) =

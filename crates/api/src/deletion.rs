@@ -3,10 +3,10 @@
 //! forced, the end need not be archived, and if there is none the copies are asked to abandon the world.
 
 use reprise_actor::{Ending, Ticket, ToReplicator};
-use reprise_directory::{self as directory, calls};
+use reprise_directory as directory;
 use reprise_types::input::Action;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Error, ErrorCode, Features, Position, Type, WorldId};
+use reprise_types::{Bytes, Error, ErrorCode, Features, Position, Type, WorldId};
 use serde_json::json;
 
 use crate::Api;
@@ -27,6 +27,8 @@ pub(crate) struct Deletion {
     abandoning: Option<Ending>,
     /// How far the world may have come.
     reach: Position,
+    /// What it had taken of its senders' messages, if its primary could tell.
+    receipts: Option<Bytes>,
 }
 
 impl Api<'_> {
@@ -70,7 +72,11 @@ impl Api<'_> {
         let seen = self.host.known_route(world).map(|it| it.position());
         let reach = deletion.reach.max(seen.unwrap_or_default());
         if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
-            let delete = Action::Invoke(calls::delete_world(world, reach));
+            let delete = Action::Invoke(directory::delete_world_with(
+                world,
+                reach,
+                deletion.receipts.as_deref(),
+            ));
             return self.propose(WorldId::DIRECTORY, ticket, pending, delete, Type::UNIT);
         }
         // The directory has as long again to answer.
@@ -116,6 +122,13 @@ impl Api<'_> {
         reach: Position,
     ) {
         if let Wait::Ending(deletion) = &mut pending.wait {
+            let ending = match ending {
+                Ending::CompleteWith(receipts) => {
+                    deletion.receipts = Some(receipts);
+                    Ending::Complete
+                }
+                ending => ending,
+            };
             let is_complete = ending == Ending::Complete;
             (deletion.heard, deletion.reach) = (Some(ending), deletion.reach.max(reach));
             if is_complete || deletion.is_ready() && !deletion.is_ordered {

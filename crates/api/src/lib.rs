@@ -129,6 +129,8 @@ struct PendingRequest {
     offered: Option<Arc<Bytes>>,
     /// The key of an attempt that was packed for another module. The next has the same.
     earlier_key: Option<u128>,
+    /// The hash of its publish, once the world has taken that.
+    taken_publish: Option<u128>,
     /// What it has read for it, which stops if the request ends first.
     awaited: Awaited,
     /// What it holds for its plan, types or packed rows, if that is much.
@@ -292,6 +294,7 @@ impl Api<'_> {
             digest: OnceCell::new(),
             offered: None,
             earlier_key: None,
+            taken_publish: None,
             awaited: Awaited::new(&self.process.unsent, principal),
             input_memory: Cell::default(),
             memory: Cell::default(),

@@ -117,6 +117,16 @@ impl Api<'_> {
         if let Restoration::Outside(_) = step {
             self.check_reaches_outside(world)?;
         }
+        // Some copy could not read the step, and the world opens without it.
+        if matches!(step, Restoration::Accounts(_))
+            && !self.features_of(world).sessions_keep_accounts
+            && !reprise_types::Features::at(self.directory.revision()).sessions_keep_accounts
+        {
+            let position = self.host.route(world).position();
+            return Ok(crate::Step::Respond(
+                serde_json::json!({"position": position, "value": null}),
+            ));
+        }
         // A copy that met rules that it does not know would stop, and not refuse.
         if matches!(step, Restoration::Begin { metering, .. } if *metering != METERING_VERSION) {
             let problem = "this node does not know the rules that the module was metered by";

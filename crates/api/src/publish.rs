@@ -112,15 +112,21 @@ impl Api<'_> {
         &mut self,
         world: WorldId,
         began: Position,
-        until: Until,
+        ticket: Ticket,
+        pending: &mut PendingRequest,
     ) -> Stepped {
-        let is_upgrade = self
-            .host
-            .route(world)
-            .upgrade()
-            .is_some_and(|it| it.began >= began);
-        match is_upgrade {
-            true => self.follow_upgrade(world, began, until),
+        if let Wait::Answer { input, .. } = &pending.wait
+            && let Some(keyed) = input.decoded().and_then(|it| it.keyed())
+        {
+            pending.earlier_key = Some(keyed.key);
+            pending.taken_publish = match &keyed.action {
+                Action::Sent { digest, .. } => *digest,
+                publish => Some(reprise_world::hash_of_action(publish)),
+            };
+        }
+        let upgrade = self.host.route(world).upgrade();
+        match upgrade.is_some_and(|it| it.began >= began) {
+            true => self.follow_upgrade(world, began, ticket, pending),
             false => Ok(live_since(began)),
         }
     }
@@ -129,14 +135,33 @@ impl Api<'_> {
         &mut self,
         world: WorldId,
         began: Position,
-        until: Until,
+        ticket: Ticket,
+        pending: &PendingRequest,
     ) -> Stepped {
+        let is_begun_enough = matches!(&pending.kind, reprise_actor::RequestKind::Publish(it) if it.until == Until::Begun);
         let standing = self.host.route(world).upgrade();
         match standing.filter(|it| it.began >= began) {
-            Some(later) if later.began > began => Err(ErrorCode::Superseded.because(
-                "a later publish has followed this one; the world's status says what came of that",
-            )),
-            Some(standing) if until == Until::Begun => Ok(Step::Respond(
+            // This copy may have skipped the upgrade's end, so only the receipt can say whether it went live.
+            Some(later) if later.began > began => {
+                let unknown = ErrorCode::Unknown.because(
+                    "a later publish has followed this one, which may have gone live before it",
+                );
+                if !self.features_of(world).keeps_followed_upgrades {
+                    return Err(unknown);
+                }
+                let (digest, packing) = (
+                    pending.taken_publish,
+                    reprise_types::input::Packing::Unfit(unknown),
+                );
+                self.propose(
+                    world,
+                    ticket,
+                    pending,
+                    Action::Sent { digest, packing },
+                    Type::UNIT,
+                )
+            }
+            Some(standing) if is_begun_enough => Ok(Step::Respond(
                 json!({"upgrade": describe::upgrade(standing)}),
             )),
             Some(&Standing {

@@ -51,7 +51,7 @@ impl Api<'_> {
                     return Ok(self.compile(ticket, pending, publication.module.clone()));
                 }
                 (&Wait::Upgrade(began), Some(world)) => {
-                    return self.follow_upgrade(world, began, publication.until);
+                    return self.follow_upgrade(world, began, ticket, pending);
                 }
                 _ => self.check_compiled(pending, publication.ceiling_us)?,
             },

@@ -1,11 +1,10 @@
 //! The account that a game's `connect` is shown. A pass carries it, so no node has to look it up.
 
+use reprise_types::limits::MAX_ACCOUNT_BYTES;
 use reprise_types::{Bytes, Data, Error, ErrorCode, Identity, Schema};
 
 use crate::{Account, Bearer};
 
-/// A pass has it in hexadecimal, and must fit in a greeting or a header.
-const MAX_ACCOUNT_BYTES: usize = 2048;
 /// Marks the item of a pass's worlds that is the account. An older node takes that for a name which no world has.
 pub(crate) const ACCOUNT_MARK: char = '@';
 

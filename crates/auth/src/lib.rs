@@ -16,6 +16,7 @@ use reprise_types::{Bytes, Error, Identity};
 
 pub use self::keys::{Checker, Keys, Seal, Signer};
 pub use self::need::{Need, only_reads, revoked};
+pub use self::sealing::sealing_key;
 
 /// What a node needs to issue tokens and to check them.
 #[derive(Clone)]
@@ -27,6 +28,8 @@ pub struct Authenticator {
     pub admin_token: String,
     /// Another secret and admin token that are good too, while they are being rotated.
     pub also_accepted: Option<OtherSecrets>,
+    /// Those of earlier rotations. They only open the secrets that a sleeping world or a backup may still have.
+    pub former_sealing_keys: Vec<[u8; 32]>,
     /// Which players are let in.
     pub sign_in: SignIn,
 }

@@ -10,8 +10,13 @@ use crate::{Authenticator, Seal};
 
 const NONCE_BYTES: usize = 24;
 
-fn cipher(secret: &[u8; 32]) -> XChaCha20Poly1305 {
-    XChaCha20Poly1305::new(&blake3::derive_key("reprise world secrets 1", secret).into())
+/// The key that seals worlds' secrets while a cluster has this secret. It says nothing of that secret.
+pub fn sealing_key(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("reprise world secrets 1", secret)
+}
+
+fn cipher(key: [u8; 32]) -> XChaCha20Poly1305 {
+    XChaCha20Poly1305::new(&key.into())
 }
 
 impl Authenticator {
@@ -31,7 +36,7 @@ impl Authenticator {
             msg: value.as_bytes(),
             aad: label.as_bytes(),
         };
-        let sealed = cipher(&self.secret).encrypt(&nonce.into(), payload);
+        let sealed = cipher(sealing_key(&self.secret)).encrypt(&nonce.into(), payload);
         [&nonce[..], &sealed.expect("a secret is short")].concat()
     }
 
@@ -39,8 +44,8 @@ impl Authenticator {
     pub fn open_secret(&self, world: &str, name: &str, sealed: &[u8]) -> Option<(String, Seal)> {
         let (nonce, msg) = sealed.split_first_chunk::<NONCE_BYTES>()?;
         let label = format!("{world}/{name}");
-        let open = |secret, seal| {
-            let opened = cipher(secret).decrypt(
+        let open = |key, seal| {
+            let opened = cipher(key).decrypt(
                 &(*nonce).into(),
                 Payload {
                     msg,
@@ -49,8 +54,10 @@ impl Authenticator {
             );
             Some((String::from_utf8(opened.ok()?).ok()?, seal))
         };
-        open(&self.secret, Seal::Present)
-            .or_else(|| open(&self.also_accepted.as_ref()?.secret, Seal::Dated))
+        let rotating = self.also_accepted.iter().map(|it| sealing_key(&it.secret));
+        let mut others = rotating.chain(self.former_sealing_keys.iter().copied());
+        open(sealing_key(&self.secret), Seal::Present)
+            .or_else(|| others.find_map(|key| open(key, Seal::Dated)))
     }
 }
 
@@ -67,6 +74,7 @@ mod tests {
                 secret: [it; 32],
                 admin_token: String::new(),
             }),
+            former_sealing_keys: Vec::new(),
             sign_in: Default::default(),
         }
     }

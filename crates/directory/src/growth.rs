@@ -3,13 +3,18 @@
 //! It always has the whole schema. A later table is written only by later rules, which no old log
 //! names, and it counts towards the hash only once it has been written.
 
+use std::sync::Arc;
+
 use reprise_store::{Store, Tables};
-use reprise_types::TableId;
+use reprise_types::{Features, Revision, Schema, TableId};
 
 use super::schema;
 
 /// How many tables the directory had in format 4.
 const FIRST_TABLES: u16 = 8;
+/// How many tables and rules a binary of revision 6 knows.
+const REVISION_6_TABLES: usize = 16;
+const REVISION_6_RULES: usize = 30;
 
 /// The hash of the directory's tables.
 pub fn hash(tables: &Tables) -> u128 {
@@ -29,8 +34,31 @@ pub fn grow(tables: Tables) -> Option<Tables> {
     if !whole.tables.starts_with(&old.tables) || !whole.reducers.starts_with(&old.reducers) {
         return None;
     }
-    let mut store = Store::new(whole);
-    for table in ids(&tables) {
+    recast(&tables, whole)
+}
+
+/// The tables for a snapshot. Until the revision has risen, an older binary may have to load that, and it refuses a
+/// schema that is longer than its own.
+pub fn shrink(tables: Tables, revision: Revision) -> Tables {
+    if Features::at(revision).keeps_final_receipts {
+        return tables;
+    }
+    let whole = schema();
+    let known = Schema {
+        tables: whole.tables[..REVISION_6_TABLES].to_vec(),
+        reducers: whole.reducers[..REVISION_6_RULES].to_vec(),
+    };
+    // Only corrupted rows can fail to be copied, and the snapshot's own checks find those.
+    recast(&tables, Arc::new(known))
+        .filter(|it| hash(it) == hash(&tables))
+        .unwrap_or(tables)
+}
+
+/// Copies the tables that both schemas have.
+fn recast(tables: &Tables, schema: Arc<Schema>) -> Option<Tables> {
+    let shared = ids(tables).take(schema.tables.len());
+    let mut store = Store::new(schema);
+    for table in shared {
         (tables
             .rows(table)
             .try_for_each(|row| store.put_back(table, row)))
@@ -47,9 +75,7 @@ fn ids(tables: &Tables) -> impl Iterator<Item = TableId> + use<> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use reprise_types::{Data, Schema, WorldId};
+    use reprise_types::{Data, WorldId};
 
     use super::*;
     use crate::WorldRow;
@@ -74,5 +100,25 @@ mod tests {
         assert_eq!(hash(&grown), old.tables().hash().0);
         assert_eq!(crate::world(&grown, WorldId(3)), Some(row));
         assert_eq!(crate::last_position(&grown, "vale"), None);
+    }
+
+    #[test]
+    fn a_snapshot_at_revision_6_names_no_later_table_or_rule() {
+        let mut store = Store::new(schema());
+        let row = WorldRow {
+            id: WorldId(3),
+            ..WorldRow::default()
+        };
+        store.insert(WORLDS, &row.to_packed()).unwrap();
+        store.commit(&mut Vec::new());
+
+        let saved = shrink(store.freeze(), Revision(6));
+
+        assert_eq!(saved.schema().tables.last().unwrap().name, "match");
+        assert_eq!(
+            &*saved.schema().reducers.last().unwrap().name,
+            "create_match"
+        );
+        assert_eq!(hash(&grow(saved).unwrap()), hash(store.tables()));
     }
 }

@@ -137,7 +137,10 @@ impl Planner<'_> {
                 new.work_us_per_s,
                 LEAST_NEWS.work_us_per_s,
             );
-            let surprise = bytes.max(work);
+            // A match is refused by its template's listed weight.
+            let limit = crate::limits::MAX_TEMPLATE_BYTES;
+            let has_come_to_fit = old.bytes > limit && new.bytes <= limit;
+            let surprise = bytes.max(work).max(has_come_to_fit.into());
             (surprise > 0).then_some((surprise, placement.world, new))
         });
         let mut news: Vec<_> = news.filter(|it| it.1 != WorldId::DIRECTORY).collect();

@@ -146,6 +146,16 @@ records! {
         bytes: u64,
     }
 
+    /// What a deleted world had taken of its senders' messages.
+    FinalReceipts {
+        /// Which.
+        world: WorldId,
+        /// It rises with each deletion.
+        number: u64,
+        /// As the world encoded them.
+        receipts: reprise_types::Blob,
+    }
+
     /// A world that players' tokens do not open, unless they name it in full.
     ClosedWorld {
         /// Which world.

@@ -11,9 +11,9 @@ use reprise_types::{
 };
 
 use super::{
-    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, Match, Newcomer, NodeLife,
-    NodeRow, Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Template, Weight,
-    WorldRow,
+    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, FinalReceipts, Match, Newcomer,
+    NodeLife, NodeRow, Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Template,
+    Weight, WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -32,6 +32,9 @@ pub(super) const OVERHEADS: TableId = TableId(12);
 pub(super) const CLOSED_WORLDS: TableId = TableId(13);
 pub(super) const TEMPLATES: TableId = TableId(14);
 pub(super) const MATCHES: TableId = TableId(15);
+pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
+/// Of final receipts.
+pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
 pub(super) const BY_TEMPLATE: IndexId = IndexId(1);
 /// Of worlds, nodes and tokens.
@@ -72,10 +75,11 @@ pub(super) enum Rule {
     Readdress,
     SetTemplate,
     CreateMatch,
+    DeleteWorldWith,
 }
 
 impl Rule {
-    const ALL: [Self; 30] = [
+    const ALL: [Self; 31] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -106,6 +110,7 @@ impl Rule {
         Self::Readdress,
         Self::SetTemplate,
         Self::CreateMatch,
+        Self::DeleteWorldWith,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -176,6 +181,11 @@ impl Rule {
                 ("set_quota", vec![field::<String>("world"), bytes])
             }
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
+            Self::DeleteWorldWith => {
+                let mut parameters = Self::DeleteWorldAt.describe().parameters;
+                parameters.push(field::<reprise_types::Blob>("receipts"));
+                ("delete_world_with", parameters)
+            }
             Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
             Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
             Self::JoinAfter => {
@@ -241,6 +251,10 @@ pub fn schema() -> Arc<Schema> {
                 table::<Match>(
                     "match",
                     vec![unique("world", &[0]), unique("template", &[1, 2, 0])],
+                ),
+                table::<FinalReceipts>(
+                    "final_receipts",
+                    vec![unique("world", &[0]), unique("number", &[1])],
                 ),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),

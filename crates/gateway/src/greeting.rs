@@ -38,6 +38,8 @@ pub(super) struct Greeting {
     bearer: Option<Bearer>,
     /// What the game's `connect` is to be told of them.
     account: Option<Bytes>,
+    /// Whether it has waited for the copy to show its module.
+    has_awaited_module: bool,
     may_call: bool,
     /// Set once the claim is on its way.
     world: Option<WorldId>,
@@ -53,6 +55,7 @@ impl Greeting {
             attach: None,
             bearer: None,
             account: None,
+            has_awaited_module: false,
             may_call: false,
             world: None,
             retry: Retry::default(),
@@ -162,6 +165,15 @@ impl Gateway {
                 true => self.close(slot, refusal),
                 false => self.send_elsewhere(slot, world),
             };
+        }
+        // Only the module says whether the game takes accounts, and a copy that has started asleep has yet to load it.
+        let has_account = !bearer.identity.is_guest() && !bearer.identity.is_owner();
+        if has_account
+            && route.catalog.is_none()
+            && !std::mem::replace(&mut greeting.has_awaited_module, true)
+        {
+            let ticket = self.connections[slot].ticket;
+            return self.tell_replicator(world, ToReplicator::Sync(ticket));
         }
         match route
             .catalog

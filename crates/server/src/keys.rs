@@ -24,6 +24,8 @@ pub struct NodeSecrets {
     pub token: String,
     /// Those of a rotation.
     pub also_accepted: Option<OtherSecrets>,
+    /// See [`Authenticator::former_sealing_keys`](reprise_auth::Authenticator::former_sealing_keys).
+    pub former_sealing_keys: Vec<[u8; 32]>,
     /// For tokens' signatures.
     pub keys: Keys,
     /// Whose they are, if they are a confined reader's.
@@ -71,6 +73,7 @@ impl NodeSecrets {
             cluster: secrets.cluster(),
             secret: secrets.secret,
             also_accepted: secrets.also_accepted(),
+            former_sealing_keys: secrets.former_sealing_keys(),
             keys: Keys::Signing(Arc::new(SigningKey::of(&secrets.secret))),
             token: secrets.token,
             reader: None,
@@ -86,6 +89,7 @@ impl NodeSecrets {
                 secret: it.link_key,
                 admin_token: String::new(),
             }),
+            former_sealing_keys: Vec::new(),
             reader: Some(secrets.reader.clone()),
             keys: Keys::Confined(Arc::new(secrets)),
         }

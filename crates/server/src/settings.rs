@@ -69,7 +69,13 @@ pub struct Secrets {
     pub token: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     also_accepted: Option<Other>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_sealing_keys: Vec<SealingKey>,
 }
+
+/// All that is kept of a secret that has been replaced.
+#[derive(Serialize, Deserialize)]
+struct SealingKey(#[serde(with = "hex")] [u8; 32]);
 
 /// The secret and the admin token that are accepted as well, during a rotation.
 #[derive(Serialize, Deserialize)]
@@ -87,7 +93,7 @@ pub enum Rotation {
     Add,
     /// Uses the new ones, and still accepts the old.
     Switch,
-    /// Forgets the old ones.
+    /// Forgets the old ones, but for the key that opens the worlds' secrets that they sealed.
     Finish,
 }
 
@@ -99,6 +105,7 @@ impl Secrets {
             secret: random()?,
             token: admin_token()?,
             also_accepted: None,
+            former_sealing_keys: Vec::new(),
         };
         write_new(path, &secrets).with_context(|| format!("cannot create {}", path.display()))?;
         Ok(secrets)
@@ -121,12 +128,11 @@ impl Secrets {
                 mem::swap(&mut secrets.token, &mut other.token);
                 other.is_newer = false;
             }
-            (
-                Rotation::Finish,
-                other @ Some(Other {
-                    is_newer: false, ..
-                }),
-            ) => *other = None,
+            (Rotation::Finish, Some(other)) if !other.is_newer => {
+                let key = SealingKey(reprise_auth::sealing_key(&other.secret));
+                secrets.former_sealing_keys.push(key);
+                secrets.also_accepted = None;
+            }
             (_, None) => bail!("the next step is `add`"),
             (_, Some(Other { is_newer: true, .. })) => bail!("the next step is `switch`"),
             (_, Some(_)) => bail!("the next step is `finish`"),
@@ -142,6 +148,10 @@ impl Secrets {
             secret: other.secret,
             admin_token: other.token.clone(),
         })
+    }
+
+    pub(crate) fn former_sealing_keys(&self) -> Vec<[u8; 32]> {
+        self.former_sealing_keys.iter().map(|it| it.0).collect()
     }
 
     /// Reads what [`create`](Self::create) wrote.

@@ -35,6 +35,7 @@ pub(crate) fn authenticator() -> Authenticator {
     Authenticator {
         secret: [7; 32],
         also_accepted: None,
+        former_sealing_keys: Vec::new(),
         admin_token: ADMIN_TOKEN.into(),
         sign_in: SignIn {
             issuer: Some(Arc::new(Studio)),

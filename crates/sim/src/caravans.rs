@@ -143,8 +143,19 @@ impl Simulation {
         self.ask_caravan_at(node, name, kind);
     }
 
-    pub(crate) fn has_crates(&self, name: &str) -> bool {
-        (self.caravan(name)).is_some_and(|it| !rows::<u64>(it.1, "cargo").is_empty())
+    pub(crate) fn crates_in(&self, name: &str) -> usize {
+        (self.caravan(name)).map_or(0, |it| rows::<u64>(it.1, "cargo").len())
+    }
+
+    /// How many of a world's HTTP calls have ended in anything but a sale.
+    pub(crate) fn unsold_orders(&self, name: &str) -> usize {
+        let notes = self
+            .caravan(name)
+            .into_iter()
+            .flat_map(|it| rows::<(u64, bool, String)>(it.1, "note"));
+        notes
+            .filter(|it| it.2.contains(": ") && !it.2.ends_with("sold"))
+            .count()
     }
 
     pub(crate) fn ask_caravan_at(&mut self, node: NodeId, name: &str, kind: RequestKind) {

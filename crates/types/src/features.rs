@@ -161,6 +161,16 @@ features! {
     world_judges_strangers: 7,
     /// A node tells a primary whether a deletion is forced.
     forced_ends: 7,
+    /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
+    keeps_final_receipts: 7,
+    /// A session keeps its account through a restore, and through a resume unless `connect` admits another.
+    sessions_keep_accounts: 7,
+    /// `disconnect` sees a blank account for a signed-in player whose session has none.
+    disconnect_assumes_account: 7,
+    /// A match sees its template's players leave, and sends nothing for them.
+    template_players_leave: 7,
+    /// The end of a followed upgrade is retained, like the receipt of its publish.
+    retains_followed_upgrades: 7,
 
     // The directory.
 

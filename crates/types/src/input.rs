@@ -522,6 +522,8 @@ pub enum Restoration {
     },
     /// Carries over some of the old world's outbox, inboxes and settings. From revision 6.
     Outside(Vec<Bytes>),
+    /// Carries over the accounts of some of the sessions that the opening will name. From revision 7.
+    Accounts(Vec<(SessionId, Bytes)>),
 }
 
 /// Rows from outside the game, such as its static data.

@@ -62,3 +62,6 @@ pub const MAX_GREETING_BYTES: usize = 16 << 10;
 pub const LEAST_CAP_BYTES: u64 = 1 << 20;
 /// While a world has just this quota, no cap stops the owner's restore of it. A rewind has found the room beforehand.
 pub const UNCAPPED_QUOTA_BYTES: u64 = (1 << 50) + 1;
+
+/// The most that a packed account may take. A pass has it in hexadecimal, and must fit in a greeting or a header.
+pub const MAX_ACCOUNT_BYTES: usize = 2048;

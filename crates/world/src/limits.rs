@@ -204,3 +204,6 @@ pub(crate) const MAX_PARCEL_MESSAGES: usize = 32;
 pub(crate) const MAX_PARCEL_BYTES: usize = 16 << 10;
 /// The senders that a world refuses because it does not accept them. The messages of any more wait.
 pub(crate) const MAX_STRANGERS: u32 = 4096;
+
+/// What a deleted world's final receipts may take in the directory. That is enough for about 200 senders.
+pub const MAX_FINAL_RECEIPTS_BYTES: usize = 4 << 10;

@@ -35,6 +35,11 @@ impl World {
         Ok(())
     }
 
+    /// Readies the world to be copied beside its original, which alone delivers the messages that wait.
+    pub fn disown_messages(&mut self) {
+        self.game.outside_mut().disown_messages();
+    }
+
     /// Brings the world back into step with its log, after another module's timers have taken more
     /// positions than the recorded ones did, or fewer.
     pub fn realign(&mut self, position: Position) {

@@ -28,6 +28,8 @@ pub struct World {
     pub(crate) service: Service,
     /// Whether a restore that has yet to open has brought receipts.
     pub(crate) is_carrying: bool,
+    /// The accounts that such a restore has brought.
+    pub(crate) carried_accounts: Arc<crate::inputs::CarriedAccounts>,
 }
 
 /// What copies at the same position must agree on. Neither covers the position or the time.
@@ -72,6 +74,7 @@ impl World {
             keys: Keys::new(),
             service: Service::default(),
             is_carrying: false,
+            carried_accounts: Arc::default(),
         }
     }
 

@@ -223,6 +223,7 @@ impl Process {
             auth: Authenticator {
                 secret: [1; 32],
                 also_accepted: None,
+                former_sealing_keys: Vec::new(),
                 admin_token: ADMIN_TOKEN.into(),
                 sign_in: Default::default(),
             },

@@ -308,16 +308,24 @@ impl Target {
 
     /// Sends a request under a new key that has its date, so that it runs once however late a retry comes.
     pub(crate) fn send_once(&self, request: Request) -> Result<Value, Refusal> {
+        self.send_keyed(request).map(|it| it.0)
+    }
+
+    /// The same, which also gives the key, for a later question about its outcome.
+    pub(crate) fn send_keyed(&self, request: Request) -> Result<(Value, String), Refusal> {
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let key = dated_key(Timestamp(0) + since_epoch, rand::random());
-        let request = self.address(request.once_for(key));
+        let request = self.address(request.once_for(key.clone()));
         match self.cluster.send(&request) {
             // No attempt is in doubt, so the key has never been used, and only a clock is wrong.
             Err(refusal) if refusal.is(ErrorCode::KeyExpired) => {
                 let undated = format!("{:032x}", rand::random::<u128>());
-                self.cluster.send(&request.once_for(undated))
+                Ok((
+                    self.cluster.send(&request.once_for(undated.clone()))?,
+                    undated,
+                ))
             }
-            answer => answer,
+            answer => Ok((answer?, key)),
         }
     }
 

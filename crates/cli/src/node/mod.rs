@@ -352,6 +352,7 @@ impl Node {
             auth: Authenticator {
                 secret: secrets.secret,
                 also_accepted: secrets.also_accepted,
+                former_sealing_keys: secrets.former_sealing_keys,
                 admin_token: secrets.token,
                 sign_in: self.security.sign_in(secrets.keys)?,
             },

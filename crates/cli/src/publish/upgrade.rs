@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use reprise_types::ErrorCode;
 use serde_json::Value;
@@ -35,18 +35,29 @@ impl Release {
     /// Returns the position from which the module is live. The world is told what this plan
     /// destroys, and so will refuse to destroy anything that has been added since.
     pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
-        let request = self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
+        let request = || self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
         let target = plan.target.created()?;
-        let mut answer = target.send_once(request)?;
-        match answer["position"].as_u64() {
-            Some(position) => Ok(position),
-            None => Ok(follow(target, answer["upgrade"].take(), bar)?),
+        let (mut answer, key) = target.send_keyed(request())?;
+        if let Some(position) = answer["position"].as_u64() {
+            return Ok(position);
         }
+        if let Some(position) = follow(target.clone(), answer["upgrade"].take(), bar)? {
+            return Ok(position);
+        }
+        // It may have gone live between two looks. A repeat runs nothing, and is told how it ended.
+        let end = target.send(request().once_for(key))?;
+        end["position"]
+            .as_u64()
+            .context("a later publish has followed this one, which may have gone live before it")
     }
 }
 
-/// The upgrade goes on by itself if this is interrupted.
-fn follow(mut target: Target, mut upgrade: Value, bar: &ProgressBar) -> Result<u64, Refusal> {
+/// The upgrade goes on by itself if this is interrupted. There is no position if a later one has followed it.
+fn follow(
+    mut target: Target,
+    mut upgrade: Value,
+    bar: &ProgressBar,
+) -> Result<Option<u64>, Refusal> {
     let began = upgrade["began"].as_u64();
     loop {
         let number = |name: &str| upgrade[name].as_u64().unwrap_or_default();
@@ -54,11 +65,8 @@ fn follow(mut target: Target, mut upgrade: Value, bar: &ProgressBar) -> Result<u
             .as_str()
             .filter(|_| upgrade["began"].as_u64() >= began)
         {
-            Some(_) if upgrade["began"].as_u64() > began => {
-                let problem = "a later publish has taken the place of this one";
-                return Err(ErrorCode::Superseded.because(problem).into());
-            }
-            Some("live") => return Ok(number("position")),
+            Some(_) if upgrade["began"].as_u64() > began => return Ok(None),
+            Some("live") => return Ok(Some(number("position"))),
             Some("failed") => {
                 let problem = plain(&upgrade["problem"]);
                 let problem = format!("the upgrade failed, and changed nothing: {problem}");

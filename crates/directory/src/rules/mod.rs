@@ -86,6 +86,11 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::RevokeToken => tokens::revoke(store, arguments),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments), revision)?,
+        Rule::DeleteWorldWith => {
+            let (deletion @ (world, _), receipts) = unpack(arguments);
+            crate::final_receipts::keep(store, world, receipts)?;
+            worlds::delete_at(store, deletion, revision)?
+        }
         Rule::DeleteUnmovedWorld => worlds::delete_unmoved(store, unpack(arguments), revision)?,
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
         Rule::BeginEra => eras::begin(store, unpack(arguments)),

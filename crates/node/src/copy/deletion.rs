@@ -1,7 +1,7 @@
 //! What a copy's parts know of its world's [end](crate::copy::ending).
 
 use reprise_directory as directory;
-use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_types::{Features, LogIndex, NodeId, WorldId};
 use reprise_wal::RecordBody;
 
 use super::WorldCopy;
@@ -52,8 +52,24 @@ impl WorldCopy {
         let last =
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
+        let progress = self.delivery.progress();
+        if self.fence.has_ended()
+            && !self.fence.is_up()
+            && self.finisher.receipts.is_none()
+            && self.delivery.is_running()
+            && progress.index >= limit
+            && progress.are_inboxes_agreed()
+            && Features::at(context.host.directory.revision()).keeps_final_receipts
+        {
+            self.finisher.receipts = Some(progress.outside.final_receipts());
+        }
         let debt = self.debt();
         (self.finisher).advance(&mut self.group, debt, last, reach, &self.archiver, context);
+    }
+
+    /// Whether new inputs must wait, so that the state comes to the end of the log.
+    pub(super) fn holds_inputs(&self) -> bool {
+        self.finisher.is_closing() && self.delivery.progress().are_inboxes_agreed()
     }
 
     pub(super) fn debt(&self) -> Debt {
@@ -69,7 +85,7 @@ impl WorldCopy {
         } else if !is_given_up && self.courier.owes_receipts() && !self.finisher.is_closing() {
             // Once an order has come, a steady sender must not keep the world from ending.
             Debt::Receipts
-        } else if progress.index < self.group.last_index() {
+        } else if progress.index < self.group.last_index() || !progress.are_inboxes_agreed() {
             Debt::NoneYet
         } else {
             Debt::None

@@ -18,13 +18,13 @@
 use std::collections::BTreeMap;
 
 use reprise_actor::{Ending, Progress};
-use reprise_directory::calls;
+use reprise_directory::delete_world_with;
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Stop;
-use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
+use reprise_types::{Bytes, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use crate::backup::Archiver;
 use crate::host::context::Context;
@@ -74,7 +74,7 @@ pub(crate) enum Debt {
     Outbox,
     /// Only other worlds have yet to be told what became of their messages.
     Receipts,
-    /// There is nothing so far, but some entries have yet to run.
+    /// There is nothing so far, but some entries have yet to run, or to be borne out by a second copy.
     NoneYet,
     /// There is nothing after the log's last entry.
     None,
@@ -109,6 +109,8 @@ pub(crate) struct Finisher {
     step_in_at: Option<Moment>,
     /// Whether an order waits for the whole log to be run.
     is_closing: bool,
+    /// What the world had taken of its senders' messages at its end, once this copy knows.
+    pub(crate) receipts: Option<Bytes>,
 }
 
 impl Finisher {
@@ -139,7 +141,6 @@ impl Finisher {
         self.proposed_in == Some(group.epoch())
     }
 
-    /// Whether new inputs must wait, so that the state comes to the end of the log.
     pub(crate) fn is_closing(&self) -> bool {
         self.is_closing
     }
@@ -208,9 +209,11 @@ impl Finisher {
                     .fire(context.tuning().input_retry, context)
             {
                 reached("node: a world finishes its own deletion");
-                context
-                    .host
-                    .call_directory(calls::delete_world(context.world, reach));
+                context.host.call_directory(delete_world_with(
+                    context.world,
+                    reach,
+                    self.receipts.as_deref(),
+                ));
             }
             return;
         }
@@ -222,7 +225,10 @@ impl Finisher {
             false => Some("too few of its voters can write"),
         };
         let ending = match (last, obstacle, archived) {
-            (Some(_), _, Ok(())) => Ending::Complete,
+            (Some(_), _, Ok(())) => self
+                .receipts
+                .clone()
+                .map_or(Ending::Complete, Ending::CompleteWith),
             (Some(_), _, Err(reason)) => Ending::Unarchived(reason),
             (None, Some(obstacle), _) => Ending::Unready(obstacle.to_owned()),
             (None, None, Ok(())) => Ending::Ready,

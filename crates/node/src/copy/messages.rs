@@ -118,6 +118,10 @@ impl WorldCopy {
         if self.sleep.is_resting() && self.group.is_primary() {
             return self.wake_for_mail(from, mail, context);
         }
+        // Senders repeat it, and no end could follow a steady stream of it.
+        if self.finisher.is_closing() {
+            return;
+        }
         self.turns.want_inputs_moved(context.now());
         let is_use = self.courier.on_mail(
             from,

@@ -481,7 +481,7 @@ impl WorldCopy {
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         self.begin_era(context);
-        let is_stateless = self.is_stateless();
+        let (is_stateless, holds_inputs) = (self.is_stateless(), self.holds_inputs());
         let group = &mut self.group;
 
         let is_behind =
@@ -491,7 +491,7 @@ impl WorldCopy {
         if self.fence.has_ended() {
             self.intake.clear();
         } else if !is_stateless
-            && !self.finisher.is_closing()
+            && !holds_inputs
             && self.beginner.advance(group, &self.delivery, context)
         {
             self.courier.advance(

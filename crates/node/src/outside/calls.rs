@@ -32,6 +32,8 @@ pub(super) struct HostCalls {
 #[derive(Default)]
 struct Call {
     failures: u32,
+    /// When this primary first tried it. A call may have waited long before that, as in a held outbox.
+    began: Option<Moment>,
     stage: Stage,
 }
 
@@ -98,13 +100,14 @@ impl HostCalls {
                 continue;
             };
             let call = self.calls.entry(outgoing.number).or_default();
-            call.review(outgoing, request, pass);
+            call.review(request, pass);
             // A host may take no more than it leaves, so that those which hang leave room for another.
             if matches!(call.stage, Stage::Ready)
                 && busy < MAX_CALLS_PER_HOST.min(*room)
                 && outbox.is_intact(outgoing)
             {
                 (busy, *room) = (busy + 1, *room - 1);
+                call.began.get_or_insert(pass.context.now());
                 call.stage = start(outgoing, request, is_named, pass)
                     .unwrap_or_else(|it| ended(Outcome::Unknown(it)));
             }
@@ -125,7 +128,7 @@ impl HostCalls {
 }
 
 impl Call {
-    fn review(&mut self, outgoing: &Outgoing, request: &HttpRequest, pass: &mut Pass<'_, '_>) {
+    fn review(&mut self, request: &HttpRequest, pass: &mut Pass<'_, '_>) {
         let context = &mut *pass.context;
         if let Stage::Sent(pending) = &self.stage
             && let Some(fetched) = pending.take()
@@ -133,9 +136,10 @@ impl Call {
             let backoff = context.jitter(FIRST_CALL_BACKOFF * (1 << self.failures.min(16)));
             self.failures += 1;
             let (outcome, least_wait) = judge(fetched);
-            let give_up_at = outgoing.sent_at + Duration::from_secs(request.retry_for_s.into());
+            let began = self.began.expect("it has been sent");
+            let give_up_at = began + Duration::from_secs(request.retry_for_s.into());
             self.stage = match least_wait.map(|it| it.max(backoff).min(MAX_CALL_BACKOFF)) {
-                Some(wait) if context.world_time() + wait < give_up_at => {
+                Some(wait) if context.now() + wait < give_up_at => {
                     reached("node: an HTTP call is tried again");
                     Stage::Resting(context.now() + wait)
                 }
@@ -199,6 +203,7 @@ fn start(
     let (pending, promise) = Pending::new(context.world);
     let (request, idempotency_key) = (request.clone(), outgoing.idempotency_key());
     context.effects.push(Effect::Fetch(Box::new(Fetch {
+        world: context.world,
         request,
         secrets,
         idempotency_key,

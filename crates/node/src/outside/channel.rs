@@ -13,7 +13,7 @@ use reprise_types::outside::{Address, OutsideInput, Receipt, StreamId};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 use reprise_world::limits::ROUTE_LIFETIME;
-use reprise_world::outside::Outgoing;
+use reprise_world::outside::{Outgoing, final_receipt};
 
 use super::{Pass, Repeated, mail_of, post};
 use crate::commit::beginning::address_of;
@@ -187,7 +187,11 @@ impl Channel {
         } else if self.is_gone(to, pass.context) {
             if self.settling.is_due(head.number, pass.context) {
                 reached("node: a receiver is gone");
-                pass.settle(Input::from(OutsideInput::Gone(to.clone())).into(), head);
+                let receipts =
+                    directory::final_receipts(pass.context.host.agreed_directory.tables(), to.id);
+                let input = receipts.and_then(|it| final_receipt(&it, to, head.stream));
+                let input = input.unwrap_or_else(|| OutsideInput::Gone(to.clone()));
+                pass.settle(Input::from(input).into(), head);
             }
             return;
         }

@@ -25,6 +25,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
             secret: [0; 32],
             admin_token: "admin".into(),
             also_accepted: None,
+            former_sealing_keys: Vec::new(),
             sign_in: Default::default(),
         },
         contacts: Vec::new(),

@@ -6,19 +6,22 @@ mod addresses;
 mod redaction;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use reprise_node::{Effect, Fetch, Fetched};
 use reprise_tls::Trust;
 use reprise_types::outside::{Header, HttpRequest, MAX_BODY_BYTES, Payload, Response};
-use reqwest::header::{HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE};
-use reqwest::{Client, Url};
-use tokio::sync::Semaphore;
+use reqwest::header::{
+    CONTENT_LENGTH, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE,
+};
+use reqwest::{Client, Method, Url};
 
 use self::addresses::Resolver;
 use self::redaction::redacted;
+use self::turns::Turns;
 
 /// How long one attempt may take, from looking up the host to the last byte.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -38,7 +41,7 @@ struct Fetcher {
     runtime: tokio::runtime::Runtime,
     /// For hosts that a pattern allows, and for those that are named in full.
     clients: [Client; 2],
-    attempts: Semaphore,
+    turns: Turns,
 }
 
 static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
@@ -53,7 +56,7 @@ static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
             client(&Trust::default(), false, ATTEMPT_TIMEOUT)?,
             client(&Trust::default(), true, ATTEMPT_TIMEOUT)?,
         ],
-        attempts: Semaphore::new(MAX_ATTEMPTS),
+        turns: Turns::new(MAX_ATTEMPTS),
     })
 });
 
@@ -64,7 +67,11 @@ pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
         Err(error) => return done(fetch.promise.keep(Fetched::Failed(format!("{error:#}")))),
     };
     fetcher.runtime.spawn(async move {
-        let _turn = fetcher.attempts.acquire().await;
+        let origin = Url::parse(&fetch.request.url).map(|it| it.origin().ascii_serialization());
+        let _turn = fetcher
+            .turns
+            .take(fetch.world, origin.unwrap_or_default())
+            .await;
         let client = &fetcher.clients[usize::from(fetch.is_named)];
         let fetched = attempt(
             client,
@@ -128,6 +135,12 @@ async fn attempt(
 ) -> Fetched {
     let request = match build(call, secrets, key) {
         Ok(request) => request,
+        // A secret may have had another value in an earlier attempt, and may be mended before the next.
+        Err(_) if build(call, &vec![String::new(); secrets.len()], key).is_ok() => {
+            return Fetched::Failed(
+                "a secret has a character that no header may have; set it again".into(),
+            );
+        }
         Err(problem) => return Fetched::Invalid(format!("{problem:#}")),
     };
     // The URL may have a secret in its query.
@@ -167,10 +180,31 @@ fn build(
         headers.entry("idempotency-key").or_insert(key.try_into()?);
     }
 
-    let mut request = reqwest::Request::new(call.method.parse()?, url);
+    let method = call.method.parse()?;
+    // The client gives no length to an empty body, and some services then answer 411.
+    if call.body.is_empty() && matches!(method, Method::POST | Method::PUT | Method::PATCH) {
+        headers.try_insert(CONTENT_LENGTH, 0.into())?;
+    }
+
+    let mut request = reqwest::Request::new(method, url);
     *request.headers_mut() = headers;
     *request.body_mut() = Some(call.body.clone().into());
     Ok(request)
+}
+
+/// Reads a `Retry-After`, which is a number of seconds or a date.
+fn wait_in(header: &str) -> Option<Duration> {
+    let until_date = || {
+        httpdate::parse_http_date(header)
+            .ok()?
+            .duration_since(SystemTime::now())
+            .ok()
+    };
+    header
+        .parse()
+        .ok()
+        .map(Duration::from_secs)
+        .or_else(until_date)
 }
 
 async fn exchange(
@@ -188,7 +222,7 @@ async fn exchange(
     let retry_after = response
         .headers()
         .get(RETRY_AFTER)
-        .and_then(|it| it.to_str().ok()?.parse().ok());
+        .and_then(|it| wait_in(it.to_str().ok()?));
 
     let (mut body, head_bytes) = (
         Vec::new(),
@@ -203,10 +237,7 @@ async fn exchange(
                 headers,
                 body: redacted(body, secrets).into(),
             };
-            return Ok(Fetched::Answered(
-                Response { status, payload },
-                retry_after.map(Duration::from_secs),
-            ));
+            return Ok(Fetched::Answered(Response { status, payload }, retry_after));
         };
         body.extend_from_slice(&chunk);
     }

@@ -114,3 +114,34 @@ fn a_module_cannot_smuggle_a_header_or_choose_another_host() {
         assert!(build(&bad, &[], None).is_err(), "{bad:?}");
     }
 }
+
+#[tokio::test]
+async fn a_secret_that_fits_no_header_does_not_prove_that_no_attempt_has_left() {
+    let client = client(&Trust::default(), true, ATTEMPT_TIMEOUT).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let call = HttpRequest::post(&url).secret_header("authorization", "Bearer ", "pay");
+
+    let fetched = attempt(&client, &call, &["two\nlines".to_owned()], None).await;
+
+    assert!(matches!(fetched, Fetched::Failed(_)), "{fetched:?}");
+}
+
+#[tokio::test]
+async fn a_post_with_no_body_says_its_length() {
+    let (_, head) = ask(HttpRequest::post, answer("200 OK", ""), ATTEMPT_TIMEOUT).await;
+
+    assert!(head.contains("content-length: 0\r\n"), "{head}");
+}
+
+#[tokio::test]
+async fn a_service_may_name_the_date_on_which_to_ask_again() {
+    let later = answer(
+        "429 Later\r\nretry-after: Fri, 01 Jan 2100 00:00:00 GMT",
+        "",
+    );
+
+    let (fetched, _) = ask(HttpRequest::get, later, ATTEMPT_TIMEOUT).await;
+
+    assert!(matches!(fetched, Fetched::Answered(_, Some(wait)) if wait > ATTEMPT_TIMEOUT));
+}

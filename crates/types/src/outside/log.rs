@@ -14,6 +14,17 @@ pub struct Address {
     pub nonce: u64,
 }
 
+impl Address {
+    /// A history that no world of this name has, so that what is bound to it never leaves.
+    pub fn nowhere(name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            id: WorldId::DIRECTORY,
+            nonce: u64::MAX,
+        }
+    }
+}
+
 /// A random name for one run of requests to one destination. A world draws new ones after a restore or an
 /// accepted loss, since its numbers may then have gone back. So no two requests share a stream and a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +68,12 @@ pub enum OutsideInput {
     /// An [emptied](Parcel::emptied) parcel. Its messages are refused, unless their sender has been accepted by now.
     /// Then nothing happens, and the sender repeats them. From revision 7.
     Unaccepted(Parcel),
+    /// As `Gone`, for a history that is known to have taken no more than its receipt says. From revision 7.
+    Ended {
+        receipt: Receipt,
+        /// It may have forgotten taking the messages that were sent up to then.
+        doubtful_through: Option<Timestamp>,
+    },
 }
 
 impl From<OutsideInput> for crate::input::Input {

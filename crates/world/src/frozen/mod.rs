@@ -107,7 +107,10 @@ impl World {
         Frozen {
             header,
             module,
-            tables: self.game.checkpoint(),
+            tables: match self.is_directory() {
+                true => reprise_directory::shrink(self.game.checkpoint(), self.revision()),
+                false => self.game.checkpoint(),
+            },
             receipts: self.keys.checkpoint(),
         }
     }
@@ -131,6 +134,7 @@ impl World {
                 upgrade_room: self.game.upgrades.room(),
                 receipt_limit_bytes: self.receipt_limit_bytes(),
                 is_carrying: self.is_carrying,
+                carried_accounts: self.carried_accounts.clone(),
                 session_offset: self.clock.session_offset,
                 accounts: Default::default(),
                 service: self.service.clone(),
@@ -174,6 +178,7 @@ impl World {
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
             service: header.sections.service,
             is_carrying: header.sections.is_carrying,
+            carried_accounts: header.sections.carried_accounts.clone(),
         };
         world.game.relapses = header.sections.relapses;
         world.game.failed_timers = Some(header.sections.failed_timers)

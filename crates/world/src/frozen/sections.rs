@@ -60,6 +60,8 @@ sections! {
     "receipt-limit" => receipt_limit_bytes: u64,
     /// Whether a restore that has yet to open has brought receipts.
     "carrying" => is_carrying: bool,
+    /// The accounts that it has brought.
+    "carried-accounts" => carried_accounts: Arc<crate::inputs::CarriedAccounts>,
 
     /// What is added to a position to make a session's id.
     "session-offset" => session_offset: u64,

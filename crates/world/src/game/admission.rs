@@ -132,7 +132,9 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
-        self.account = account;
+        // A session from before the game took accounts has none, and nothing would try this again.
+        let is_assumed = Features::at(clock.revision).disconnect_assumes_account;
+        self.account = account_of(caller, account.as_ref(), is_assumed);
         let finished = self.hook(Trigger::Disconnect, (caller, Some(session)), clock, out);
         self.account = None;
         finished

@@ -10,8 +10,8 @@ use reprise_types::outside::{
 };
 use reprise_types::probe::{planted, reached};
 use reprise_types::{
-    Answer, Bytes, Data, ErrorCode, Failure, Identity, LogLevel, LogLine, Position, ReducerId,
-    Revision, Trigger, wire,
+    Answer, Bytes, Data, ErrorCode, Failure, Features, Identity, LogLevel, LogLine, Position,
+    ReducerId, Revision, Timestamp, Trigger, wire,
 };
 
 use super::{Game, Rules, never_runs};
@@ -121,8 +121,14 @@ impl Game {
             OutsideInput::Route(to) => self.outside_mut().open_route(to, clock.time),
             OutsideInput::Gone(address) => {
                 self.outside_mut().close_route(address);
-                let unknown =
-                    Outcome::Unknown(format!("`{}` was deleted before it answered", address.name));
+                let is_original = *address == Address::nowhere(&address.name)
+                    && Features::at(clock.revision).keeps_final_receipts;
+                let unknown = match is_original {
+                    true => {
+                        Outcome::Unknown("it is left to the world that this is a copy of".into())
+                    }
+                    false => unanswered(&address.name),
+                };
                 // No position of the deleted history is consistent with having given up on it.
                 self.settle_bound(
                     (address, Position(u64::MAX)),
@@ -130,6 +136,14 @@ impl Game {
                     clock,
                     out,
                 )?;
+            }
+            OutsideInput::Ended {
+                receipt,
+                doubtful_through,
+            } => {
+                self.outside_mut().close_route(&receipt.from);
+                let outcome = |it: &Outgoing| final_outcome(it, receipt, *doubtful_through);
+                self.settle_bound((&receipt.from, receipt.position), outcome, clock, out)?;
             }
             OutsideInput::Unaccepted(parcel) if self.outside.accepts(&parcel.from) => {
                 reached("world: a stranger has been accepted meanwhile");
@@ -491,6 +505,28 @@ impl Game {
         }
         Ok(ran(result, clock))
     }
+}
+
+fn unanswered(receiver: &str) -> Outcome {
+    Outcome::Unknown(format!("`{receiver}` was deleted before it answered"))
+}
+
+/// What became of a message, by the last receipt of a world that will never run another.
+fn final_outcome(
+    message: &Outgoing,
+    receipt: &Receipt,
+    doubtful_through: Option<Timestamp>,
+) -> Option<Outcome> {
+    let name = &receipt.from.name;
+    (message.stream == receipt.stream).then(|| match receipt.outcomes.of(message.number) {
+        Some(Outcome::Delivered(())) => Outcome::Delivered(()),
+        Some(Outcome::Refused(_)) => {
+            Outcome::Refused(format!("`{name}` refused it, and has since been deleted"))
+        }
+        Some(Outcome::Unknown(_)) => unanswered(name),
+        None if Some(message.sent_at) <= doubtful_through => unanswered(name),
+        None => Outcome::Refused(format!("`{name}` was deleted before it arrived")),
+    })
 }
 
 fn draw_stream(from: &impl serde::Serialize) -> StreamId {

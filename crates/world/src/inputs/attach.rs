@@ -107,6 +107,7 @@ impl World {
         }
 
         let mut session = self.sessions.take(id);
+        let was_present = session.presence.is_present();
         let admitted = match session.presence {
             Presence::Attached(displaced) => {
                 probe::reached("world: a connection was displaced");
@@ -124,10 +125,34 @@ impl World {
         session.attachment = attach.attachment;
         if admitted.is_ok() {
             session.presence = Presence::Attached(attach.origin);
-            session.account = self.game.account.as_deref().map(KeptAccount::new);
+            if self.takes_account(&session, was_present, out)? {
+                session.account = self.game.account.as_deref().map(KeptAccount::new);
+            }
         }
         self.sessions.insert(session);
         Ok(admitted.map(|()| id))
+    }
+
+    /// Whether a resumed session gives up its account for the one that its new connection has brought.
+    fn takes_account(
+        &mut self,
+        session: &Session,
+        was_present: bool,
+        out: &mut Output,
+    ) -> Result<bool, HostFault> {
+        if !Features::at(self.revision()).sessions_keep_accounts || session.account.is_none() {
+            return Ok(true);
+        }
+        // A gateway that has yet to hear of the module brings none.
+        if self.game.account.is_none() || self.game.account == session.account() {
+            return Ok(false);
+        }
+        // `connect` has not run for a player who never left, and no reducer may see an account that it would refuse.
+        Ok(!was_present
+            || self
+                .game
+                .admit_caller(session.identity, &mut self.clock, out)?
+                .is_ok())
     }
 
     fn is_short_of_room(&self, attach: &Attach, has_room: fn(&Holdings, Identity) -> bool) -> bool {

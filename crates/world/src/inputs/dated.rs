@@ -74,9 +74,12 @@ impl World {
         if !self.retains_keys() {
             return self.keys.expire(cutoff);
         }
-        let warned = self
-            .keys
-            .expire_or_retain(cutoff, self.clock.time, self.retention_room());
+        let warned = self.keys.expire_or_retain(
+            cutoff,
+            self.clock.time,
+            self.retention_room(),
+            Features::at(self.revision()),
+        );
         out.logs.extend(warned.into_iter().map(|caller| LogLine {
             position: self.clock.position,
             time: self.clock.time,

@@ -22,6 +22,7 @@ use reprise_types::Trigger;
 use reprise_types::input::Input;
 
 use self::look_ahead::LookAhead;
+pub(crate) use self::restore::CarriedAccounts;
 pub(crate) use self::revise::known;
 pub(crate) use self::tick::Spent;
 use crate::game::timers::ALL_TIMERS;

@@ -74,9 +74,9 @@ fn live_since(position: Position) -> Answer {
     Answer::Ran(Outcome { position, result })
 }
 
-/// The end of an upgrade is kept for a receipt's lifetime, and is not retained as the receipt of its publish is.
+/// The publish may well have gone live, so this is no refusal.
 fn forgotten_end() -> Answer {
-    Answer::NeverRuns(ErrorCode::Superseded.because(
+    Answer::NeverRuns(ErrorCode::Unknown.because(
         "this publish was taken long ago, and a later one has followed it; it has not been run again",
     ))
 }

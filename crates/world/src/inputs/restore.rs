@@ -2,19 +2,29 @@
 //! replication that a call does not, and every copy checks the hash for itself.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
+use reprise_types::limits::MAX_ACCOUNT_BYTES;
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, probe,
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, Timestamp, probe,
 };
 
 use crate::game::in_steps;
 use crate::keys::Keys;
 use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
 use crate::receipt_room::room;
-use crate::sessions::{Presence, Receipts, Session};
+use crate::sessions::{KeptAccount, Presence, Receipts, Session};
 use crate::{Output, World};
+
+const TOO_MANY_PLAYERS: &str = "the world's quota has no room for so many players; raise it";
+
+/// By the sessions that they belong to.
+pub(crate) type CarriedAccounts = BTreeMap<SessionId, Bytes>;
+
+/// The presence of a session that was the template's, and never the match's.
+pub(super) const INHERITED: Presence = Presence::Ended { at: Timestamp(0) };
 
 impl World {
     /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
@@ -49,22 +59,40 @@ impl World {
         Some(
             rows.chain(failed)
                 .chain(outside)
+                .chain(self.account_steps(step_bytes))
                 .chain(carried)
                 .chain([open]),
         )
     }
 
     /// The same for a match, which has none of this world's players, receipts, secrets, webhooks or outbox.
+    /// It has the rows that their `connect` wrote, so it must see those players leave.
     pub fn template(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
+        let (present, accounts) = match Features::at(self.revision()).template_players_leave {
+            true => (self.sessions.present(), self.account_steps(step_bytes)),
+            false => Default::default(),
+        };
         let open = Restoration::Open {
             counters: self.game.counters(),
-            present: Vec::new(),
+            present,
             state: self.game.outside.template_hash(self.game.hash()),
         };
         let failed = self.game.failed_timer_steps(step_bytes);
         let outside = self.game.outside.template(step_bytes);
         let rows = self.game.filling(step_bytes)?;
-        Some(rows.chain(failed).chain(outside).chain([open]))
+        Some(
+            rows.chain(failed)
+                .chain(outside)
+                .chain(accounts)
+                .chain([open]),
+        )
+    }
+
+    fn account_steps(&self, step_bytes: usize) -> Vec<Restoration> {
+        let account = |(_, id)| Some((id, self.sessions.get(id)?.account()?));
+        let accounts = Vec::from_iter(self.sessions.present().into_iter().filter_map(account));
+        let steps = accounts.chunks(step_bytes.div_ceil(MAX_ACCOUNT_BYTES).max(1));
+        steps.map(|it| Restoration::Accounts(it.to_vec())).collect()
     }
 
     /// As `restoration`, but the new world runs no reducer until its next publish.
@@ -98,8 +126,7 @@ impl World {
         if let Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. } = step
             && !self.has_room_for_sessions(present.len())
         {
-            let problem = "the world's quota has no room for so many players; raise it";
-            return refuse(ErrorCode::TooLarge, problem);
+            return refuse(ErrorCode::TooLarge, TOO_MANY_PLAYERS);
         }
 
         if let Restoration::Carry { position, .. } = step
@@ -145,6 +172,7 @@ impl World {
                 timers,
                 discarded,
             } => self.game.restore_failed_timers(form, timers, *discarded),
+            Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Outside(pieces) => {
                 self.game
                     .put_back_outside(pieces, caller, self.clock.revision)
@@ -202,9 +230,29 @@ impl World {
         (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes, retains)
     }
 
+    fn carry_accounts(&mut self, accounts: &[(SessionId, Bytes)]) -> Result<(), String> {
+        let is_new = |it: &&(SessionId, Bytes)| !self.carried_accounts.contains_key(&it.0);
+        let count = self.carried_accounts.len() + accounts.iter().filter(is_new).count();
+        if count > MAX_SESSIONS || !self.has_room_for_sessions(count) {
+            return Err(TOO_MANY_PLAYERS.into());
+        }
+        if accounts.iter().any(|it| it.1.len() > MAX_ACCOUNT_BYTES) {
+            return Err(format!(
+                "an account takes at most {MAX_ACCOUNT_BYTES} bytes"
+            ));
+        }
+        // The bytes may be a small part of a large entry.
+        let copies = accounts
+            .iter()
+            .map(|it| (it.0, Bytes::copy_from_slice(&it.1)));
+        Arc::make_mut(&mut self.carried_accounts).extend(copies);
+        Ok(())
+    }
+
     /// The tables of a restore that never opened have been dropped. Its receipts would claim that calls
     /// have run which are in none of this world's rows.
     pub(super) fn forget_carried_receipts(&mut self) {
+        self.carried_accounts = Arc::default();
         if std::mem::take(&mut self.is_carrying) {
             self.keys = Keys::new();
         }
@@ -232,17 +280,25 @@ impl World {
             .take(MAX_SESSIONS)
             .map(|&(who, id)| (id, who));
         let sessions: BTreeMap<_, _> = sessions.collect();
+        let accounts = std::mem::take(&mut self.carried_accounts);
+        // Only a match opens with an outbox that is not held.
+        let is_match =
+            Features::at(self.revision()).template_players_leave && !self.game.outside.is_held;
+        let presence = match is_match {
+            true => INHERITED,
+            false => Presence::Ended {
+                at: self.clock.time,
+            },
+        };
         for (&id, &identity) in sessions.range(..SessionId(self.clock.position.0)) {
             self.sessions.insert(Session {
                 id,
                 identity,
                 nonce: id.0,
                 attachment: u32::MAX.into(),
-                presence: Presence::Ended {
-                    at: self.clock.time,
-                },
+                presence,
                 receipts: Receipts::default(),
-                account: None,
+                account: accounts.get(&id).map(|it| KeptAccount::new(it)),
             });
         }
     }

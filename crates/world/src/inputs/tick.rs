@@ -136,6 +136,9 @@ impl World {
 
         let (caller, until) = ((session.identity, id), self.clock.receipt_expiry());
         let account = session.account();
+        // What a template's player sends as they leave is sent by the template, and not again by each match.
+        let outside =
+            (session.presence == super::restore::INHERITED).then(|| self.game.outside.clone());
         if !session.presence.has_ended() {
             session.presence = Presence::Absent { until };
             self.sessions.insert(session);
@@ -143,6 +146,9 @@ impl World {
         let ran = self
             .game
             .disconnect(caller, account, &mut self.clock, out)?;
+        if let Some(outside) = outside {
+            self.game.outside = outside;
+        }
         Ok(ran.work_us)
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Bound;
 
 use reprise_store::{Direction, KeyRange};
 use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
-use reprise_types::{Blob, Data, Identity, Timestamp, probe};
+use reprise_types::{Blob, Data, Features, Identity, Timestamp, probe};
 
 use super::{BY_EXPIRY, Key, KeyedReceipt, Keys, RECEIPTS, unpack};
 use crate::limits::{
@@ -140,19 +140,21 @@ impl Keys {
         cutoff: Timestamp,
         now: Timestamp,
         room_bytes: u64,
+        features: Features,
     ) -> Vec<Identity> {
         let mut warned = Vec::new();
         for _ in 0..MAX_TICK_EXPIRED_KEYS {
             if let Some((caller, key)) = self.retained.excess(room_bytes) {
                 let is_safe = self.drop_receipt((caller, key), own_horizon(caller));
                 if !is_safe
+                    && caller != Identity::WORLD
                     && self.time_in((caller, WARNED)) < Some(now - RETENTION_WARNING_INTERVAL)
                 {
                     self.raise((caller, WARNED), now);
                     warned.push(caller);
                 }
             } else if let Some(((caller, key), _)) = self.oldest().filter(|it| it.1 <= cutoff) {
-                self.end_lifetime(caller, key.0, now);
+                self.end_lifetime(caller, key.0, now, features);
             } else if let Some((caller, key)) = self.retained_before(cutoff - KEY_RETENTION) {
                 self.drop_receipt((caller, key.0), (Identity::WORLD, HORIZON));
             } else {
@@ -188,15 +190,19 @@ impl Keys {
         None
     }
 
-    fn end_lifetime(&mut self, caller: Identity, key: u128, now: Timestamp) {
+    fn end_lifetime(&mut self, caller: Identity, key: u128, now: Timestamp, features: Features) {
         probe::reached("world: a keyed receipt expired");
         // Without a digest, the key was a gateway's own.
         let may_be_retried = |it: &KeyedReceipt| {
             it.held().is_none() && it.sent.as_ref().is_none_or(|it| it.digest.is_some())
         };
+        // The world's own receipt for no action is the end of an upgrade, which a retry of its publish is told.
+        let is_upgrade = |it: &KeyedReceipt| {
+            features.retains_followed_upgrades && caller == Identity::WORLD && it.action == 0
+        };
         match self
             .get(caller, key)
-            .filter(|it| caller.is_owner() && may_be_retried(it))
+            .filter(|it| (caller.is_owner() || is_upgrade(it)) && may_be_retried(it))
         {
             Some(receipt) => self.write(caller, key, retained_since(now), &receipt),
             None => drop(self.drop_receipt((caller, key), own_horizon(caller))),

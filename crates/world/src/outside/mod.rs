@@ -1,6 +1,7 @@
 //! A world's dealings with everything beyond it: its outbox, what it has taken from other worlds, and
 //! its settings. All of it is replicated and hashed, and a copy of it costs a few pointers.
 
+mod final_receipts;
 mod hashed_map;
 mod inbox;
 mod outbox;
@@ -14,6 +15,7 @@ use reprise_types::{Bytes, Position, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::final_receipts::final_receipt;
 use self::hashed_map::HashedMap;
 pub use self::inbox::Inboxes;
 pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};

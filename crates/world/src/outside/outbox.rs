@@ -220,6 +220,13 @@ impl Outbox {
         self.queues.insert(destination.to_owned(), queue);
     }
 
+    /// The same for all of a destination's requests, whatever they were bound to.
+    pub(super) fn bind_all(&mut self, destination: &str, to: &Address) {
+        let queue = self.queue(destination).map(|&it| Queue { bound: 0, ..it });
+        self.queues.set(destination.to_owned(), queue);
+        self.bind(destination, u64::MAX, to);
+    }
+
     pub(crate) fn remove(&mut self, outgoing: &Outgoing) {
         let (key, weight) = (outgoing.key(), outgoing.weight());
         self.entries.remove(&key);

@@ -177,6 +177,15 @@ impl Outside {
         }
     }
 
+    /// Makes sure that none of the waiting messages leaves. Their streams and numbers are another world's, whose own
+    /// attempts the receivers would then take for repeats.
+    pub(crate) fn disown_messages(&mut self) {
+        let queues = self.outbox.queues().map(|it| it.0.clone());
+        for name in Vec::from_iter(queues.filter(|it| !it.contains('/'))) {
+            self.outbox.bind_all(&name, &Address::nowhere(&name));
+        }
+    }
+
     /// A state with nothing but the same address.
     pub(crate) fn cleared(&self, is_held: bool) -> Self {
         Self {

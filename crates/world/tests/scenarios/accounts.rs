@@ -1,7 +1,7 @@
 //! Any reducer can read its caller's account, and a player who has one is never taken for a guest.
 
 use reprise_builder::bundled_module;
-use reprise_types::input::{Attach, Claim, Input};
+use reprise_types::input::{Action, Attach, Claim, Input, Restoration};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{Account, Answer, Bytes, Data, ErrorCode, Identity, SessionId, TableId};
 use reprise_world::{Header, World};
@@ -72,6 +72,71 @@ fn a_session_keeps_its_latest_account_through_a_snapshot_and_shows_it_to_no_othe
     assert_eq!(introduce(&mut stage, session, 2), Some(ann("b")));
     let request = keyed(Identity::account(1), 1, invoke("introduce", ()));
     assert_eq!(shown(stage.answer(signed_in(request, "c"))), Some(ann("c")));
+}
+
+#[test]
+fn a_session_that_resumes_without_an_account_keeps_its_own() {
+    let mut stage = lobby();
+    let session = stage.attached(signed_in(arrival(Identity::account(1), 1), "a"));
+    stage.apply([detach(session, 1, false)]);
+
+    assert_eq!(stage.attached(arrival(Identity::account(1), 2)), session);
+
+    assert_eq!(introduce(&mut stage, session, 1), Some(ann("a")));
+}
+
+#[test]
+fn a_resume_brings_no_account_that_connect_would_refuse() {
+    let mut stage = lobby();
+    let session = stage.attached(signed_in(arrival(Identity::account(1), 1), "a"));
+
+    stage.apply([signed_in(arrival(Identity::account(1), 2), "banned")]);
+
+    assert_eq!(introduce(&mut stage, session, 1), Some(ann("a")));
+}
+
+/// How many players are listed in the end, in a world that is made by these steps with a snapshot after each.
+fn players_left(steps: impl Iterator<Item = Restoration>) -> u64 {
+    let mut stage = Stage::over(World::new(runtime()).at_newest_revision());
+    for (key, step) in (1000..).zip(steps) {
+        value(stage.answer(keyed(Identity::OWNER, key, Action::Restore(step))));
+        let mut frozen = stage.world.freeze();
+        frozen.header = Header::decode(&frozen.header.encode()).unwrap();
+        stage.world = World::restore(runtime(), frozen).unwrap();
+    }
+    assert_eq!(stage.world.tables().len(TableId(0)), 1);
+    stage.wait(PRESENCE_GRACE);
+    stage.world.tables().len(TableId(0))
+}
+
+#[test]
+fn disconnect_reads_the_account_after_a_restore() {
+    let mut old = lobby();
+    old.attached(signed_in(arrival(Identity::account(1), 1), "a"));
+
+    assert_eq!(players_left(old.world.restoration(100).unwrap()), 0);
+}
+
+#[test]
+fn disconnect_runs_for_a_signed_in_player_whose_account_was_never_logged() {
+    let mut old = lobby();
+    // The lobby lets a player leave only with the account that they came with.
+    let blank = Some(Account::default()).to_packed();
+    old.attached(arrival(Identity::account(1), 1).with_account(Some(blank.into())));
+    let steps = old.world.restoration(100).unwrap();
+
+    assert_eq!(
+        players_left(steps.filter(|it| !matches!(it, Restoration::Accounts(_)))),
+        0
+    );
+}
+
+#[test]
+fn a_match_sees_its_templates_players_leave() {
+    let mut template = lobby();
+    template.attached(signed_in(arrival(Identity::account(1), 1), "a"));
+
+    assert_eq!(players_left(template.world.template(100).unwrap()), 0);
 }
 
 #[test]

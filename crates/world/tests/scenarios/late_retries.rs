@@ -214,3 +214,18 @@ fn a_late_retry_of_a_publish_that_was_superseded_is_not_told_that_it_is_live() {
     };
     assert_eq!(never_runs(end), ErrorCode::Superseded);
 }
+
+#[test]
+fn a_late_retry_of_a_publish_that_went_live_gets_its_first_outcome() {
+    let mut stage = stage();
+    let first = keyed(BACKEND, 1, publish(crate::recorder::failing("roll"), None));
+    stage.answer(first.clone());
+    stage.finish().unwrap();
+    (stage.upgrade(crate::recorder::failing("hoard"), None)).unwrap();
+    wait(&mut stage, HOUR);
+
+    let reprise_world::NoticeBody::Concluded { end, .. } = stage.notice(first) else {
+        panic!("it was taken for new")
+    };
+    value(end);
+}

@@ -441,3 +441,45 @@ fn one_receipt_runs_many_cheap_outcomes_but_only_a_few_costly_ones() {
     assert_eq!(settled_by_one_receipt(0), 20);
     assert!((1..8).contains(&settled_by_one_receipt(1_000_000)));
 }
+
+#[test]
+fn a_deleted_receivers_final_receipts_bring_back_just_the_crates_that_it_never_took() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    let taken = parcel(&mut west, &east, 0);
+    east.apply([OutsideInput::Parcel(taken.clone()).into()]);
+    ship(&mut west);
+    parcel(&mut west, &east, 0);
+
+    let east = east.world.outside();
+    let input =
+        |from| reprise_world::outside::final_receipt(&east.final_receipts(), from, taken.stream);
+    west.apply([input(&east.address).unwrap().into()]);
+
+    assert_eq!(
+        (ids(&west, "cargo"), ids(&west, "doubt")),
+        (vec![2, 3, 4, 5], vec![])
+    );
+    assert_eq!(input(&taken.from), None, "they are no other history's");
+}
+
+#[test]
+fn a_sender_that_the_final_receipts_have_no_room_for_is_left_in_doubt() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    let taken = parcel(&mut west, &east, 0);
+    east.apply([OutsideInput::Parcel(taken.clone()).into()]);
+    for number in 0..500u128 {
+        let mut later = taken.emptied();
+        later.stream.0 = number.to_le_bytes();
+        later.messages[0].sent_at.0 += 1;
+        east.apply([OutsideInput::Parcel(later).into()]);
+    }
+
+    let east = east.world.outside();
+    let input =
+        reprise_world::outside::final_receipt(&east.final_receipts(), &east.address, taken.stream);
+    west.apply([input.unwrap().into()]);
+
+    assert_eq!(ids(&west, "doubt"), [1]);
+}

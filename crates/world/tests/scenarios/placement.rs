@@ -506,3 +506,15 @@ fn the_leads_of_busy_worlds_are_parted_though_each_node_leads_as_many() {
     let primary = |world| fleet.survey.worlds[&WorldId(world)].primary;
     assert_ne!(primary(1), primary(2));
 }
+
+#[test]
+fn a_world_that_has_become_small_enough_for_a_template_is_weighed_again() {
+    let mut fleet = Fleet::new(3, 1, 1);
+
+    for bytes in [18 << 20, 4 << 20] {
+        fleet.weigh(1, bytes, 0);
+        fleet.plan();
+
+        assert_eq!(fleet.placements().last().unwrap().weight.bytes, bytes);
+    }
+}

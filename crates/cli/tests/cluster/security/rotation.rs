@@ -3,6 +3,7 @@
 use reprise_types::ErrorCode;
 
 use super::{ask, refusal};
+use crate::outside::{deliver, open_webhook};
 use crate::rig::{Crowd, NODES, Player, Stage, assert_says, json_lines, output};
 
 fn rotate(stage: &Stage, step: &str) -> std::process::Command {
@@ -65,4 +66,24 @@ fn the_secret_is_rotated_under_load_and_then_the_old_one_is_worth_nothing() {
     let returned = Player::connect(&stage.guest_at(2).token(&new_guest), "mischief");
     assert_eq!(returned.identity, identity);
     crowd.disperse().assert_kept(&stage);
+}
+
+/// No node runs between the steps, so no primary has had the chance to seal it again.
+#[test]
+fn a_worlds_secret_outlives_rotations_in_which_it_was_never_sealed_again() {
+    let mut stage = Stage::start("caravan", &["west"], &[]);
+    open_webhook(&stage);
+
+    stage.kill_together(&NODES);
+    for step in ["add", "switch", "finish"].repeat(2) {
+        let token = json_lines(&mut rotate(&stage, step))[0]["token"].take();
+        stage.set_token(token.as_str().unwrap());
+    }
+    stage.restart_all(&NODES);
+
+    assert_eq!(
+        stage.order("secret list --world west")["secrets"][0]["usable"],
+        true
+    );
+    assert_eq!(deliver(&stage, 0, "order 7"), 200);
 }

@@ -50,7 +50,7 @@ impl Simulation {
     pub(super) fn match_keeps_a_failed_outcome(&mut self) -> Checked {
         let worlds = self.open_trade()?;
         self.until_trade_is_quiet()?;
-        let place = (0..NAMES.len()).find(|&it| self.has_crates(NAMES[it]));
+        let place = (0..NAMES.len()).find(|&it| self.crates_in(NAMES[it]) > 0);
         let place = place.expect("the crates are somewhere");
         let world = self.open_a_match(worlds[place])?;
         let name = directory::match_name(NAMES[place], "a");

@@ -41,7 +41,26 @@ impl Simulation {
         self.finish()
     }
 
-    /// What is on its way to it ends as unknown, and what is sent later comes back.
+    /// Crates are on their way to it as it ends. Each must be in its last state, or have come back.
+    pub(super) fn receiver_is_deleted_under_a_stream_of_crates(&mut self) -> Checked {
+        // A deletion takes a few flushes, in which several messages must be bound.
+        self.settings.sync = ms(15);
+        let worlds = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        let sender = (0..NAMES.len()).max_by_key(|&it| self.crates_in(NAMES[it]));
+        let sender = sender.expect("there are worlds");
+        let doomed = (sender + 1) % NAMES.len();
+        let stream = json!({"peers": [NAMES[doomed]], "every_ms": 15, "left": 100});
+        self.ask_caravan(NAMES[doomed], order(Order::Hold(true)));
+        self.run_for(ms(500))?;
+        self.ask_caravan(NAMES[sender], call("start", &stream));
+        let lead = self.dice.millis(0..=100);
+        self.run_for(lead)?;
+        self.until_deleted(worlds[doomed])?;
+        self.finish()
+    }
+
+    /// Its own outbox is given up, and the deletion may be forced.
     pub(super) fn receiver_is_deleted(&mut self) -> Checked {
         // A deletion takes a few flushes, in which several messages must be bound.
         self.settings.sync = ms(15);
