@@ -38,6 +38,8 @@ const TURNS_PER_PUBLISH: u32 = 10;
 #[derive(Default)]
 pub(crate) struct Caravans {
     turns: u32,
+    /// Each node's latest answer to the trader, for a scenario to look at.
+    pub(crate) answers: BTreeMap<NodeId, reprise_node::Response>,
     /// What the shop has been sent, and under which key.
     orders: BTreeMap<String, String>,
     /// How often each has come.

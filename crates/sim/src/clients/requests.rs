@@ -110,6 +110,9 @@ impl Simulation {
     /// A response leaves a node, and so must show nothing that could still be lost.
     pub(crate) fn respond(&mut self, node: NodeId, id: RequestId, response: Response) -> Checked {
         if id == crate::caravans::TRADER {
+            if let Some(caravans) = &mut self.caravans {
+                caravans.answers.insert(node, response);
+            }
             return Ok(());
         }
         let taken = self.requests.open.remove(&id);

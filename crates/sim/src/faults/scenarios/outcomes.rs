@@ -12,6 +12,7 @@ use crate::caravans::{NAMES, SHOP, call, order};
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Address;
 use crate::simulation::Simulation;
+use crate::workloads::modules;
 
 impl Simulation {
     /// The calls are held for longer than they are to be tried. The shop then fails some first attempts.
@@ -47,43 +48,42 @@ impl Simulation {
 
     /// The replica that is asked runs the end of that upgrade, and the start of the next, in one turn.
     pub(super) fn publish_is_followed_before_its_gateway_hears(&mut self) -> Checked {
-        let world = self.play()?;
-        self.callers[0].forgo_upgrades();
-        self.run_for(ms(5000))?;
-        self.callers.iter_mut().for_each(|it| it.set_idle(true));
-        self.run_for(ms(1000))?;
+        let [world, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
         let [primary, replica, _] = self.cast(world);
-        let publish = |it: &Self, ceiling_us: u32| {
+        let publish = |ceiling_us| {
             RequestKind::Publish(Publication {
-                key: Some(format!("ceiling {ceiling_us}")),
+                module: modules::named("caravan"),
                 ceiling_us: Some(ceiling_us),
-                ..it.publication_of_the_live_module()
+                ..Publication::default()
             })
         };
-        let upgrade = |it: &Self| it.checker.histories[1].world().upgrade().cloned();
+        let upgrade = |it: &Self| it.caravan(NAMES[0])?.1.upgrade().cloned();
         let began = |it: &Self| upgrade(it).map(|it| it.began);
 
         let before = began(self);
-        let request = self.ask_aside(0, replica, publish(self, 40_000));
+        self.ask_caravan_at(replica, NAMES[0], publish(40_000));
         self.until("the upgrade to begin", |it| began(it) > before)?;
         self.until("the upgrade to go live", |it| {
             upgrade(it).is_some_and(|it| matches!(it.stage, Stage::Switched(_)))
         })?;
         self.machine(replica).hung.push(Address::Executor(world));
-        let (first, name) = (began(self), self.checker.history(world)?.name.clone());
-        self.ask_as_operator(primary, publish(self, 41_000), name);
+        let first = began(self);
+        self.ask_caravan_at(primary, NAMES[0], publish(41_000));
         self.until("the next to begin", |it| began(it) > first)?;
         self.run_for(ms(20))?;
         self.release_hung_actors();
 
-        self.until("an answer", |it| !it.requests.is_open(request))?;
-        let answer = self.requests.answer_aside();
+        self.run_for(ms(1000))?;
+        let answer = self
+            .caravans
+            .as_ref()
+            .and_then(|it| it.answers.get(&replica));
         require!(
             Promise::Progress,
-            matches!(answer, Some(Ok(_))),
+            matches!(answer, Some(Ok(it)) if it["position"].as_u64() >= first.map(|it| it.0)),
             "a publish that has gone live is answered {answer:?}"
         );
-        self.callers.iter_mut().for_each(|it| it.set_idle(false));
         self.finish()
     }
 }
