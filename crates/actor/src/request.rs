@@ -194,6 +194,8 @@ pub enum FleetRequest {
     SetTemplate(Option<Template>),
     /// Makes a match from the world, unless it has one with this key. `{"name", "nonce", "urls"}`, once that can be entered.
     CreateMatch(String),
+    /// Makes a world that has been restored or rewound the match that it was. The world's description.
+    AdoptMatch(reprise_types::settings::MatchTerms),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {

@@ -58,6 +58,7 @@ impl Api<'_> {
             | FleetRequest::CreateClosedWorld { .. }
             | FleetRequest::ForceWorld(_)
             | FleetRequest::SetTemplate(_)
+            | FleetRequest::AdoptMatch(_)
             | FleetRequest::SetAccess(_) => self.describe_world(&self.listed_world(pending)?),
             FleetRequest::CreateMatch(key) => return self.await_match(ticket, pending, key),
             FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
@@ -198,6 +199,7 @@ impl Api<'_> {
                 directory::set_access(world, testers.clone())
             }
             FleetRequest::SetTemplate(terms) => self.template_change(pending, terms.clone())?,
+            FleetRequest::AdoptMatch(terms) => self.match_adoption(pending, terms)?,
             FleetRequest::CreateMatch(key) => return self.match_creation(pending, key, nonce),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
@@ -315,7 +317,8 @@ impl Api<'_> {
             "nonce": WorldNonce(row.nonce).to_string(),
             "departed": departure.map(|it| self.directory.name(it.node, &self.process.config)),
             "copies": copies.filter_map(describe).collect::<Json>(),
+            "quota_bytes": directory::quota(self.directory.tables(), &row.name),
         });
-        self.with_access(world, description)
+        self.with_match_terms(world, self.with_access(world, description))
     }
 }

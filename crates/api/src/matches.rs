@@ -3,8 +3,9 @@
 
 use reprise_actor::limits::MAX_TEMPLATE_BYTES;
 use reprise_actor::{Ticket, ToReplicator};
-use reprise_directory::{self as directory, Template, WorldRow};
+use reprise_directory::{self as directory, Match, Template, WorldRow};
 use reprise_types::input::Invocation;
+use reprise_types::settings::MatchTerms;
 use reprise_types::{Error, ErrorCode, Features, WorldId, WorldNonce};
 use serde_json::{Value as Json, json};
 
@@ -29,6 +30,28 @@ impl Api<'_> {
             self.check_template_size(&row)?;
         }
         Ok(directory::set_template(row.id, terms))
+    }
+
+    pub(crate) fn match_adoption(
+        &self,
+        pending: &PendingRequest,
+        terms: &MatchTerms,
+    ) -> Result<Invocation, Error> {
+        let (live, needed) = (self.directory.revision(), Features::SINCE.restores_matches);
+        if live < needed {
+            return Err(ErrorCode::Forbidden.because(format!(
+                "a world can become a match again only from revision {needed}, and the cluster is at {live}"
+            )));
+        }
+        let (world, tables) = (self.listed_world(pending)?.id, self.directory.tables());
+        let template = (terms.template.as_ref()).and_then(|name| directory::find(tables, name));
+        Ok(directory::adopt_match(&Match {
+            world,
+            // A match outlives its template, and must still expire. No listed world has the directory's id.
+            template: template.map_or(WorldId::DIRECTORY, |it| it.id),
+            creator: terms.creator,
+            expire_after_s: terms.expire_after_s,
+        }))
     }
 
     /// What has the match listed, unless it is already. All of a party ask for the same one.

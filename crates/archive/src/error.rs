@@ -41,6 +41,14 @@ impl ArchiveError {
             problem: problem.to_string(),
         }
     }
+
+    /// For a file that counts as missing unless it is sound.
+    pub(crate) fn or_default_if_damaged<T: Default>(self) -> Result<T, Self> {
+        match self {
+            Self::Damaged { .. } | Self::Foreign { .. } => Ok(T::default()),
+            error => Err(error),
+        }
+    }
 }
 
 /// Blames a failure on a file.

@@ -7,10 +7,11 @@
 //!
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
-mod access;
 mod bucket;
 mod envelope;
 mod error;
+mod facts;
+mod heartbeat;
 mod lending;
 mod limits;
 mod log;
@@ -23,9 +24,10 @@ mod upload;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub use access::AccessMark;
 pub use bucket::{Bucket, MemoryBucket};
 pub use error::ArchiveError;
+pub use facts::{Birth, Deletion, Facts};
+pub use heartbeat::{Heartbeat, HeartbeatCache, Heartbeats, Lull};
 pub use lending::Origin;
 pub use log::{Coverage, Stretch};
 pub use names::{SegmentName, SnapshotName, Timeline};
@@ -46,6 +48,7 @@ pub struct Archive {
     life: Timeline,
     /// Files under another name or life would be another world's, so a flipped bit must not go unnoticed.
     twin: (String, Timeline),
+    heartbeats: HeartbeatCache,
 }
 
 impl Archive {
@@ -56,12 +59,16 @@ impl Archive {
             world: world.to_owned(),
             life,
             twin: (world.to_owned(), life),
+            heartbeats: HeartbeatCache::default(),
         }
     }
 
-    /// The names of the worlds in a bucket, in order.
+    /// The names of the worlds in a bucket, in order. A folder that no world could be named for, such as
+    /// `lost+found`, is none of them.
     pub fn worlds(bucket: &dyn Bucket) -> Result<Vec<String>> {
         let mut worlds = bucket.folders("").map_err(at("the archive"))?;
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
+        worlds.retain(|name| name.chars().all(is_plain));
         worlds.sort();
         Ok(worlds)
     }

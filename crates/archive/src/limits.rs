@@ -12,3 +12,5 @@ pub(crate) const PERIODS_PER_RETENTION: u32 = 4;
 pub(crate) const CACHED_PIECES: usize = 256;
 /// The entries that a copy compares with its own. Fewer might all be empty, and alike in two histories.
 pub(crate) const COMPARED_ENTRIES: u64 = 4;
+/// The earlier lives of its name that a new one looks at. A match's key may be used again without end.
+pub(crate) const MAX_NAMESAKES: usize = 64;

@@ -1,6 +1,6 @@
 //! The archived log: segments of committed entries, which may overlap.
 
-use reprise_types::{LogIndex, wire};
+use reprise_types::{LogIndex, Timestamp, wire};
 use reprise_wal::{CORRUPT_ENTRY, Entry};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,28 @@ impl Archive {
     /// The segments that have any entry beyond `after`, in order.
     pub fn segments(&self, after: LogIndex) -> Result<Vec<SegmentName>> {
         self.list(LOG, &bookmark(LogIndex(after.0.saturating_add(1))))
+    }
+
+    /// The segments that the store had by that time, on its own calendar.
+    pub fn segments_by(&self, time: Timestamp) -> Result<Vec<SegmentName>> {
+        let mut segments = self.segments(LogIndex(0))?;
+        let (mut low, mut high) = (0, segments.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            let path = self.path(segments[middle]);
+            let is_early = match self.bucket.date(&path) {
+                // It is the oldest that expire.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => true,
+                date => date.map_err(at(&path))?.is_some_and(|it| it <= time),
+            };
+            (low, high) = if is_early {
+                (middle + 1, high)
+            } else {
+                (low, middle)
+            };
+        }
+        segments.truncate(low);
+        Ok(segments)
     }
 
     /// How far the log leads from the entry after `after`.

@@ -4,13 +4,14 @@ use std::fmt;
 use std::str::FromStr;
 
 use reprise_types::{LogIndex, Position, Timestamp};
+use serde::{Deserialize, Serialize};
 
 pub(crate) const LOG: &str = "log";
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const PACKS: &str = "packs";
 
 /// Tells apart the histories that have had one name. Of one world's, a later one sorts later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timeline {
     /// Which world: another cluster's has another, and so has one that was restored.
     pub nonce: u64,

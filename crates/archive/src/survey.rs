@@ -41,6 +41,13 @@ impl Archive {
         Ok(Survey { origin, reach, end })
     }
 
+    /// The last entry that it has at all. It reads no file.
+    pub fn end(&self) -> Result<LogIndex> {
+        let origin = self.snapshots()?.pop().map_or(LogIndex(0), |it| it.index);
+        let segments = self.segments(origin)?;
+        Ok(segments.iter().map(|it| it.last).fold(origin, Ord::max))
+    }
+
     /// Whether what an earlier survey found has gone before its time. A newer snapshot hides that from the next.
     pub fn has_lost(&self, earlier: Survey, policy: Policy) -> Result<bool> {
         let Survey { origin, reach, .. } = earlier;

@@ -51,6 +51,20 @@ impl Access {
         }
     }
 
+    /// That of a world with these testers, or with `None` of an open one.
+    pub(crate) fn with(testers: Option<&[Identity]>) -> Self {
+        let shown = |testers: &[Identity]| testers.iter().map(Identity::to_string).collect();
+        testers.map_or(Self::Open, |it| Self::Closed(shown(it)))
+    }
+
+    /// The reverse.
+    pub(crate) fn testers(&self) -> Option<Vec<Identity>> {
+        match self {
+            Self::Open => None,
+            Self::Closed(all) => Some(all.iter().filter_map(|it| Identity::parse(it)).collect()),
+        }
+    }
+
     /// As the directory has it now.
     pub(crate) fn of(world: &Target) -> Result<Self, Refusal> {
         Ok(Self::in_answer(&world.send(Request::get("copies"))?))

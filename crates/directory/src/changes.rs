@@ -6,15 +6,27 @@ use std::collections::BTreeSet;
 use reprise_store::Tables;
 use reprise_types::{Data, Reader, WorldId};
 
-use super::schema::{CLOSED_WORLDS, COPIES, DEPARTURES, NODES, PLACEMENTS, WORLDS};
+use super::schema::{
+    CLOSED_WORLDS, COPIES, DEPARTURES, MATCHES, NODES, PLACEMENTS, QUOTAS, TEMPLATES, WORLDS,
+};
 
 /// The worlds of which the two views say anything different. One that came and went between them is in neither.
 pub fn changed_worlds(old: &Tables, new: &Tables) -> BTreeSet<WorldId> {
-    let tables = [WORLDS, COPIES, PLACEMENTS, DEPARTURES, CLOSED_WORLDS];
+    let tables = [
+        WORLDS,
+        COPIES,
+        PLACEMENTS,
+        DEPARTURES,
+        CLOSED_WORLDS,
+        TEMPLATES,
+        MATCHES,
+    ];
     let rows = tables.into_iter().flat_map(|it| new.changed_rows(old, it));
     // Each of these tables has the world in its first column.
-    rows.filter_map(|row| WorldId::unpack(&mut Reader::new(row)).ok())
-        .collect()
+    let worlds = rows.filter_map(|row| WorldId::unpack(&mut Reader::new(row)).ok());
+    let named = |row| super::find(new, &String::unpack(&mut Reader::new(row)).ok()?);
+    let with_quotas = new.changed_rows(old, QUOTAS).filter_map(named);
+    worlds.chain(with_quotas.map(|it| it.id)).collect()
 }
 
 /// Whether they say anything different of a node.

@@ -21,6 +21,7 @@ mod plan;
 mod rows;
 mod rules;
 mod schema;
+mod settings;
 mod tokens;
 
 use reprise_store::{Direction, KeyRange, Tables};
@@ -33,7 +34,9 @@ pub use self::checksums::Checksums;
 pub use self::closed::{is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::growth::{grow, hash};
-pub use self::matches::{check_match, create_match, match_name, match_of, set_template, template};
+pub use self::matches::{
+    adopt_match, check_match, create_match, match_name, match_of, set_template, template,
+};
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::rows::*;
@@ -43,6 +46,7 @@ use self::schema::{
     BURDENS, BY_NAME, BY_NODE, COPIES, DEPARTURES, NODES, PLACEMENTS, PREDECESSORS, RETIREES,
     WORLDS,
 };
+pub use self::settings::settings;
 pub use self::tokens::{
     Grant, covers, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
 };

@@ -43,6 +43,11 @@ pub fn create_match(
     Rule::CreateMatch.call(&((template, key.to_owned(), creator), nonce, lost))
 }
 
+/// Makes a world that has taken a match's place, by a restore or a rewind, that match.
+pub fn adopt_match(row: &Match) -> Invocation {
+    Rule::AdoptMatch.call(row)
+}
+
 /// The match that a caller is asking for, if it exists. It fails if it does not, and they may not make it now.
 pub fn check_match(
     tables: &Tables,
@@ -117,6 +122,13 @@ pub(super) fn create(
     };
     store.insert(MATCHES, &row.to_packed())?;
     Ok(world)
+}
+
+pub(super) fn adopt(store: &mut Store, row: &Match) -> Result<(), Refusal> {
+    super::world(store.tables(), row.world)
+        .ok_or_else(|| Refusal("that world has been deleted".into()))?;
+    store.upsert(MATCHES, &row.to_packed())?;
+    Ok(())
 }
 
 fn check_room(tables: &Tables, terms: &Template, creator: Identity) -> Result<(), Error> {

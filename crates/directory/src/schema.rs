@@ -72,10 +72,11 @@ pub(super) enum Rule {
     Readdress,
     SetTemplate,
     CreateMatch,
+    AdoptMatch,
 }
 
 impl Rule {
-    const ALL: [Self; 30] = [
+    const ALL: [Self; 31] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -106,6 +107,7 @@ impl Rule {
         Self::Readdress,
         Self::SetTemplate,
         Self::CreateMatch,
+        Self::AdoptMatch,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -201,6 +203,7 @@ impl Rule {
                 ("set_access", vec![world, testers])
             }
             Self::SetTemplate => ("set_template", vec![world, terms]),
+            Self::AdoptMatch => ("adopt_match", fields::<Match>()),
             Self::CreateMatch => {
                 let (key, creator) = (field::<String>("key"), field::<Identity>("creator"));
                 let (nonce, lost) = (field::<u64>("nonce"), field::<Vec<u64>>("lost_disks"));

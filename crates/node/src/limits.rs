@@ -160,6 +160,8 @@ pub(crate) const TRIES_PER_ARCHIVED_SNAPSHOT: usize = 3;
 pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
 /// A copy makes sure that the archive could restore its world once in this many of its rounds.
 pub(crate) const ARCHIVE_ROUNDS_PER_SURVEY: u32 = 12;
+/// A node writes its heartbeat to the archive once in each of its intervals, but no more often than this.
+pub(crate) const LEAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A larger world than this is audited less often, so that its audits take no larger a share of a core.

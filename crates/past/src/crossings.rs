@@ -10,7 +10,6 @@ use reprise_world::outside::{Outgoing, Outside};
 use serde_json::{Value as Json, json};
 
 use crate::limits::{MAX_CROSSING_TEXT_BYTES, MAX_CROSSINGS};
-use crate::recording::batch_of;
 use crate::{Past, Point};
 
 impl Past {
@@ -50,20 +49,13 @@ impl Past {
         Ok(found)
     }
 
-    /// Most worlds have none, and reading a log is far quicker than running it.
+    /// Most worlds have none.
     fn has_crossings(&self, after: LogIndex) -> Result<bool> {
         let crosses = |input: &Input| match input {
             Input::Outside(it) => !matches!(**it, OutsideInput::Identify(_)),
             other => webhook_in(other).is_some(),
         };
-        for stretch in self.recording.stretches(after)? {
-            for entry in stretch?.entries {
-                if batch_of(&entry)?.is_some_and(|it| it.inputs.iter().any(crosses)) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+        self.has_input(after, crosses)
     }
 }
 

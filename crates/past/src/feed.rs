@@ -4,13 +4,13 @@
 //! it than a pause.
 
 use anyhow::{Result, ensure};
-use reprise_types::{Position, Table, TableId, TableKind, Timestamp};
+use reprise_types::{Digest, Position, Table, TableId, TableKind, Timestamp};
 use reprise_world::{Output, World};
 use serde_json::{Value as Json, json};
 
 use crate::history_event::change_json;
 use crate::replay_cursor::ReplayCursor;
-use crate::{Past, Point};
+use crate::{Past, Point, Unrecorded};
 
 /// See the [module](self).
 pub struct Feed<'a> {
@@ -20,7 +20,17 @@ pub struct Feed<'a> {
     tables: Vec<String>,
     /// What the reader already has. Without this, it is first given the tables whole.
     after: Option<Position>,
+    /// The wanted tables that the world has.
+    present: Vec<Table>,
 }
+
+/// A feed was to go on from a position that this history never had.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no commit of this life ends at position {0}, so the world has been restored or has lost some of its past \
+     since that was read. --life gives the rest of the old life; then begin again without --after"
+)]
+pub struct ForeignPosition(pub Position);
 
 /// What one input did to the wanted tables. A reader that has stored all of it resumes from its position.
 pub struct Commit<'a> {
@@ -28,8 +38,10 @@ pub struct Commit<'a> {
     pub position: Position,
     /// Its time there.
     pub time: Timestamp,
+    /// Whether it is the reset that the feed begins with. That follows whatever the input at its position did.
+    pub is_opening: bool,
     /// Each is `{"table", "key", "before", "after", "op"}`. The `op` `reset` empties a table, and is followed
-    /// by its rows. It comes at the start, and after a publish, which may have converted any row.
+    /// by its rows. It comes at the start, and after a publish, which may have converted any row or dropped any table.
     pub changes: Box<dyn Iterator<Item = Json> + 'a>,
 }
 
@@ -38,12 +50,23 @@ impl Past {
     pub fn feed(&self, tables: Vec<String>, after: Option<Position>) -> Result<Feed<'_>> {
         let origin = self.origin_before(after.map_or(Point::End, Point::Position))?;
         let cursor = self.play(&origin, Point::End)?;
-        Ok(Feed {
+        let mut feed = Feed {
             past: self,
             cursor,
             tables,
             after,
-        })
+            present: Vec::new(),
+        };
+        feed.review_tables();
+        Ok(feed)
+    }
+
+    /// The hash of the tables at a position, if this past has that position.
+    pub fn hash_at(&self, position: Position) -> Result<Option<Digest>> {
+        match self.state_at(Point::Position(position)) {
+            Err(error) if error.is::<Unrecorded>() => Ok(None),
+            state => Ok(Some(state?.world.hashes().state)),
+        }
     }
 }
 
@@ -51,18 +74,30 @@ impl Feed<'_> {
     /// Shows `visit` all that the recording has gained since the last call.
     pub fn catch_up(&mut self, mut visit: impl FnMut(Commit<'_>) -> Result<()>) -> Result<()> {
         if self.after.is_none() {
-            visit(self.reset(&self.cursor.world))?;
+            visit(Commit {
+                is_opening: true,
+                ..self.reset(Vec::new())
+            })?;
         }
         let after = *self.after.get_or_insert(self.cursor.world.position());
         self.cursor.read_on(&*self.past.recording)?;
 
         let mut output = Output::default();
         while self.cursor.run_next(Point::End, &mut output)? {
+            // A life leaps over the positions of those before it, and takes its first few to be restored.
+            let (start, world) = (self.cursor.input_start(), &self.cursor.world);
+            let is_its_own = world.position() == after && world.is_published();
+            ensure!(
+                is_its_own || after <= start || after > world.position(),
+                ForeignPosition(after)
+            );
+
+            let dropped = output.published.then(|| self.review_tables());
             let world = &self.cursor.world;
-            match (world.position() > after, output.published) {
+            match (world.position() > after, dropped) {
                 (false, _) => {}
-                (true, true) => visit(self.reset(world))?,
-                (true, false) => visit(self.changes(world, &output))?,
+                (true, Some(dropped)) => visit(self.reset(dropped))?,
+                (true, None) => visit(self.changes(world, &output))?,
             }
         }
         self.cursor.finish()?;
@@ -84,6 +119,15 @@ impl Feed<'_> {
         Ok(())
     }
 
+    /// Returns the wanted tables that the world no longer has.
+    fn review_tables(&mut self) -> Vec<Table> {
+        let tables = self.cursor.world.tables().schema().tables.iter();
+        let present = tables.filter(|it| self.wants(it)).cloned().collect();
+        let mut dropped = std::mem::replace(&mut self.present, present);
+        dropped.retain(|old| self.present.iter().all(|it| it.name != old.name));
+        dropped
+    }
+
     fn wants(&self, table: &Table) -> bool {
         table.kind != TableKind::Events
             && (self.tables.is_empty() || self.tables.contains(&table.name))
@@ -98,7 +142,9 @@ impl Feed<'_> {
         commit(world, changes)
     }
 
-    fn reset<'a>(&'a self, world: &'a World) -> Commit<'a> {
+    fn reset(&self, dropped: Vec<Table>) -> Commit<'_> {
+        let world = &self.cursor.world;
+        let dropped = dropped.into_iter().map(|it| change(&it, None, None));
         let tables = (0..).map(TableId).zip(&world.tables().schema().tables);
         let changes = tables
             .filter(|it| self.wants(it.1))
@@ -109,7 +155,7 @@ impl Feed<'_> {
                     .map(|row| change(table, None, Some(row)));
                 [change(table, None, None)].into_iter().chain(rows)
             });
-        commit(world, changes)
+        commit(world, dropped.chain(changes))
     }
 }
 
@@ -117,6 +163,7 @@ fn commit<'a>(world: &World, changes: impl Iterator<Item = Json> + 'a) -> Commit
     Commit {
         position: world.position(),
         time: world.time(),
+        is_opening: false,
         changes: Box::new(changes),
     }
 }

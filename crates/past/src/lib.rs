@@ -30,7 +30,7 @@ use reprise_types::{Position, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
-pub use self::feed::{Commit, Feed};
+pub use self::feed::{Commit, Feed, ForeignPosition};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};
@@ -39,7 +39,7 @@ pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
-pub use self::together::make_consistent;
+pub use self::together::{Cut, Member, Standing, make_consistent};
 
 /// One world's past.
 pub struct Past {
@@ -60,6 +60,9 @@ pub enum Point {
     Position(Position),
     /// After every transaction up to this time.
     Time(Timestamp),
+    /// The same for a time that was counted back from `now` on the reader's clock, which the world's may be ahead of.
+    #[allow(missing_docs)]
+    Ago { time: Timestamp, now: Timestamp },
     /// After the last that was recorded.
     End,
 }
@@ -85,6 +88,13 @@ impl Past {
         let earliest = *origins.first().ok_or(Unrecorded::Later(Position(0)))?;
         let is_before = |origin: &Origin, point: Point| point.admits(origin.position, origin.time);
         for point in span.from.into_iter().chain([span.to]) {
+            if let Point::Ago { time, now } = point {
+                let lead = self.recording.lead(time, now)?;
+                ensure!(
+                    lead <= limits::MAX_CLOCK_LEAD,
+                    Unrecorded::Ahead(lead.as_secs())
+                );
+            }
             ensure!(
                 is_before(&earliest, point),
                 Unrecorded::Earlier(earliest.position)
@@ -131,11 +141,19 @@ fn run_all(jobs: Vec<ShardJob>, threads: usize) -> Result<Vec<ShardRead>, Snapsh
 }
 
 impl Point {
+    /// The time that it is, if it is given as one.
+    pub fn time(self) -> Option<Timestamp> {
+        match self {
+            Self::Time(time) | Self::Ago { time, .. } => Some(time),
+            Self::Position(_) | Self::End => None,
+        }
+    }
+
     /// Whether something at this position and time is no later than the point.
     fn admits(self, position: Position, time: Timestamp) -> bool {
         match self {
             Self::Position(last) => position <= last,
-            Self::Time(last) => time <= last,
+            Self::Time(last) | Self::Ago { time: last, .. } => time <= last,
             Self::End => true,
         }
     }
@@ -144,7 +162,9 @@ impl Point {
     fn just_before(self) -> Self {
         match self {
             Self::Position(position) => Self::Position(Position(position.0.saturating_sub(1))),
-            Self::Time(time) => Self::Time(Timestamp(time.0.saturating_sub(1))),
+            Self::Time(time) | Self::Ago { time, .. } => {
+                Self::Time(Timestamp(time.0.saturating_sub(1)))
+            }
             Self::End => Self::End,
         }
     }

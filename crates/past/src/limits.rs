@@ -1,5 +1,7 @@
 //! The bounds on what a replay remembers and spends.
 
+use std::time::Duration;
+
 /// The rounds of hash checks whose attestations may still be to come.
 pub(crate) const OPEN_ROUNDS: usize = 16;
 
@@ -20,3 +22,6 @@ pub(crate) const RECENT_SEGMENTS: usize = 32;
 pub(crate) const MAX_CROSSINGS: usize = 100_000;
 /// A message whose JSON would be longer than this is listed without its value.
 pub(crate) const MAX_CROSSING_TEXT_BYTES: usize = 4 << 10;
+
+/// How far a world's time may be ahead before an age is refused. A store's dates are in whole seconds.
+pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_secs(3);

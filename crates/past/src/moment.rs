@@ -44,6 +44,11 @@ pub enum Unrecorded {
          may have been acknowledged; `--at {0}` leaves them out, and --unconfirmed runs them"
     )]
     Unconfirmed(Position, usize),
+    #[error(
+        "the world's clock was at least {0} s ahead, so an age would go back too far; give a position, or a time \
+         as `reprise history` prints it"
+    )]
+    Ahead(u64),
     #[error("the world had no module at position {0}")]
     Unpublished(Position),
 }
@@ -62,7 +67,7 @@ impl Past {
 
         let reached = cursor.world.position();
         if cursor.has_ended() {
-            self.check_end(point, &cursor.world)?;
+            self.check_end(point, &cursor)?;
         }
         if matches!(point, Point::Position(wanted) if reached > wanted) {
             return Err(Unrecorded::Between(cursor.input_start(), reached).into());
@@ -149,15 +154,22 @@ impl Past {
         Ok((confirmed_at, kept.or(Some(cursor.world))))
     }
 
-    /// The recording has run out with `world`, which will do only if nothing later can have been meant.
-    fn check_end(&self, point: Point, world: &World) -> Result<(), Unrecorded> {
-        let (position, unconfirmed) = (world.position(), self.recording.unconfirmed());
-        match point {
-            _ if unconfirmed > 0 => Err(Unrecorded::Unconfirmed(position, unconfirmed)),
-            Point::Position(_) => Err(Unrecorded::Later(position)),
-            Point::Time(wanted) if world.time() < wanted => Err(Unrecorded::LaterTime(position)),
-            Point::Time(_) | Point::End => Ok(()),
+    /// The recording has run out, which will do only if nothing later can have been meant.
+    fn check_end(&self, point: Point, cursor: &ReplayCursor<'_>) -> Result<()> {
+        let (position, unconfirmed) = (cursor.world.position(), self.recording.unconfirmed());
+        ensure!(
+            unconfirmed == 0,
+            Unrecorded::Unconfirmed(position, unconfirmed)
+        );
+        ensure!(
+            !matches!(point, Point::Position(_)),
+            Unrecorded::Later(position)
+        );
+        if let Some(wanted) = point.time().filter(|it| cursor.world.time() < *it) {
+            let was_idle = self.recording.was_idle(cursor.index(), wanted)?;
+            ensure!(was_idle, Unrecorded::LaterTime(position));
         }
+        Ok(())
     }
 }
 

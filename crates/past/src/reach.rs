@@ -4,9 +4,11 @@ use std::io::ErrorKind;
 
 use anyhow::Result;
 use reprise_archive::{Archive, ArchiveError, Coverage, SegmentName};
-use reprise_types::input::{Action, Restoration};
+use reprise_types::input::{Action, Input, Restoration};
+use reprise_types::outside::Order;
 use reprise_types::{LogIndex, Timestamp};
 use reprise_wal::Entry;
+use reprise_world::World;
 
 use crate::limits::RECENT_SEGMENTS;
 use crate::recording::batch_of;
@@ -60,7 +62,7 @@ pub fn last_time(archive: &Archive) -> Result<Option<Timestamp>> {
 }
 
 /// Whether the world was never asked to take a module, or was last asked to take a step from the middle of a
-/// restore. Only a replay can tell whether it took that step or refused it.
+/// restore, or has had only publishes. Only a replay can tell whether it took those or refused them.
 pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
     let segments = archive.segments(LogIndex(0))?;
     let mut has_seen_all = false;
@@ -71,7 +73,7 @@ pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
                 let Some(keyed) = input.keyed() else { continue };
                 match keyed.action {
                     Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. })
-                    | Action::Publish { .. } => return Ok(false),
+                    | Action::Invoke(_) => return Ok(false),
                     Action::Restore(_) => return Ok(true),
                     _ => {}
                 }
@@ -83,24 +85,64 @@ pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
 }
 
 impl Past {
-    /// Whether the world has ever had a module. It runs none of that module's calls, since the last may be poison.
-    pub fn has_opened(&self) -> Result<bool> {
-        let mut cursor = self.play(&self.origin_before(Point::End)?, Point::End)?;
+    /// The world at some point at which it had a module, if it ever had one. None of that module's calls is run,
+    /// since the last may be poison.
+    pub fn opened(&self) -> Result<Option<World>> {
+        self.opened_since(&self.origin_before(Point::End)?)
+    }
+
+    fn opened_since(&self, origin: &Origin) -> Result<Option<World>> {
+        let mut cursor = self.play(origin, Point::End)?;
         while !cursor.world.is_published() && cursor.step(Point::End)?.is_some() {}
-        Ok(cursor.world.is_published())
+        Ok(Some(cursor.world).filter(World::is_published))
+    }
+
+    /// Whether the world ended with a setting that it had opened with. This too runs no call.
+    pub fn keeps_setting(&self, name: &str) -> Result<bool> {
+        let origin = self.origin_before(Point::End)?;
+        let has_it = |it: World| it.outside().settings().any(|it| it.0 == name);
+        if !self.opened_since(&origin)?.is_some_and(has_it) {
+            return Ok(false);
+        }
+        let removal = Action::Outside(Order::Setting(name.to_owned(), None));
+        let removes = |it: &Input| it.keyed().is_some_and(|it| it.action == removal);
+        Ok(!self.has_input(origin.index, removes)?)
+    }
+
+    /// Whether the log has such an input beyond an entry. Reading a log is far quicker than running it.
+    pub(crate) fn has_input(
+        &self,
+        after: LogIndex,
+        is_such: impl Fn(&Input) -> bool,
+    ) -> Result<bool> {
+        for stretch in self.recording.stretches(after)? {
+            for entry in stretch?.entries {
+                if batch_of(&entry)?.is_some_and(|it| it.inputs.iter().any(&is_such)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }
 
-/// Only an entry with inputs has a time that counts.
-fn last_stamp<'a>(
+pub(crate) fn last_stamp<'a>(
     archive: &Archive,
     segments: impl DoubleEndedIterator<Item = &'a SegmentName>,
 ) -> Result<Option<Timestamp>> {
     for &name in segments.rev() {
-        for entry in entries(archive, name)?.iter().rev() {
-            if let Some(batch) = batch_of(entry)?.filter(|it| !it.inputs.is_empty()) {
-                return Ok(Some(batch.time));
-            }
+        if let Some(stamp) = last_stamp_among(&entries(archive, name)?)? {
+            return Ok(Some(stamp));
+        }
+    }
+    Ok(None)
+}
+
+/// Only an entry with inputs has a time that counts.
+pub(crate) fn last_stamp_among(entries: &[Entry]) -> Result<Option<Timestamp>> {
+    for entry in entries.iter().rev() {
+        if let Some(batch) = batch_of(entry)?.filter(|it| !it.inputs.is_empty()) {
+            return Ok(Some(batch.time));
         }
     }
     Ok(None)

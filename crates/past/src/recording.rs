@@ -1,9 +1,10 @@
 //! Where the past is read from: an archive, or a node's data folder.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use reprise_archive::{Archive, Coverage, Stretch};
+use reprise_archive::{Archive, Coverage, Stretch, Timeline};
 use reprise_snapshot::{self as snapshot, Proof, Snapshot};
 use reprise_types::input::Batch;
 use reprise_types::{LogIndex, Position, Timestamp, WorldId, WorldNonce};
@@ -35,13 +36,21 @@ pub trait Recording: Send + Sync {
     fn nonce(&self) -> Option<WorldNonce> {
         None
     }
+    /// Its life, if it is in an archive.
+    fn timeline(&self) -> Option<Timeline> {
+        None
+    }
     /// How many inputs it has beyond those, which it does not know to be committed.
     fn unconfirmed(&self) -> usize {
         0
     }
-    /// Whether it records that the world was closed to players.
-    fn is_closed(&self) -> Result<bool> {
+    /// Whether it records that the world took no input between the entry `last` and that time.
+    fn was_idle(&self, _last: LogIndex, _time: Timestamp) -> Result<bool> {
         Ok(false)
+    }
+    /// How far the world's time is known to have been ahead, at a `time` before `now`.
+    fn lead(&self, _time: Timestamp, _now: Timestamp) -> Result<Duration> {
+        Ok(Duration::ZERO)
     }
 }
 
@@ -52,6 +61,10 @@ pub(crate) fn batch_of(entry: &Entry) -> Result<Option<Batch>> {
 }
 
 impl Recording for Archive {
+    fn timeline(&self) -> Option<Timeline> {
+        Some(self.life())
+    }
+
     fn nonce(&self) -> Option<WorldNonce> {
         Some(WorldNonce(self.life().nonce))
     }
@@ -87,8 +100,13 @@ impl Recording for Archive {
         Ok(Box::new(Archive::stretches(self, after)?.map(|it| Ok(it?))))
     }
 
-    fn is_closed(&self) -> Result<bool> {
-        Ok(Archive::is_closed(self)?)
+    fn was_idle(&self, last: LogIndex, time: Timestamp) -> Result<bool> {
+        Ok(Archive::was_idle(self, last, time)?)
+    }
+
+    fn lead(&self, time: Timestamp, _: Timestamp) -> Result<Duration> {
+        let stamp = crate::reach::last_stamp(self, self.segments_by(time)?.iter())?;
+        Ok(stamp.map_or(Duration::ZERO, |it| it.since(time)))
     }
 }
 
@@ -110,6 +128,11 @@ impl KeptLog {
 }
 
 impl Recording for KeptLog {
+    fn lead(&self, _: Timestamp, now: Timestamp) -> Result<Duration> {
+        let stamp = crate::reach::last_stamp_among(&self.log.entries)?;
+        Ok(stamp.map_or(Duration::ZERO, |it| it.since(now)))
+    }
+
     fn unconfirmed(&self) -> usize {
         let count = self.last().0.saturating_sub(self.log.commit.0) as usize;
         let inputs = |entry| batch_of(entry).map_or(1, |it| it.map_or(0, |it| it.inputs.len()));

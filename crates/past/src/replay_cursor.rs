@@ -120,7 +120,7 @@ impl<'a> ReplayCursor<'a> {
         self.skip(to)?;
         self.witness.wanted = Some(match to {
             Point::Position(wanted) => wanted,
-            Point::Time(_) | Point::End => self.world.position(),
+            Point::Time(_) | Point::Ago { .. } | Point::End => self.world.position(),
         });
         Ok(())
     }
@@ -138,6 +138,11 @@ impl<'a> ReplayCursor<'a> {
     /// Whether it has taken any input.
     pub(crate) fn has_run(&self) -> bool {
         self.has_run
+    }
+
+    /// The last entry that it has begun.
+    pub(crate) fn index(&self) -> LogIndex {
+        self.index
     }
 
     pub(crate) fn input_start(&self) -> Position {

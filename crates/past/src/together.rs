@@ -5,62 +5,194 @@
 //! Whatever is on its way is then still in an outbox, and is delivered after the restore.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use reprise_types::Position;
+use anyhow::{Context, Result};
+use reprise_types::{Position, Timestamp};
 use reprise_world::{Output, World};
 
-use crate::{Past, Point, State};
+use crate::{Past, Point};
 
-/// Where each history stands, by its nonce.
-type Cut = BTreeMap<u64, Position>;
+/// A position of each history, by its nonce.
+pub type Cut = BTreeMap<u64, Position>;
 
-/// Takes each state back as little as it must. No clock comes into it, and an idle world holds no other back.
-pub fn make_consistent(worlds: &mut [(Past, State)]) -> Result<()> {
-    loop {
-        let stand = |world: &World| (world.outside().address.nonce, world.position());
-        let cut = Cut::from_iter(worlds.iter().map(|it| stand(&it.1.world)));
-        let ahead = Vec::from_iter(worlds.iter_mut().filter(|it| is_ahead(&it.1.world, &cut)));
-        if ahead.is_empty() {
-            return Ok(());
-        }
-        for (past, state) in ahead {
-            let name = &state.world.outside().address.name;
-            let position = past.last_within(&cut, state.world.position());
-            let position = position.with_context(|| {
-                format!("`{name}` cannot be taken back to where the others stand")
-            })?;
-            *state = past.state_at(Point::Position(position))?;
+/// What a world has heard from a history once it has given up on that.
+const GIVEN_UP: Position = Position(u64::MAX);
+
+/// As much of a state as it takes to compare it with others, so that they need not all be in memory.
+#[derive(Clone, Debug)]
+pub struct Standing {
+    /// Which history it is of.
+    pub nonce: u64,
+    /// Where that stands.
+    pub position: Position,
+    /// Its time there.
+    pub time: Timestamp,
+    /// How far it has heard from the others.
+    pub heard: Cut,
+}
+
+/// One of the worlds that are to agree.
+pub struct Member<'a> {
+    /// Its name.
+    pub name: &'a str,
+    /// Its past.
+    pub past: &'a Past,
+    /// Where it stands in that.
+    pub standing: Standing,
+    /// Whether it was deleted, and not lost with its cluster.
+    pub is_deleted: bool,
+}
+
+/// Agreement would undo more of a world's play than is allowed.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "`{world}` would lose {seconds} s of play, back to position {position}, to agree with what there is of \
+     `{peer}`. Allow that with `--max-rollback {seconds}s`, or restore the others without `{peer}`"
+)]
+struct TooFarBack {
+    world: String,
+    peer: String,
+    seconds: u64,
+    position: Position,
+}
+
+/// The first input after which something held.
+struct Turn {
+    before: Position,
+    time: Timestamp,
+    after: World,
+}
+
+impl Standing {
+    /// Where a world stands now.
+    pub fn of(world: &World) -> Self {
+        let correspondents = world.outside().correspondents();
+        Self {
+            nonce: world.outside().address.nonce,
+            position: world.position(),
+            time: world.time(),
+            heard: correspondents
+                .map(|(nonce, it)| (*nonce, it.position))
+                .collect(),
         }
     }
 }
 
-fn is_ahead(world: &World, cut: &Cut) -> bool {
-    let heard = |nonce| world.outside().correspondent(nonce).map(|it| it.position);
-    cut.iter()
-        .any(|(&nonce, &stands)| heard(nonce) > Some(stands))
-}
+/// Takes each member back as little as it must, and fails if that undoes more than `limit` of its play. No clock
+/// decides where, and an idle world holds no other back. `absent` has the histories that are over, or are not restored.
+pub fn make_consistent(members: &mut [Member<'_>], absent: &Cut, limit: Duration) -> Result<()> {
+    let ends = Vec::from_iter(members.iter().map(|it| it.standing.time));
+    let stands = members
+        .iter()
+        .map(|it| (it.standing.nonce, it.standing.position));
+    let mut cut = Cut::from_iter(absent.clone().into_iter().chain(stands));
+    let last_words = (members.iter()).map(|it| it.last_words(members, &cut, limit));
+    let last_words = last_words.collect::<Result<Vec<_>>>()?;
 
-impl Past {
-    /// The last position before `end` at which the world had heard nothing from beyond the cut.
-    fn last_within(&self, cut: &Cut, end: Position) -> Result<Position> {
-        for origin in self
-            .recording
-            .origins()?
-            .iter()
-            .rev()
-            .filter(|it| it.position < end)
-        {
-            let mut cursor = self.play(origin, Point::End)?;
-            if is_ahead(&cursor.world, cut) {
+    loop {
+        let before = cut.clone();
+        for ((member, last_words), end) in members.iter_mut().zip(&last_words).zip(&ends) {
+            let is_beyond = |nonce: &u64, heard: Position| {
+                let last_word = last_words.get(nonce).filter(|_| heard == GIVEN_UP);
+                cut.get(nonce)
+                    .is_some_and(|it| last_word.unwrap_or(&heard) > it)
+            };
+            let mut peers = member.standing.heard.clone();
+            peers.retain(|nonce, heard| is_beyond(nonce, *heard));
+            if peers.is_empty() {
                 continue;
             }
-            let mut output = Output::default();
-            while cursor.run_next(Point::Position(end), &mut output)?
-                && !is_ahead(&cursor.world, cut)
-            {}
-            return Ok(cursor.input_start());
+            let overtaken = |world: &World| {
+                peers.keys().find_map(|nonce| {
+                    let peer = world.outside().correspondent(*nonce)?;
+                    is_beyond(nonce, peer.position).then(|| peer.name.clone())
+                })
+            };
+            let name = member.name;
+            let turn = member.first_turn(|it| overtaken(it).is_some())?;
+            let turn = turn.with_context(|| {
+                format!("the recording of `{name}` does not go back to where the others stand")
+            })?;
+            let undone = end.since(turn.time);
+            if undone > limit {
+                return Err(TooFarBack {
+                    world: name.to_owned(),
+                    peer: overtaken(&turn.after).unwrap_or_default(),
+                    seconds: undone.as_secs() + 1,
+                    position: turn.before,
+                }
+                .into());
+            }
+            drop(turn.after);
+            member.standing = member.standing_at(turn.before)?;
+            cut.insert(member.standing.nonce, turn.before);
         }
-        bail!("its recording does not go back so far")
+        if cut == before {
+            return Ok(());
+        }
+    }
+}
+
+impl Member<'_> {
+    /// How far it had heard from each history that it has given up on, unless the giving up is to be undone.
+    ///
+    /// Its messages there ended as unknown, which is true wherever that history stands. So it goes back for them only
+    /// if the other was deleted just before it ended, as when both make way for this restore.
+    fn last_words(&self, members: &[Self], cut: &Cut, limit: Duration) -> Result<Cut> {
+        let mut last_words = Cut::new();
+        for (&nonce, &heard) in &self.standing.heard {
+            if heard != GIVEN_UP || !cut.contains_key(&nonce) {
+                continue;
+            }
+            let heard = |it: &World| it.outside().correspondent(nonce).map(|it| it.position);
+            let turn = self.first_turn(|it| heard(it) == Some(GIVEN_UP))?;
+            let is_deleted = (members.iter()).any(|it| it.standing.nonce == nonce && it.is_deleted);
+            let last_word = match turn.map(|it| (it.before, it.time)) {
+                Some((_, time)) if is_deleted && self.standing.time.since(time) <= limit => {
+                    continue;
+                }
+                Some((before, _)) => self.standing_at(before)?.heard.remove(&nonce),
+                None => None,
+            };
+            last_words.insert(nonce, last_word.unwrap_or_default());
+        }
+        Ok(last_words)
+    }
+
+    fn standing_at(&self, position: Position) -> Result<Standing> {
+        let state = self.past.state_at(Point::Position(position))?;
+        Ok(Standing::of(&state.world))
+    }
+
+    /// For something that holds where it stands, and has ever since it first did. There is none if that was before
+    /// the recording begins.
+    fn first_turn(&self, holds: impl Fn(&World) -> bool) -> Result<Option<Turn>> {
+        let (past, end) = (self.past, self.standing.position);
+        let mut origins = past.recording.origins()?;
+        origins.retain(|it| it.position < end);
+        // It is nearly always after the last snapshot, so the halving begins there.
+        let (mut low, mut high) = (0, origins.len());
+        while low < high {
+            let middle = if high == origins.len() {
+                high - 1
+            } else {
+                low.midpoint(high)
+            };
+            match holds(&past.load(&origins[middle])?) {
+                true => high = middle,
+                false => low = middle + 1,
+            }
+        }
+        let Some(origin) = origins[..low].last() else {
+            return Ok(None);
+        };
+        let (mut cursor, mut output) = (past.play(origin, Point::End)?, Output::default());
+        while cursor.run_next(Point::Position(end), &mut output)? && !holds(&cursor.world) {}
+        Ok(Some(Turn {
+            before: cursor.input_start(),
+            time: cursor.world.time(),
+            after: cursor.world,
+        }))
     }
 }

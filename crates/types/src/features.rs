@@ -172,6 +172,13 @@ features! {
     /// A world may be a template, and matches be made from it.
     matches: 6,
 
+    // The archive.
+
+    /// The archive records each world's cluster, settings and end, and each node's heartbeat.
+    archives_facts: 7,
+    /// A world that takes the place of a match becomes that match.
+    restores_matches: 7,
+
     // World time and the state audit.
 
     /// A primary whose process is young logs how long the world has served, so that receipts expire however

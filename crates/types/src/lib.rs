@@ -35,6 +35,7 @@ mod revision;
 pub mod row;
 mod schema;
 pub mod seal;
+pub mod settings;
 mod signature;
 mod time;
 mod ty;

@@ -28,9 +28,9 @@ impl World {
         self.game.outside_mut().rebind(old_nonce, new);
     }
 
-    /// Changes a setting outside any log, in a state that is about to be restored.
-    pub fn set_setting(&mut self, name: &str, value: String) -> Result<(), String> {
-        let order = reprise_types::outside::Order::Setting(name.to_owned(), Some(value));
+    /// Changes or removes a setting outside any log, in a state that is about to be restored.
+    pub fn set_setting(&mut self, name: &str, value: Option<String>) -> Result<(), String> {
+        let order = reprise_types::outside::Order::Setting(name.to_owned(), value);
         *self.game.outside_mut() = self.game.outside.configured(&order)?;
         Ok(())
     }

@@ -4,14 +4,16 @@
 //! So each opens with a setting that says how it was made, and keeps that until all are open. A later run works
 //! out the same states again, and goes on only if it comes to the same digest.
 
-use anyhow::{Context, Result};
-use reprise_archive::Timeline;
+use anyhow::{Context, Result, ensure};
+use reprise_archive::{Archive, Timeline};
 use reprise_past::{Point, State};
-use reprise_types::Timestamp;
+use reprise_types::{Position, Timestamp, wire};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::restore::is_live;
+use super::plan::Planned;
 use crate::api::{Request, Target};
 use crate::output::{list, plain};
+use crate::past::{past_of, show};
 
 const SETTING: &str = "reprise-restore";
 
@@ -20,21 +22,47 @@ pub(super) struct Attempt {
     /// The one that the world was restored from.
     pub life: Timeline,
     /// The time that was asked for, unless that was the end.
-    pub at: Option<Timestamp>,
+    at: Option<Timestamp>,
     /// Of every world's life, position and new nonce.
     pub digest: u64,
+    /// Where the world left that life. An earlier release did not say.
+    position: Option<Position>,
 }
 
+/// The setting's value, which is a JSON array.
+#[derive(serde::Deserialize)]
+struct Written(
+    String,
+    Option<Timestamp>,
+    u64,
+    #[serde(default)] Option<Position>,
+);
+
 impl Attempt {
-    /// The unfinished attempt that opened a world, if one did.
-    pub(super) fn of(world: &Target) -> Result<Option<Self>> {
-        if !is_live(world)? {
-            return Ok(None);
+    pub(super) fn new(world: &Planned, at: Point, digest: u64) -> Self {
+        Self {
+            life: world.life,
+            at: at.time(),
+            digest,
+            position: Some(world.standing.position),
         }
+    }
+
+    pub(super) fn digest<'a>(worlds: impl Iterator<Item = (&'a Planned, &'a Target)>) -> u64 {
+        let made_of = worlds.map(|(old, new)| {
+            (
+                old.life.to_string(),
+                old.standing.position,
+                new.nonce.map(|it| it.0),
+            )
+        });
+        xxh3_64(&wire::encode(&Vec::from_iter(made_of)))
+    }
+
+    /// The unfinished attempt that opened a live world, if one did.
+    pub(super) fn of(world: &Target) -> Result<Option<Self>> {
         let outside = world.send(Request::get("outside"))?;
-        let setting = list(&outside["settings"])
-            .iter()
-            .find(|it| it["name"] == SETTING);
+        let setting = (list(&outside["settings"]).iter()).find(|it| it["name"] == SETTING);
         let unreadable = || {
             format!(
                 "the setting `{SETTING}` of `{}` cannot be read",
@@ -44,25 +72,64 @@ impl Attempt {
         (setting.map(|it| Self::parse(&plain(&it["value"])).with_context(unreadable))).transpose()
     }
 
-    fn parse(text: &str) -> Option<Self> {
-        let (life, at, digest): (String, _, _) = serde_json::from_str(text).ok()?;
-        let life = life.parse().ok()?;
-        Some(Self { life, at, digest })
+    /// The same for a world as it once was.
+    pub(super) fn that_made(state: &State) -> Option<Self> {
+        let mut settings = state.world.outside().settings();
+        Self::parse(settings.find(|it| it.0 == SETTING)?.1)
     }
 
-    pub(super) fn point(&self) -> Point {
-        self.at.map_or(Point::End, Point::Time)
+    /// Whether a life was opened by an attempt that never finished.
+    pub(super) fn is_unfinished_in(life: &Archive) -> Result<bool> {
+        past_of(Box::new(life.clone()))?.keeps_setting(SETTING)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let Written(life, at, digest, position) = serde_json::from_str(text).ok()?;
+        let life = life.parse().ok()?;
+        Some(Self {
+            life,
+            at,
+            digest,
+            position,
+        })
+    }
+
+    /// The history that the world left, and where.
+    pub(super) fn departure(self) -> Option<(u64, Position)> {
+        Some((self.life.nonce, self.position?))
+    }
+
+    /// The point to go on with. An age such as `15m ago` would mean another time by now.
+    pub(super) fn resumed_at(&self, asked: Point, world: &str) -> Result<Point> {
+        let is_age = matches!(asked, Point::Ago { .. }) && self.at.is_some();
+        let shown = self.at.map_or_else(|| "latest".to_owned(), show::time);
+        ensure!(
+            is_age || asked.time() == self.at,
+            "an earlier restore with `--at {shown}` has opened {world}; repeat that one, or delete the worlds that it opened"
+        );
+        if is_age {
+            eprintln!("note: this goes on with an earlier restore, which was to {shown}");
+        }
+        Ok(self.at.map_or(Point::End, Point::Time))
     }
 
     /// A world that has no room for another setting is restored all the same.
     pub(super) fn mark(&self, state: &mut State) {
-        let text = serde_json::json!([self.life.to_string(), self.at, self.digest]).to_string();
-        _ = state.world.set_setting(SETTING, text);
+        let written =
+            serde_json::json!([self.life.to_string(), self.at, self.digest, self.position]);
+        _ = state.world.set_setting(SETTING, Some(written.to_string()));
     }
 
+    /// A copy of a world is no part of the attempt that opened that world.
+    pub(super) fn unmark(state: &mut State) {
+        _ = state.world.set_setting(SETTING, None);
+    }
+
+    /// A match may have expired already.
     pub(super) fn finish(world: &Target) -> Result<()> {
-        Ok(world
-            .send_once(Request::delete(format!("settings/{SETTING}")))
-            .map(drop)?)
+        match world.send_once(Request::delete(format!("settings/{SETTING}"))) {
+            Err(refusal) if !refusal.is_not_found() => Err(refusal.into()),
+            _ => Ok(()),
+        }
     }
 }

@@ -1,13 +1,19 @@
 //! The commands that list backups, and make new worlds from them.
 
 mod attempt;
+mod fork;
+mod jobs;
 mod list;
 pub(crate) mod outbox;
 pub(crate) mod peers;
+mod plan;
+mod report;
 mod restore;
 mod rewind;
-mod site;
+mod settings;
+mod transfer;
 
+pub(crate) use self::fork::Fork;
 pub(crate) use self::list::Backups;
-pub(crate) use self::restore::{Fork, Restore};
+pub(crate) use self::restore::Restore;
 pub(crate) use self::rewind::Rewind;

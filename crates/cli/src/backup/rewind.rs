@@ -21,18 +21,19 @@ use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
 use reprise_types::limits::{LEAST_CAP_BYTES, UNCAPPED_QUOTA_BYTES};
-use reprise_types::{Digest, Position, wire};
+use reprise_types::settings::WorldSettings;
+use reprise_types::{Digest, Position, WorldId, wire};
+use reprise_world::World;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
-use super::peers;
-use super::restore::{STEP_BYTES, send};
+use super::transfer::{AMPLE_QUOTA_BYTES, STEP_BYTES, is_live, send};
+use super::{peers, settings};
 use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
 use crate::past::live::latest_position;
 
-const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
 /// How long a fence may take to go up or come down.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// The same with `--accept-loss`, when the world may well have no primary.
@@ -73,6 +74,9 @@ struct Saved {
     /// It follows that, if the world can reach the outside or has any settings.
     #[serde(skip)]
     outside: Option<SavedOutside>,
+    /// It comes last, and is for what the fields above leave out.
+    #[serde(skip)]
+    settings: WorldSettings,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -138,9 +142,10 @@ impl Rewind {
 
         let opened = saved.restore(&name, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
-        fs::remove_file(&file)?;
         saved.discard(&self.named(&saved.spare));
         saved.discard(&self.named(&saved.trial()));
+        // It goes last, since only with it can another run finish.
+        fs::remove_file(&file)?;
 
         saved.report(&name, &opened, output)
     }
@@ -198,13 +203,15 @@ impl Rewind {
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;
         let usual = world.default_quota_bytes();
+        let settings = settings::of(&self.target)?;
         let saved = Saved {
             position: world.position(),
             spare: format!("rewind-{}-{}", rewind.stop.world.0, world.position().0),
             quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
             read_copies,
             steps: steps.collect(),
-            access: Access::of(&self.target)?,
+            access: Access::with(settings.testers.as_deref()),
+            settings,
             outside: (world.can_reach_outside() || world.outside().bytes() > 0).then(|| {
                 SavedOutside {
                     tables_hash: world.hashes().state,
@@ -292,6 +299,24 @@ impl Rewind {
 
     fn unfence(&self, output: Output) -> Result<()> {
         let (world, deadline) = (&self.target.world, Instant::now() + TIMEOUT);
+        // A world that has stopped cannot say what its schema is, but does not deny having one.
+        let copies = self.target.send(Request::get("copies"));
+        let has_none = |copy: &Json| {
+            let schema = (self.target).send_to(
+                &plain(&copy["url"]),
+                Request::get("schema").within(BRIEF_TIMEOUT),
+            );
+            schema.is_err_and(|it| it.is_not_found()) && self.ask(copy) == Word::NotStopped
+        };
+        let is_gone = match copies {
+            Err(refusal) if refusal.is_not_found() => true,
+            copies => list(&copies?["copies"]).iter().any(has_none),
+        };
+        ensure!(
+            !is_gone,
+            "there is no stopped world `{world}` to go back to. If a rewind has deleted it, its state is in that \
+             rewind's spare world; publish nothing, and run the rewind again"
+        );
         while self.tell_copies(|| Request::delete("fence"))? {
             ensure!(
                 Instant::now() < deadline,
@@ -320,28 +345,39 @@ impl Rewind {
 
 /// Whether this is the name of a spare, or of a trial.
 pub(super) fn is_temporary(world: &str) -> bool {
-    let spare = world.strip_suffix("-trial").unwrap_or(world);
-    let numbers = (spare.strip_prefix("rewind-")).and_then(|it| it.split_once('-'));
-    numbers.is_some_and(|(id, position)| [id, position].iter().all(|it| it.parse::<u64>().is_ok()))
+    rewound_id(world).is_some()
 }
 
-/// Reads what an earlier run left, unless there is a live world by now.
+/// The id of the world that a spare or a trial of this name was made from.
+fn rewound_id(world: &str) -> Option<WorldId> {
+    let spare = world.strip_suffix("-trial").unwrap_or(world);
+    let (id, position) = spare.strip_prefix("rewind-")?.split_once('-')?;
+    position.parse::<u64>().ok()?;
+    id.parse().ok().map(WorldId)
+}
+
+/// The nonce of that world, if its spare has messages for it. It had sent them to itself, under that `name`.
+pub(super) fn rewound_nonce(spare: &str, state: &World, name: &str) -> Option<u64> {
+    let id = rewound_id(spare)?;
+    let mut receivers =
+        (state.outside().outbox.after(name, 0)).filter_map(|it| it.bound_to.as_ref());
+    receivers.find(|it| it.id == id).map(|it| it.nonce)
+}
+
+/// Reads what an earlier run left, unless the name has a live world that is in any other state.
 fn take_up(name: &Target, file: &Path) -> Result<Saved> {
     let world = &name.world;
     let needless = format!("no copy of `{world}` has stopped at an input");
     ensure!(file.exists(), needless);
-    ensure!(
-        !is_live(name)?,
-        "{needless}, and it is live. An earlier rewind left {}; to go on from that, delete the world first",
-        file.display()
-    );
-    Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
-}
-
-fn is_live(world: &Target) -> Result<bool, Refusal> {
-    match world.send(Request::get("schema")) {
-        Err(refusal) if refusal.is_not_found() => Ok(false),
-        answer => answer.map(|_| true),
+    let saved = Saved::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    match saved.check_dispensable(name) {
+        Err(error) if !error.is::<Refusal>() => bail!(
+            "{needless}, and it is live. An earlier rewind left {} and the world {}. If `{world}` is the rewound \
+             world, remove those two. To go on from them instead, delete the world first, with all that was written to it",
+            file.display(),
+            saved.spare
+        ),
+        outcome => outcome.map(|_| saved),
     }
 }
 
@@ -425,8 +461,18 @@ impl Saved {
         }
     }
 
-    /// Makes the new world, which nothing refuses for want of room. Every step may be repeated.
+    /// Makes the new world, unless an earlier run has opened it. Every step may be repeated.
     fn restore(&self, new: &Target, output: Output) -> Result<Json> {
+        let opened_at = match self.check_dispensable(new)? {
+            Some(position) => position.into(),
+            None => self.make(new, output)?,
+        };
+        settings::give_terms(&self.settings, new)?;
+        Ok(opened_at)
+    }
+
+    /// Nothing here is refused for want of room.
+    fn make(&self, new: &Target, output: Output) -> Result<Json> {
         let new = &self.access.create(new, self.bytes(), true)?;
         for node in &self.read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
@@ -488,7 +534,12 @@ impl Saved {
             .truncate(true)
             .mode(0o600)
             .open(&draft)?;
-        file.write_all(&wire::encode(&(self, &self.access, &self.outside)))?;
+        file.write_all(&wire::encode(&(
+            self,
+            &self.access,
+            &self.outside,
+            &self.settings,
+        )))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         sync_folder(path.parent().expect("it is in the data folder"))
@@ -502,7 +553,10 @@ impl Saved {
             saved.access = wire::take(&mut rest)?;
         }
         if !rest.is_empty() {
-            saved.outside = wire::decode(rest)?;
+            saved.outside = wire::take(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            saved.settings = wire::decode(rest)?;
         }
         Ok(saved)
     }
@@ -524,6 +578,7 @@ mod tests {
             steps: Vec::new(),
             access: Access::Closed(vec!["tester".into()]),
             outside: None,
+            settings: WorldSettings::default(),
         };
 
         saved.write(&path).unwrap();

@@ -5,10 +5,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use reprise_past::Commit;
+use reprise_archive::{Archive, Timeline};
+use reprise_past::{Commit, ForeignPosition, Past};
 use reprise_types::{Escaped, Position};
 use serde_json::Value;
 
+use super::lives::LEAST_SUCCESSOR_POSITION;
 use super::{Namesakes, Source};
 use crate::api::path_step;
 use crate::output::plain;
@@ -17,6 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A transaction of the target ends with the commit that takes it past so many rows.
 const ROWS_PER_TRANSACTION: usize = 20_000;
 const ROWS_PER_STATEMENT: usize = 500;
+/// The opening reset is numbered from here, so that it follows the changes of its position and is taken for none of them.
+const FIRST_OPENING_ORDINAL: u64 = 1 << 40;
 /// PostgreSQL and DuckDB both take this.
 const CREATE_TABLE: &str = "CREATE TABLE IF NOT EXISTS reprise_change (world TEXT, \"position\" NUMERIC(20), \
     ordinal BIGINT, time_us BIGINT, table_name TEXT, op TEXT, before JSON, after JSON, \
@@ -33,9 +37,9 @@ pub(crate) struct Changes {
     /// Only these tables [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     tables: Vec<String>,
-    /// Go on from the last position that was stored whole [default: begin with every row]
-    #[arg(long, value_name = "POSITION")]
-    after: Option<u64>,
+    /// Go on from the last position that was stored whole, as POSITION or POSITION@LIFE [default: begin with every row]
+    #[arg(long, value_name = "CURSOR", value_parser = cursor)]
+    after: Option<Cursor>,
     /// Wait for more, until interrupted
     #[arg(long, short, conflicts_with = "data")]
     follow: bool,
@@ -46,21 +50,41 @@ pub(crate) struct Changes {
     source: Source,
 }
 
+/// Where a reader has got to.
+#[derive(Clone, Copy)]
+struct Cursor {
+    position: Position,
+    life: Option<Timeline>,
+}
+
+fn cursor(text: &str) -> Result<Cursor, &'static str> {
+    let (position, life) = (text.split_once('@')).map_or((text, None), |it| (it.0, Some(it.1)));
+    Ok(Cursor {
+        position: Position(position.parse().or(Err("give POSITION or POSITION@LIFE"))?),
+        life: life.map(str::parse).transpose()?,
+    })
+}
+
 impl Changes {
     pub(crate) fn run(self) -> Result<()> {
         let lives = || {
-            self.follow
-                .then(|| self.source.lives(&self.world))
-                .transpose()
+            let lives = self.follow.then(|| self.source.lives(&self.world));
+            anyhow::Ok(
+                lives
+                    .transpose()?
+                    .map(|it| Vec::from_iter(it.iter().map(Archive::life))),
+            )
         };
-        let (first_lives, past) = (
-            lives()?,
-            self.source.open(&self.world, Namesakes::TakeLatest)?,
-        );
-        let mut feed = past.feed(self.tables.clone(), self.after.map(Position))?;
+        let first_lives = lives()?;
+        let past = self.source.open(&self.world, Namesakes::TakeLatest)?;
+        if let Some(cursor) = self.after {
+            self.check(cursor, &past)?;
+        }
+        let mut feed = past.feed(self.tables.clone(), self.after.map(|it| it.position))?;
         let mut printer = Printer {
             out: BufWriter::new(io::stdout().lock()),
             world: &self.world,
+            life: past.recording.timeline(),
             rows: 0,
         };
         if self.sql {
@@ -83,11 +107,56 @@ impl Changes {
             thread::sleep(POLL_INTERVAL);
         }
     }
+
+    /// Fails if the reader's tables may not be the ones that this life had at the cursor.
+    fn check(&self, Cursor { position, life }: Cursor, past: &Past) -> Result<()> {
+        let Some(own) = past.recording.timeline() else {
+            ensure!(
+                life.is_none(),
+                "a data folder does not say which life it has"
+            );
+            return Ok(());
+        };
+        let is_settled = life.or(self.source.life.first().copied()) == Some(own);
+        if is_settled || position == Position(0) {
+            return Ok(());
+        }
+        // Lives share positions if their disks were put back, or if each began in an empty cluster.
+        let may_share = |it: Timeline| {
+            (it.nonce, it.era) == (own.nonce, own.era) || position < LEAST_SUCCESSOR_POSITION
+        };
+        let mut others = self.source.lives(&self.world)?;
+        others.retain(|it| {
+            it.life() != own && life.map_or(may_share(it.life()), |life| life == it.life())
+        });
+        ensure!(
+            life.is_none() || !others.is_empty(),
+            ForeignPosition(position)
+        );
+        for other in others {
+            let its = self.source.open_life(other.clone())?.hash_at(position)?;
+            if its.is_none() && life.is_none() {
+                continue;
+            }
+            let hash = past.hash_at(position)?;
+            ensure!(
+                hash.is_some() && (hash == its || life.is_none()),
+                ForeignPosition(position)
+            );
+            ensure!(
+                hash == its,
+                "lives {} and {own} differ at position {position}; say which was read, as in `--after {position}@{own}`",
+                other.life()
+            );
+        }
+        Ok(())
+    }
 }
 
 struct Printer<'a, W> {
     out: W,
     world: &'a str,
+    life: Option<Timeline>,
     /// In the open SQL transaction.
     rows: usize,
 }
@@ -99,13 +168,18 @@ impl<W: Write> Printer<'_, W> {
             position,
             time,
             changes,
+            ..
         }: Commit<'_>,
     ) -> Result<()> {
+        let life = self.life.map_or_else(String::new, |it| format!("@{it}"));
         let mut changes = changes.peekable();
         while let Some(mut change) = changes.next() {
             change["position"] = position.0.into();
             change["time"] = time.0.into();
             change["last"] = changes.peek().is_none().into();
+            if changes.peek().is_none() {
+                change["cursor"] = format!("{position}{life}").into();
+            }
             writeln!(self.out, "{}", Escaped(&change))?;
         }
         Ok(())
@@ -117,9 +191,11 @@ impl<W: Write> Printer<'_, W> {
         Commit {
             position,
             time,
+            is_opening,
             changes,
         }: Commit<'_>,
     ) -> Result<()> {
+        let first = if is_opening { FIRST_OPENING_ORDINAL } else { 0 };
         let mut ordinals = std::collections::BTreeMap::new();
         for change in changes {
             let start = match self.rows {
@@ -138,7 +214,7 @@ impl<W: Write> Printer<'_, W> {
             let ordinal = ordinals
                 .entry(table.clone())
                 .and_modify(|it| *it += 1)
-                .or_insert(0u64);
+                .or_insert(first);
             let (before, after) = (literal(&change["before"]), literal(&change["after"]));
             write!(
                 self.out,

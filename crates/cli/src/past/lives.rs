@@ -1,15 +1,38 @@
-//! Which of a name's lives in the archive is meant. It is never a guess: what cannot be read, or cannot be
-//! told apart, is an error.
+//! Which of a name's lives in the archive is meant. What cannot be read, or cannot be told apart, is an error.
+//!
+//! Each life records its cluster, its id there, and the lives that the name had before it. Those give the order.
+//! Clocks decide only between lives that recorded none of that.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use reprise_archive::{Archive, Bucket, Timeline};
+use reprise_archive::{Archive, Birth, Bucket, Timeline};
 use reprise_past::{last_time, may_be_unopened};
+use reprise_types::{LogIndex, Position, Timestamp};
 
 use super::{Namesakes, past_of};
 
-const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
+pub(crate) const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
+/// A world that takes another's place opens beyond this, at the position that is the time in microseconds.
+pub(super) const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
+
+/// The worlds that have had one name.
+pub(crate) struct Lineage {
+    name: String,
+    /// Those that have had a module, the earliest first.
+    pub worlds: Vec<Namesake>,
+    /// The lives of the rest.
+    pub unopened: Vec<Archive>,
+}
+
+/// One of them.
+pub(crate) struct Namesake {
+    /// In order. It has several if it has lost some of its past.
+    lives: Vec<Archive>,
+    birth: Option<Birth>,
+    /// The last time in each life, if the name has had more than one.
+    ends: Vec<Option<Timestamp>>,
+}
 
 pub(crate) fn choose(
     bucket: &Arc<dyn Bucket>,
@@ -17,14 +40,17 @@ pub(crate) fn choose(
     namesakes: Namesakes,
 ) -> Result<Archive> {
     let mut lives = Archive::lives(bucket, name)?;
-    if lives.len() > 1 {
-        return choose_among(&lives, name, namesakes)
-            .with_context(|| format!("`{name}` has had {} lives; {ADVICE}", lives.len()));
+    let count = lives.len();
+    if count > 1 {
+        return (Lineage::of(name, &lives).and_then(|it| it.latest(namesakes)))
+            .with_context(|| format!("`{name}` has had {count} lives; {ADVICE}"));
     }
-    lives.pop().with_context(|| {
-        let known = Archive::worlds(&**bucket).unwrap_or_default().join(", ");
-        format!("the archive has no world `{name}`; it has: [{known}]")
-    })
+    lives.pop().with_context(|| unknown_world(bucket, name))
+}
+
+pub(crate) fn unknown_world(bucket: &Arc<dyn Bucket>, name: &str) -> String {
+    let known = Archive::worlds(&**bucket).unwrap_or_default().join(", ");
+    format!("the archive has no world `{name}`; it has: [{known}]")
 }
 
 /// The last life of the world that has this nonce, which is empty if it has yet to be archived.
@@ -34,34 +60,149 @@ pub(crate) fn latest_of(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Res
     Ok(latest.unwrap_or_else(|| Archive::new(bucket.clone(), name, Timeline::first(nonce))))
 }
 
-/// Takes the lives in order, so that one world's are together.
-fn choose_among(lives: &[Archive], name: &str, namesakes: Namesakes) -> Result<Archive> {
-    let mut worlds = Vec::new();
-    for lives in lives.chunk_by(|one, other| one.life().nonce == other.life().nonce) {
-        let times = lives.iter().map(last_time).collect::<Result<Vec<_>>>()?;
-        let end = times.iter().max().copied().flatten();
-        if end.is_some() && has_any_opened(lives)? {
-            worlds.push((end, lives, times.last() == Some(&end)));
+/// Whether it has had no module, as when its restore has not been finished.
+pub(crate) fn is_unopened(archive: &Archive) -> Result<bool> {
+    Ok(archive.end()? == LogIndex(0)
+        || may_be_unopened(archive)? && past_of(Box::new(archive.clone()))?.opened()?.is_none())
+}
+
+impl Lineage {
+    /// Takes the lives in order, so that one world's are together.
+    pub(crate) fn of(name: &str, lives: &[Archive]) -> Result<Self> {
+        let (mut worlds, mut unopened) = (Vec::new(), Vec::new());
+        for own in lives.chunk_by(|one, other| one.life().nonce == other.life().nonce) {
+            match has_any_opened(own)? {
+                true => worlds.push(Namesake::read(own, lives.len() > 1)?),
+                false => unopened.extend_from_slice(own),
+            }
+        }
+        let rank = |it: &Namesake| worlds.iter().filter(|other| it.follows(other)).count();
+        let ranks = Vec::from_iter(worlds.iter().map(rank));
+        let mut ranked = Vec::from_iter(ranks.into_iter().zip(worlds));
+        ranked.sort_by_key(|(rank, _)| *rank);
+        Ok(Self {
+            name: name.to_owned(),
+            worlds: ranked.into_iter().map(|(_, it)| it).collect(),
+            unopened,
+        })
+    }
+
+    fn latest(&self, namesakes: Namesakes) -> Result<Archive> {
+        let (name, count) = (&self.name, self.worlds.len());
+        ensure!(count > 0, "none of them was ever opened");
+        let problem = format!("{count} worlds have been named `{name}`");
+        ensure!(
+            count == 1 || namesakes == Namesakes::TakeLatest,
+            problem.clone()
+        );
+        let life = self.life_of(count - 1)?;
+        if count > 1 {
+            eprintln!("note: {problem}, and this is the latest; {ADVICE}");
+        }
+        Ok(life)
+    }
+
+    /// The last life of the world at that place. It fails unless that world took the place of all before it.
+    pub(crate) fn life_of(&self, place: usize) -> Result<Archive> {
+        let (name, world) = (&self.name, &self.worlds[place]);
+        let life = world.present().life();
+        if let Some(rival) = self.rival_of(place)? {
+            anyhow::bail!(
+                "{rival} and {life} are of two clusters, and neither took the other's place"
+            );
+        }
+        let is_in_order = (world.ends.last()) == world.ends.iter().max();
+        ensure!(
+            is_in_order,
+            "{life} should be the last, but an earlier one goes further"
+        );
+        if world.lives.len() > 1 {
+            eprintln!(
+                "note: `{name}` has lost some of its past, and went on in life {life}; {ADVICE}"
+            );
+        }
+        Ok(world.present().clone())
+    }
+
+    /// An earlier world of another cluster that was never deleted, if this one's cluster began the name afresh, or
+    /// if the earlier one has been played on since.
+    fn rival_of(&self, place: usize) -> Result<Option<Timeline>> {
+        let world = &self.worlds[place];
+        let Some(birth) = &world.birth else {
+            return Ok(None);
+        };
+        let is_native = |it: &&Namesake| {
+            it.birth
+                .as_ref()
+                .is_some_and(|it| it.cluster == birth.cluster)
+        };
+        let first = self.worlds.iter().find(is_native).unwrap_or(world);
+        for earlier in self.worlds[..place]
+            .iter()
+            .rev()
+            .filter(|it| !is_native(it))
+        {
+            let earlier = earlier.present();
+            if earlier.deletion()?.is_some() {
+                continue;
+            }
+            let has_gone_on =
+                birth.namesakes.is_some() && world.end_seen(earlier) < Some(earlier.end()?);
+            if has_gone_on || !first.is_successor()? {
+                return Ok(Some(earlier.life()));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Namesake {
+    fn read(lives: &[Archive], has_company: bool) -> Result<Self> {
+        let (mut birth, mut ends) = (None, Vec::new());
+        for life in lives.iter().filter(|_| has_company) {
+            birth = life.birth()?.or(birth);
+            ends.push(last_time(life)?);
+        }
+        let lives = lives.to_vec();
+        Ok(Self { lives, birth, ends })
+    }
+
+    pub(crate) fn present(&self) -> &Archive {
+        &self.lives[self.lives.len() - 1]
+    }
+
+    /// Where another life ended when this one began, if it was there by then.
+    fn end_seen(&self, other: &Archive) -> Option<LogIndex> {
+        let mut namesakes = self.birth.as_ref()?.namesakes.iter().flatten();
+        namesakes.find_map(|&(life, end)| (life == other.life()).then_some(end))
+    }
+
+    fn follows(&self, other: &Self) -> bool {
+        let has_seen = self.end_seen(other.present()).is_some();
+        let is_one_way = has_seen != other.end_seen(self.present()).is_some();
+        // Disks that are put back from images bring back a world whose name had passed on.
+        let has_come_back = is_one_way && [self, other][usize::from(!has_seen)].lives.len() > 1;
+        match (&self.birth, &other.birth) {
+            (Some(own), Some(its))
+                if own.cluster == its.cluster && own.world != its.world && !has_come_back =>
+            {
+                own.world > its.world
+            }
+            _ if is_one_way => has_seen,
+            _ => self.ends.iter().max() > other.ends.iter().max(),
         }
     }
-    worlds.sort_by_key(|(end, ..)| *end);
 
-    let (_, lives, is_in_order) = *worlds.last().context("none of them was ever opened")?;
-    if worlds.len() > 1 {
-        let problem = format!("{} worlds have been named `{name}`", worlds.len());
-        ensure!(namesakes == Namesakes::TakeLatest, problem);
-        eprintln!("note: {problem}, and this is the latest; {ADVICE}");
+    fn is_successor(&self) -> Result<bool> {
+        let first = &self.lives[0];
+        let position = match first.snapshots()?.pop() {
+            Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => return Ok(true),
+            _ => past_of(Box::new(first.clone()))?
+                .opened()?
+                .map(|it| it.position()),
+        };
+        Ok(position >= Some(LEAST_SUCCESSOR_POSITION))
     }
-    let present = &lives[lives.len() - 1];
-    let life = present.life();
-    ensure!(
-        is_in_order,
-        "{life} should be the last, but an earlier one goes further"
-    );
-    if lives.len() > 1 {
-        eprintln!("note: `{name}` has lost some of its past, and went on in life {life}; {ADVICE}");
-    }
-    Ok(present.clone())
 }
 
 /// A world that has lost every copy goes on empty, and an earlier namesake must not then be taken for it.
@@ -72,9 +213,4 @@ fn has_any_opened(lives: &[Archive]) -> Result<bool> {
         }
     }
     Ok(false)
-}
-
-/// Whether it has had no module, as when its restore has not been finished.
-pub(crate) fn is_unopened(archive: &Archive) -> Result<bool> {
-    Ok(may_be_unopened(archive)? && !past_of(Box::new(archive.clone()))?.has_opened()?)
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
-use reprise_archive::{Archive, Timeline};
+use reprise_archive::{Archive, HeartbeatCache, Timeline};
 use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, Timestamp, WorldNonce};
@@ -38,8 +38,8 @@ pub(crate) struct Source {
     #[arg(long, value_name = "PLACE", env = "REPRISE_ARCHIVE")]
     archive: Option<String>,
     /// Which of the worlds that have had this name, as `reprise backups` lists them
-    #[arg(long, conflicts_with = "data")]
-    pub(crate) life: Option<Timeline>,
+    #[arg(long, value_delimiter = ',', conflicts_with = "data")]
+    pub(crate) life: Vec<Timeline>,
     /// A node's data folder instead, which goes back only to its last snapshot or two. It is only read
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -54,6 +54,8 @@ pub(crate) struct Source {
     pub(crate) nonce: Option<WorldNonce>,
     #[arg(skip)]
     bucket: std::sync::OnceLock<std::sync::Arc<dyn reprise_archive::Bucket>>,
+    #[arg(skip)]
+    heartbeats: HeartbeatCache,
 }
 
 /// For a command that asks the live world unless it has `--at`, and must not when the past was meant.
@@ -118,15 +120,35 @@ impl Source {
             (None, Some(_)) => {
                 let bucket = self.bucket()?;
                 let is_meant = |life: &Timeline| self.nonce.is_none_or(|it| it.0 == life.nonce);
-                Box::new(match (self.life.filter(is_meant), self.nonce) {
-                    (Some(life), _) => Archive::new(bucket, world, life),
-                    (None, Some(nonce)) => lives::latest_of(&bucket, world, nonce.0)?,
-                    (None, None) => lives::choose(&bucket, world, namesakes)?,
-                })
+                ensure!(self.life.len() < 2, "one world takes one --life");
+                Box::new(
+                    match (self.life.first().copied().filter(is_meant), self.nonce) {
+                        (Some(life), _) => Archive::new(bucket, world, life),
+                        (None, Some(nonce)) => lives::latest_of(&bucket, world, nonce.0)?,
+                        (None, None) => lives::choose(&bucket, world, namesakes)?,
+                    },
+                )
             }
             (None, None) => bail!("say where the past is, with --archive or --data"),
         };
         self.open_recording(recording)
+    }
+
+    /// Has the nodes' heartbeats read only once, however many worlds ask.
+    pub(crate) fn with_heartbeats(&self, life: Archive) -> Archive {
+        life.sharing(self.heartbeats.clone())
+    }
+
+    /// How often the nodes archived their logs, or zero if they have not said.
+    pub(crate) fn interval(&self) -> Result<Duration> {
+        Ok(match self.is_folder() {
+            true => Duration::ZERO,
+            false => self.heartbeats.get(&*self.bucket()?)?.interval,
+        })
+    }
+
+    pub(crate) fn is_folder(&self) -> bool {
+        self.data.is_some()
     }
 
     pub(crate) fn open_life(&self, life: Archive) -> Result<Past> {
@@ -141,12 +163,11 @@ impl Source {
     }
 
     /// The histories of this name that the archive has.
-    fn lives(&self, world: &str) -> Result<Vec<Timeline>> {
+    pub(crate) fn lives(&self, world: &str) -> Result<Vec<Archive>> {
         if self.archive.is_none() {
             return Ok(Vec::new());
         }
-        let lives = Archive::lives(&self.bucket()?, world)?;
-        Ok(lives.iter().map(Archive::life).collect())
+        Ok(Archive::lives(&self.bucket()?, world)?)
     }
 
     /// For a command that is about to ask the live world. An archive in the environment is meant for others.
@@ -211,16 +232,19 @@ pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
     if let Ok(position) = text.parse() {
         return Ok(Point::Position(Position(position)));
     }
-    let time = match text.strip_suffix("ago").map(str::trim) {
-        Some(age) => {
-            (humantime::parse_duration(age).ok()).and_then(|it| SystemTime::now().checked_sub(it))
-        }
+    let (age, now) = (text.strip_suffix("ago").map(str::trim), SystemTime::now());
+    let time = match age {
+        Some(age) => (humantime::parse_duration(age).ok()).and_then(|it| now.checked_sub(it)),
         None => humantime::parse_rfc3339_weak(text)
             .ok()
             .filter(|_| is_in_utc(text)),
     };
-    let since_1970 = time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    (since_1970.map(|it| Point::Time(Timestamp(0) + it))).ok_or(
+    let stamp = |it: SystemTime| Some(Timestamp(0) + it.duration_since(UNIX_EPOCH).ok()?);
+    let point = |(time, now)| match age {
+        Some(_) => Point::Ago { time, now },
+        None => Point::Time(time),
+    };
+    time.and_then(stamp).zip(stamp(now)).map(point).ok_or(
         "give a position, `latest`, a time in UTC (2027-01-04T13:00:00Z) or an age (`15m ago`)",
     )
 }

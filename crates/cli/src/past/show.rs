@@ -32,10 +32,10 @@ pub(crate) fn paint(style: Style, text: impl Display) -> String {
     }
 }
 
-/// In the form that `--at` reads.
+/// In the form that `--at` reads, and exact, since a time that was cut short would be before its own transaction.
 pub(crate) fn time(time: Timestamp) -> String {
     let since_1970 = Duration::from_micros(time.0.clamp(0, LAST_TIME).unsigned_abs());
-    humantime::format_rfc3339_millis(UNIX_EPOCH + since_1970).to_string()
+    humantime::format_rfc3339_micros(UNIX_EPOCH + since_1970).to_string()
 }
 
 /// As in `1 row` and `1,024 rows`.

@@ -73,6 +73,8 @@ impl LocalCluster {
         command.envs(
             (!self.allowed_http.is_empty()).then_some(("REPRISE_ALLOW_HTTP", &self.allowed_http)),
         );
+        // That is the live game's archive, which is set for the commands that read it.
+        command.env_remove("REPRISE_ARCHIVE");
         command.arg(self.project.join(DATA_FOLDER));
         // On Windows the nodes would inherit a pipe, which then would never end.
         let mut printed = tempfile::tempfile()?;

@@ -27,6 +27,7 @@ mod divergence;
 mod durability;
 mod failed_timers;
 mod failover;
+mod feeds;
 mod flame_graphs;
 mod fleet;
 mod folders;
@@ -64,7 +65,10 @@ mod read_copies;
 mod reboots;
 mod rejoining;
 mod repairs;
+mod restore_plans;
 mod restored_machines;
+#[cfg(debug_assertions)]
+mod restored_settings;
 mod revisions;
 #[cfg(debug_assertions)]
 mod rewinds;

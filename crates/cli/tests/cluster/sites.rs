@@ -88,7 +88,7 @@ fn the_log_is_archived_while_listings_hang() {
 }
 
 /// The URL of a way to a node, on which any request that has these words is refused.
-fn refusing(words: &'static str, node: &str) -> String {
+pub(crate) fn refusing(words: &'static str, node: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let node: std::net::SocketAddr = node.trim_start_matches("http://").parse().unwrap();

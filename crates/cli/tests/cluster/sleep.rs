@@ -18,7 +18,7 @@ fn is_asleep(stage: &Stage, node: usize, world: &str) -> bool {
     page.contains(&format!("reprise_world_asleep{{world=\"{world}\"}} 1"))
 }
 
-fn wait_for_sleep(stage: &Stage) {
+pub(crate) fn wait_for_sleep(stage: &Stage) {
     wait_until("every copy to sleep", || {
         stage.running().all(|node| is_asleep(stage, node, "vale"))
     });

@@ -54,6 +54,10 @@ pub(super) struct LogSender {
     has_lost: bool,
     /// The rounds that may pass before the next thorough look.
     rounds_to_survey: u32,
+    /// Whether a thorough look is owed even if there is nothing to send.
+    pub is_in_doubt: bool,
+    /// How many thorough looks there have been.
+    pub surveys: u64,
     /// The epoch in which it last looked thoroughly because the world was idle.
     idle_epoch: Epoch,
     /// How far an earlier branch had this copy's history, until this one has been found to have it.
@@ -213,6 +217,7 @@ impl LogSender {
             && (self.position < Some(self.cleared.1)
                 || self.restorable() < self.cleared.0
                 || self.flaw.is_some()
+                || self.is_in_doubt
                 || brief.copy.is_urgent && self.rounds_to_survey == 0
                 || self.is_last_survey_due(brief, context))
         {
@@ -260,6 +265,7 @@ impl LogSender {
         let Some(outcome) = self.routine_survey.take(context) else {
             return;
         };
+        self.surveys += 1;
         let sound = match outcome {
             Ok(Answer::Found(finding)) => finding.survey.filter(|_| finding.is_sound(copy)),
             Ok(Answer::Moved(_)) | Err(_) => None,
@@ -292,7 +298,7 @@ impl LogSender {
     }
 
     fn must_survey(&self) -> bool {
-        self.rounds_to_survey == 0 || self.standing != Standing::Whole
+        self.rounds_to_survey == 0 || self.is_in_doubt || self.standing != Standing::Whole
     }
 
     fn collect(&mut self, brief: &Brief<'_>, known: &mut Archived, context: &mut Context<'_>) {
@@ -351,7 +357,8 @@ impl LogSender {
         };
 
         (known.origin, known.reach) = (survey.origin, survey.reach);
-        self.has_lost = finding.has_lost;
+        (self.has_lost, self.is_in_doubt) = (finding.has_lost, false);
+        self.surveys += 1;
         self.rounds_to_survey = match survey.end > commit && !copy.is_primary {
             true => 0,
             false => ARCHIVE_ROUNDS_PER_SURVEY,

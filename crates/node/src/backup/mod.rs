@@ -12,8 +12,8 @@
 //! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
 //! an archive that has been emptied pass for one that has just been turned on.
 
-mod access;
 mod alarm;
+mod facts;
 mod log;
 mod look;
 mod salvage;
@@ -21,16 +21,18 @@ mod snapshots;
 mod task;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
-use reprise_archive::{AccessMark, Archive, Timeline};
+use reprise_archive::{Archive, Deletion, Facts, Lull, Timeline};
 use reprise_replication::Log;
 use reprise_replication::rules::era;
 use reprise_snapshot::{Snapshot, SnapshotError};
+use reprise_types::input::Batch;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Epoch, LogIndex, WorldId};
-use reprise_wal::{Archived, RecordBody};
+use reprise_types::settings::WorldSettings;
+use reprise_types::{Epoch, Features, LogIndex, Position, Timestamp, WorldId};
+use reprise_wal::{Archived, Entry, RecordBody};
 
-use self::access::AccessMarker;
 use self::alarm::Alarm;
+use self::facts::FactRecorder;
 use self::log::{LogSender, Mark, News};
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
@@ -50,10 +52,11 @@ pub(crate) struct Archiver {
     known: Option<Archived>,
     log: LogSender,
     salvage: Salvage,
-    /// Whether the world was closed to players when the directory last listed it.
-    is_closed: bool,
-    marker: AccessMarker,
-    deletion_marker: AccessMarker,
+    /// What the archive is to say of the world beside its log.
+    facts: Facts,
+    recorder: FactRecorder,
+    /// The last time at which the archive had every input in this copy's log.
+    lull: Option<Lull>,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -93,9 +96,21 @@ impl Archiver {
         }
     }
 
-    /// Takes the directory's word on whether the world is closed to players. Returns whether that is news.
-    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
-        std::mem::replace(&mut self.is_closed, is_closed) != is_closed
+    /// Takes the directory's word on the world's settings. Returns whether that is news.
+    pub(crate) fn on_settings(&mut self, stamp: (u64, Position), settings: WorldSettings) -> bool {
+        // An accepted loss may have undone a change that this node never heard of, and that the archive has.
+        let is_known =
+            |it: &((u64, Position), WorldSettings)| it.0.0 == stamp.0 && it.1 == settings;
+        let is_news = !self.facts.settings.as_ref().is_some_and(is_known);
+        if is_news {
+            self.facts.settings = Some((stamp, settings));
+        }
+        is_news
+    }
+
+    /// Has it make sure of the archive again, however idle the world is.
+    pub(crate) fn doubt(&mut self) {
+        self.log.is_in_doubt = true;
     }
 
     /// Returns the last entry that the log may drop.
@@ -105,9 +120,10 @@ impl Archiver {
         let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
         if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
-                let is_closed = self.is_closed;
-                *self = Self::new(self.known);
-                self.is_closed = is_closed;
+                *self = Self {
+                    facts: std::mem::take(&mut self.facts),
+                    ..Self::new(self.known)
+                };
             }
             return copy.dispensable;
         }
@@ -119,6 +135,7 @@ impl Archiver {
             .expect("it was just asked");
         self.is_on_duty = true;
         self.find_life(settings, copy, context);
+        self.review_facts(copy, context);
 
         self.log.note(copy, context.votes());
         // An idle world may not have looked for days, and after a deletion the archive is all that there is.
@@ -132,9 +149,6 @@ impl Archiver {
                 settings,
                 copy,
             };
-            (self.marker).advance(&brief, AccessMark::Closed, self.is_closed, context);
-            let has_ended = copy.last.is_some();
-            (self.deletion_marker).advance(&brief, AccessMark::Deleted, has_ended, context);
             let mut known = self.known_of(archive.life());
             (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
             if known != self.known_of(archive.life()) {
@@ -142,6 +156,7 @@ impl Archiver {
                 self.known = Some(known);
                 context.write(RecordBody::Archived(known));
             }
+            (self.recorder).advance(&brief, &self.facts, self.log.surveys, context);
             if self.log.is_checked() {
                 self.salvage.advance(&brief, self.log.owed(), context);
                 self.snapshots.advance(&brief, self.log.settled(), context);
@@ -180,6 +195,53 @@ impl Archiver {
         {
             self.move_to(Timeline { branch, ..life }, LogSender::default());
         }
+    }
+
+    fn review_facts(&mut self, copy: &Holdings<'_>, context: &Context<'_>) {
+        let host = &context.host;
+        if self.facts.home.is_none()
+            && Features::at(host.agreed_directory.revision()).archives_facts
+        {
+            self.facts.home = host.peers.founding().map(|it| (it, context.world));
+        }
+        let time = self
+            .facts
+            .deletion
+            .map_or(context.clocks.wall, |it| it.time);
+        self.facts.deletion = copy.last.map(|last| Deletion { last, time });
+    }
+
+    /// How long the archive has had every input in the log. If it may lack some, where the log ends now.
+    pub(crate) fn lulls(&mut self, log: &Log, quorum: u8, until: Timestamp) -> [Option<Lull>; 2] {
+        let last = log.last();
+        let is_its_own = |it: &Timeline| self.log.is_checked() && it.era == era(last.epoch);
+        let Some(life) = self.life().filter(is_its_own) else {
+            return [None; 2];
+        };
+        let lull = |after, is_archived| Lull {
+            life,
+            after,
+            until,
+            quorum,
+            is_archived,
+        };
+        let archived = self.log.restorable().min(self.log.settled());
+        if (log.base().index..=last.index).contains(&archived)
+            && log
+                .between(archived, last.index, usize::MAX)
+                .all(has_no_input)
+        {
+            self.lull = Some(lull(archived, true));
+            return [self.lull, None];
+        }
+        let earlier = self
+            .lull
+            .filter(|it| it.life == life && it.after <= archived);
+        let earlier = Lull {
+            until: earlier.map_or(Timestamp(0), |it| it.until),
+            ..lull(archived, true)
+        };
+        [Some(earlier), Some(lull(last.index, false))]
     }
 
     fn known_of(&self, life: Timeline) -> Archived {
@@ -223,7 +285,7 @@ impl Archiver {
     fn move_to(&mut self, life: Timeline, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
-        (self.salvage, self.marker, self.deletion_marker) = Default::default();
+        (self.salvage, self.recorder) = Default::default();
     }
 
     /// Once a later era has begun, it may be what has committed this one's last entries.
@@ -242,13 +304,15 @@ impl Archiver {
         !self.is_on_duty
             || self.alarm.reason.is_none()
                 && self.log.is_checked()
+                && !self.log.is_in_doubt
+                && !self.recorder.is_busy()
                 && self.log.restorable() >= self.log.owed()
                 && self.snapshots.is_done_with(snapshot)
     }
 
-    /// Whether the archive has yet to hear that the world has been closed or opened.
-    pub(crate) fn has_new_access(&self) -> bool {
-        self.is_on_duty && !self.marker.has_recorded(self.is_closed)
+    /// Whether the archive has yet to hear of a change to the world's settings.
+    pub(crate) fn has_new_facts(&self) -> bool {
+        self.is_on_duty && !self.recorder.has_settings(&self.facts)
     }
 
     pub(crate) fn is_on_duty(&self) -> bool {
@@ -313,8 +377,9 @@ impl Archiver {
             .loss()
             .or(self.snapshots.problem())
             .or(self.log.problem());
-        let problem = problem.or(self.salvage.problem()).or(self.marker.problem());
-        let problem = problem.or(self.deletion_marker.problem());
+        let problem = problem
+            .or(self.salvage.problem())
+            .or(self.recorder.problem());
         self.alarm.set(problem.or(lateness), context);
     }
 
@@ -340,8 +405,8 @@ impl Archiver {
         has_ended: bool,
         context: &Context<'_>,
     ) -> Result<(), String> {
-        let is_marked = self.marker.has_recorded(self.is_closed)
-            && self.deletion_marker.has_recorded(has_ended);
+        let is_marked =
+            self.facts.deletion.is_some() == has_ended && self.recorder.has_recorded(&self.facts);
         match &self.alarm.reason {
             _ if context.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
@@ -358,6 +423,11 @@ impl Archiver {
             forsaken: self.forsaken,
         })
     }
+}
+
+/// Whether running an entry leaves the world as it is.
+pub(crate) fn has_no_input(entry: &Entry) -> bool {
+    entry.data.is_empty() || Batch::from_entry(&entry.data).is_ok_and(|it| it.inputs.is_empty())
 }
 
 impl Holdings<'_> {

@@ -3,10 +3,12 @@
 
 use reprise_actor::metrics::MemoryUse;
 use reprise_actor::{DirectorySnapshot, Tuning};
+use reprise_archive::Lull;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
-use reprise_types::{LogIndex, Moment, NodeId, Position};
+use reprise_types::settings::WorldSettings;
+use reprise_types::{LogIndex, Moment, NodeId, Position, Timestamp};
 
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
@@ -89,8 +91,24 @@ impl WorldCopy {
         self.used_bytes() >= HEAVY_BYTES || self.scale.is_busy()
     }
 
-    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
-        self.archiver.on_access(is_closed)
+    pub(crate) fn on_settings(&mut self, stamp: (u64, Position), settings: WorldSettings) -> bool {
+        self.archiver.on_settings(stamp, settings)
+    }
+
+    /// The archive seems to have lost its files.
+    pub(crate) fn doubt_archive(&mut self) {
+        self.archiver.doubt();
+        self.sleep.want_upkeep();
+    }
+
+    /// What it can tell the archive of how long its world has been idle.
+    pub(crate) fn lulls(&mut self, time: Timestamp) -> [Option<Lull>; 2] {
+        let configuration = self.configuration();
+        if !self.service.takes_clients() || configuration.is_joint() {
+            return [None; 2];
+        }
+        let quorum = configuration.nodes().count() as u8 / 2 + 1;
+        self.archiver.lulls(self.group.log(), quorum, time)
     }
 
     pub(crate) fn declared_memory_bytes(&self) -> u64 {

@@ -17,6 +17,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position, Revision, Timestamp, Wor
 use reprise_wal::{Asleep, Entry, RecordBody};
 
 use super::WorldCopy;
+use crate::backup::has_no_input;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
 use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
@@ -36,6 +37,8 @@ pub(crate) struct Sleep {
     has_no_actors: bool,
     /// Whether the world had secrets when the copy last fell asleep. A new primary may have to seal them again.
     has_secrets: bool,
+    /// Whether it is to take a turn to wake, as all of the node's copies may be.
+    wants_upkeep: bool,
     /// What other worlds have sent while it wakes, and from which nodes.
     mail: Vec<(NodeId, Mail)>,
 }
@@ -66,9 +69,6 @@ struct Summary {
 impl Summary {
     /// There is one only if the log shows that nothing has changed the world since the record was written.
     fn recovered(record: Asleep, log: &Log, now: Moment) -> Option<Self> {
-        let has_no_input = |it: &Entry| {
-            it.data.is_empty() || Batch::from_entry(&it.data).is_ok_and(|it| it.inputs.is_empty())
-        };
         let is_current = log.earlier().is_empty()
             && log.contains(record.through)
             && (log.between(record.through.index, log.last().index, usize::MAX)).all(has_no_input);
@@ -90,6 +90,10 @@ impl Sleep {
     /// Whether it is asleep or waking. It takes clients all the same, and they wait.
     pub(crate) fn is_resting(&self) -> bool {
         matches!(self.phase, Phase::Asleep(_) | Phase::Waking(..))
+    }
+
+    pub(super) fn want_upkeep(&mut self) {
+        self.wants_upkeep = self.is_asleep();
     }
 
     pub(super) fn is_drowsy(&self) -> bool {
@@ -187,8 +191,9 @@ impl WorldCopy {
         }
         self.group.free_buffers();
 
-        if summary.revision < context.host.directory.revision() {
-            summary.revision = context.host.directory.revision();
+        let revision = context.host.directory.revision();
+        if std::mem::take(&mut self.sleep.wants_upkeep) || summary.revision < revision {
+            summary.revision = summary.revision.max(revision);
             summary.until = summary.until.min(next_turn_to_wake(context));
         }
         let log = self.group.log();
@@ -205,8 +210,11 @@ impl WorldCopy {
         let has_timer = summary
             .next_timer
             .is_some_and(|due| is_within(lead, due, context));
-        if has_entries || has_timer || context.has_come(summary.until) || self.needs_state(context)
-        {
+        let is_upkeep_due = context.has_come(summary.until);
+        if is_upkeep_due {
+            self.archiver.doubt();
+        }
+        if has_entries || has_timer || is_upkeep_due || self.needs_state(context) {
             self.wake(context);
         }
     }
@@ -219,7 +227,7 @@ impl WorldCopy {
             || lost_partner(self.configuration(), &context.host.peers).is_some()
             || self.group.is_primary() && self.removed_copies.has_uncleared()
             || self.sleep.has_secrets && self.courier.is_unprepared(&self.group)
-            || self.archiver.has_new_access()
+            || self.archiver.has_new_facts()
             || self.state_manager.has_damage()
     }
 

@@ -9,6 +9,7 @@ mod calendar;
 mod confinement;
 mod disk_room;
 mod fleet;
+mod heartbeat;
 mod links;
 mod notes;
 mod waking;
@@ -75,6 +76,7 @@ pub struct Replicator {
     calls: Calls,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
+    heartbeat: heartbeat::HeartbeatSender,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -145,6 +147,7 @@ impl Actor for Replicator {
             self.routine.push(world);
         }
         self.announce_rival(effects);
+        self.send_heartbeat(now, effects);
         self.take_turns(now, effects);
         if !self.host.has_rival {
             self.keep_fleet(now, effects);
@@ -204,6 +207,7 @@ impl Actor for Replicator {
         [
             self.alarms.next(),
             self.turns_due_at,
+            self.heartbeat.due_at,
             self.host.peers.deadline(),
             self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
@@ -242,6 +246,7 @@ impl Replicator {
             calls: Calls::default(),
             notes: Notes::new(recovered.predecessor),
             disk_room: Default::default(),
+            heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
                 directory: process.empty_directory(),

@@ -18,7 +18,7 @@ use crate::{Output, World};
 
 impl World {
     /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
-    /// There are none without a module.
+    /// There are none without a module. The new world is paused if this one is.
     pub fn restoration(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
         let (counters, state) = (self.game.counters(), self.game.carried_hash());
         let open = Restoration::Open {
@@ -50,7 +50,7 @@ impl World {
             rows.chain(failed)
                 .chain(outside)
                 .chain(carried)
-                .chain([open]),
+                .chain([if self.is_paused() { paused(open) } else { open }]),
         )
     }
 
@@ -72,18 +72,7 @@ impl World {
         &self,
         step_bytes: usize,
     ) -> Option<impl Iterator<Item = Restoration>> {
-        Some(self.restoration(step_bytes)?.map(|step| match step {
-            Restoration::Open {
-                counters,
-                present,
-                state,
-            } => Restoration::OpenPaused {
-                counters,
-                present,
-                state,
-            },
-            step => step,
-        }))
+        Some(self.restoration(step_bytes)?.map(paused))
     }
 
     /// Fails if this caller may not take the step here, whatever it holds.
@@ -245,5 +234,20 @@ impl World {
                 account: None,
             });
         }
+    }
+}
+
+fn paused(step: Restoration) -> Restoration {
+    match step {
+        Restoration::Open {
+            counters,
+            present,
+            state,
+        } => Restoration::OpenPaused {
+            counters,
+            present,
+            state,
+        },
+        step => step,
     }
 }

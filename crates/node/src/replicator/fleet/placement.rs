@@ -244,9 +244,12 @@ impl Replicator {
                     .filter(|it| !it.involves(config.node))
                     .map(|_| false),
             };
-            // The directory forgets a deleted world's access, which its archive must not.
-            let has_new_access = placement.is_some()
-                && copy.on_access(directory::testers(directory.tables(), world).is_some());
+            // The directory forgets a deleted world's settings, which its archive must not.
+            let has_new_settings = placement.is_some()
+                && copy.on_settings(
+                    directory.stamp(),
+                    directory::settings(directory.tables(), world),
+                );
             let is_first = placement.is_some()
                 && copy.on_match_listed(directory::match_of(directory.tables(), world));
             let is_news = match directory::is_deleted(directory.tables(), world) {
@@ -254,8 +257,9 @@ impl Replicator {
                 false => copy.on_listed(placement, is_wanted),
             };
             let has_departure = copy.on_departure(directory::departure(directory.tables(), world));
-            self.woken
-                .extend((is_first || is_news || has_departure || has_new_access).then_some(world));
+            self.woken.extend(
+                (is_first || is_news || has_departure || has_new_settings).then_some(world),
+            );
         }
     }
 

@@ -1,8 +1,9 @@
-//! The terms of a template, as a request gives them.
+//! The terms of a template or a match, as a request gives them.
 
 use reprise_directory::Template;
 use reprise_node::{FleetRequest, RequestKind};
-use reprise_types::Error;
+use reprise_types::settings::MatchTerms;
+use reprise_types::{Error, Identity};
 
 use super::HttpRequest;
 use super::options::{flag, malformed, parameter};
@@ -27,4 +28,14 @@ pub(super) fn set_template(http: &HttpRequest) -> Result<RequestKind, Error> {
         )),
         _ => Ok(RequestKind::Fleet(FleetRequest::SetTemplate(Some(terms)))),
     }
+}
+
+pub(super) fn adopt(http: &HttpRequest) -> Result<RequestKind, Error> {
+    let creator = parameter::<String>(http, "creator")?.and_then(|it| Identity::parse(&it));
+    Ok(RequestKind::Fleet(FleetRequest::AdoptMatch(MatchTerms {
+        template: parameter(http, "template")?,
+        creator: creator
+            .ok_or_else(|| malformed("`creator` is an identity, of 32 hexadecimal digits"))?,
+        expire_after_s: parameter(http, "expire_after_s")?.unwrap_or(DEFAULT_EXPIRE_AFTER_S),
+    })))
 }

@@ -165,6 +165,7 @@ async fn of_world(
         ("DELETE", []) => deletion(http)?,
         ("PUT" | "DELETE", ["closed"]) => super::access::request(http).await?,
         ("PUT", ["template"]) => super::matches::set_template(http)?,
+        ("PUT", ["match"]) => super::matches::adopt(http)?,
         ("DELETE", ["template"]) => RequestKind::Fleet(FleetRequest::SetTemplate(None)),
         ("PUT", &["matches", key]) => RequestKind::Fleet(FleetRequest::CreateMatch(key.to_owned())),
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),

@@ -1,0 +1,183 @@
+//! What a life is beside its log: the cluster that made it, the lives that it came after, its settings, and whether
+//! it has been deleted. Only the directory knows these, and that is lost with its cluster.
+//!
+//! Settings are named by the directory's position, and the latest count. So neither a copy that is behind nor a
+//! write that the store applies late can undo a change.
+
+use std::{fmt, iter};
+
+use reprise_types::settings::WorldSettings;
+use reprise_types::{FoundingId, LogIndex, Position, Timestamp, WorldId, wire};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_NAMESAKES;
+use crate::names::Name;
+use crate::{Archive, ArchiveError, Result, Timeline};
+
+const ACCESS: &str = "access";
+
+/// The directory's era and position.
+type Stamp = (u64, Position);
+
+/// What one copy knows of its world.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Facts {
+    /// The cluster, and the world's id there. It is `None` at a revision that archives only the two empty marks.
+    pub home: Option<(FoundingId, WorldId)>,
+    /// As the directory had them at that stamp.
+    pub settings: Option<(Stamp, WorldSettings)>,
+    /// How it ended, if it has.
+    pub deletion: Option<Deletion>,
+}
+
+/// Where a life began.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    /// The cluster that made it.
+    pub cluster: FoundingId,
+    /// Its id there. A cluster's later worlds have higher ones.
+    pub world: WorldId,
+    /// The other worlds' lives that had the name by then, each with its last entry, unless they were too many.
+    pub namesakes: Option<Vec<(Timeline, LogIndex)>>,
+}
+
+/// Where a life ended. An empty mark reads as the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The last entry that may have been run.
+    pub last: LogIndex,
+    /// When a copy heard of it.
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Mark {
+    Birth,
+    Closed,
+    Deleted,
+    Settings(Stamp),
+}
+
+impl Name for Mark {
+    fn from_fields(_: &str, fields: &[&str]) -> Option<Self> {
+        Some(match fields {
+            ["birth"] => Self::Birth,
+            ["closed"] => Self::Closed,
+            ["deleted"] => Self::Deleted,
+            ["settings", era, position] => {
+                Self::Settings((era.parse().ok()?, Position(position.parse().ok()?)))
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Birth => write!(out, "{ACCESS}/birth"),
+            Self::Closed => write!(out, "{ACCESS}/closed"),
+            Self::Deleted => write!(out, "{ACCESS}/deleted"),
+            Self::Settings((era, position)) => write!(out, "{ACCESS}/settings_{era}_{position}"),
+        }
+    }
+}
+
+fn latest_settings(marks: &[Mark]) -> Option<Mark> {
+    (marks.last().copied()).filter(|it| matches!(it, Mark::Settings(_)))
+}
+
+impl Archive {
+    /// The world's settings when its copies last said. An earlier release recorded only that it was closed.
+    pub fn settings(&self) -> Result<WorldSettings> {
+        let marks = self.marks()?;
+        match latest_settings(&marks) {
+            Some(mark) => self.decode(&mark),
+            None => Ok(WorldSettings {
+                testers: marks.contains(&Mark::Closed).then(Vec::new),
+                ..WorldSettings::default()
+            }),
+        }
+    }
+
+    /// It has none if an earlier release wrote all of it.
+    pub fn birth(&self) -> Result<Option<Birth>> {
+        let is_there = self.marks()?.contains(&Mark::Birth);
+        is_there.then(|| self.decode(&Mark::Birth)).transpose()
+    }
+
+    /// What the world's copies have said of its deletion, if anything.
+    pub fn deletion(&self) -> Result<Option<Deletion>> {
+        if !self.marks()?.contains(&Mark::Deleted) {
+            return Ok(None);
+        }
+        match &self.get(&Mark::Deleted)?[..] {
+            [] => Ok(Some(Deletion::default())),
+            body => self.parse(&Mark::Deleted, body).map(Some),
+        }
+    }
+
+    /// Writes whichever of the facts it lacks. `earlier` are those that this copy last tried to record.
+    pub fn record(&self, facts: &Facts, earlier: &Facts) -> Result<()> {
+        let marks = self.marks()?;
+        if let Some((stamp, settings)) = &facts.settings {
+            let (own, latest) = (Mark::Settings(*stamp), latest_settings(&marks));
+            // What they were before may be on its way to the store still.
+            let has_changed = (earlier.settings.as_ref()).is_some_and(|it| it.1 != *settings);
+            let is_there = |mark| Ok(self.get(&mark)? == wire::encode(settings));
+            let is_there = |mark| is_there(mark).or_else(ArchiveError::or_default_if_damaged);
+            if facts.home.is_some()
+                && latest <= Some(own)
+                && (has_changed || !latest.map_or(Ok(false), is_there)?)
+            {
+                self.put(&own, &wire::encode(settings))?;
+            }
+            match (settings.testers.is_some(), marks.contains(&Mark::Closed)) {
+                _ if latest > Some(own) => {}
+                (true, false) => self.put(&Mark::Closed, &[])?,
+                // The mark has no stamp, so by itself it cannot tell a copy that it is the one that is behind.
+                (false, true) if has_changed || facts.home.is_some() => {
+                    self.remove(iter::once(Mark::Closed))?;
+                }
+                _ => {}
+            }
+        }
+        if let Some((cluster, world)) = facts.home.filter(|_| !marks.contains(&Mark::Birth)) {
+            let birth = Birth {
+                cluster,
+                world,
+                namesakes: self.namesakes()?,
+            };
+            self.put(&Mark::Birth, &wire::encode(&birth))?;
+        }
+        match (facts.deletion, marks.contains(&Mark::Deleted)) {
+            (Some(it), false) if facts.home.is_some() => {
+                self.put(&Mark::Deleted, &wire::encode(&it))
+            }
+            (Some(_), false) => self.put(&Mark::Deleted, &[]),
+            (None, true) if earlier.deletion.is_some() => self.remove(iter::once(Mark::Deleted)),
+            _ => Ok(()),
+        }
+    }
+
+    fn namesakes(&self) -> Result<Option<Vec<(Timeline, LogIndex)>>> {
+        let mut others = Self::lives(&self.bucket, &self.world)?;
+        others.retain(|it| it.life.nonce != self.life.nonce);
+        let ends = others.iter().map(|it| Ok((it.life, it.end()?)));
+        let is_few = others.len() <= MAX_NAMESAKES;
+        is_few.then(|| ends.collect()).transpose()
+    }
+
+    fn marks(&self) -> Result<Vec<Mark>> {
+        self.list(ACCESS, "")
+    }
+
+    fn decode<T: DeserializeOwned>(&self, mark: &Mark) -> Result<T> {
+        self.parse(mark, &self.get(mark)?)
+    }
+
+    fn parse<T: DeserializeOwned>(&self, mark: &Mark, body: &[u8]) -> Result<T> {
+        wire::decode(body).map_err(|it| ArchiveError::damaged(&self.path(mark), it))
+    }
+}

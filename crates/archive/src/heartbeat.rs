@@ -1,0 +1,155 @@
+//! What each node last said of the logs that it votes on.
+//!
+//! A log that ends at noon may be of a world that has been idle since, or of one whose archive has fallen behind.
+//! Only its voters can tell which. Each node says so for all of its worlds in one file, so an idle world costs no request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::sync::{Arc, OnceLock};
+
+use reprise_types::{FoundingId, LogIndex, NodeId, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::error::at;
+use crate::{Archive, ArchiveError, Bucket, Result, Timeline, envelope};
+
+/// No world can have this name.
+const HEARTBEATS: &str = ".heartbeats";
+
+/// One node's word. Each replaces the last, which stays true.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// How often the node archives a log.
+    pub interval: std::time::Duration,
+    /// One or two for each world that it votes in.
+    pub lulls: Vec<Lull>,
+}
+
+/// That a voter's log had no input beyond some entry, at some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lull {
+    /// Whose log.
+    pub life: Timeline,
+    /// The entry.
+    pub after: LogIndex,
+    /// The time, by the voter's clock.
+    pub until: Timestamp,
+    /// How many voters must have an input before it is committed.
+    pub quorum: u8,
+    /// Whether the voter has seen the archive reach that entry.
+    pub is_archived: bool,
+}
+
+/// The word of every node that has written to an archive.
+#[derive(Debug, Default)]
+pub struct Heartbeats {
+    /// The longest of their intervals.
+    pub interval: std::time::Duration,
+    /// Each with a number for its node.
+    lulls: BTreeMap<Timeline, Vec<(usize, Lull)>>,
+}
+
+/// Those, once they have been needed. Its clones share them.
+#[derive(Clone, Default)]
+pub struct HeartbeatCache(Arc<OnceLock<Heartbeats>>);
+
+impl HeartbeatCache {
+    /// Reads them, the first time.
+    pub fn get(&self, bucket: &dyn Bucket) -> Result<&Heartbeats> {
+        if let Some(heartbeats) = self.0.get() {
+            return Ok(heartbeats);
+        }
+        let heartbeats = Heartbeats::read(bucket)?;
+        Ok(self.0.get_or_init(|| heartbeats))
+    }
+}
+
+impl Archive {
+    /// The same archive, with a cache that other worlds' have too.
+    pub fn sharing(self, heartbeats: HeartbeatCache) -> Self {
+        Self { heartbeats, ..self }
+    }
+
+    /// Whether the world is known to have taken no input between the entry `last` and that time.
+    pub fn was_idle(&self, last: LogIndex, time: Timestamp) -> Result<bool> {
+        Ok(self.deletion()?.is_some_and(|it| it.last <= last)
+            || (self.heartbeats.get(&*self.bucket)?).was_idle(self.life(), last, time))
+    }
+
+    /// Fails if its last files have gone, or have been left out of a listing.
+    pub fn check_end(&self) -> Result<()> {
+        // The heartbeats are read first, since both may grow meanwhile.
+        let seen = self.heartbeats.get(&*self.bucket)?.archived(self.life());
+        match self.end()? {
+            end if end >= seen => Ok(()),
+            end => Err(ArchiveError::Incomplete(format!(
+                "{} ends with entry {end}, and a node has seen it reach {seen}. If the rest is lost for good, \
+                 move {HEARTBEATS}/ aside to restore what there is",
+                self.path("log")
+            ))),
+        }
+    }
+}
+
+impl Heartbeat {
+    /// Whether the archive has a heartbeat of this node's.
+    pub fn exists(bucket: &dyn Bucket, cluster: FoundingId, node: NodeId) -> Result<bool> {
+        let files = bucket.files(HEARTBEATS, "").map_err(at(HEARTBEATS))?;
+        Ok(files.contains(&file_name(cluster, node)))
+    }
+
+    /// Replaces that.
+    pub fn write(&self, bucket: &dyn Bucket, cluster: FoundingId, node: NodeId) -> Result<()> {
+        let path = format!("{HEARTBEATS}/{}", file_name(cluster, node));
+        let sealed = envelope::seal(&path, &wire::encode(self));
+        bucket.put(&path, sealed).map_err(at(&path))
+    }
+
+    fn read(bucket: &dyn Bucket, path: &str) -> Result<Self> {
+        let body = match bucket.get(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
+            sealed => envelope::open(path, &sealed.map_err(at(path))?)?,
+        };
+        wire::decode(&body).map_err(|it| ArchiveError::damaged(path, it))
+    }
+}
+
+fn file_name(cluster: FoundingId, node: NodeId) -> String {
+    format!("{cluster}_{node}")
+}
+
+impl Heartbeats {
+    /// One that is damaged vouches for nothing.
+    fn read(bucket: &dyn Bucket) -> Result<Self> {
+        let files = bucket.files(HEARTBEATS, "").map_err(at(HEARTBEATS))?;
+        let mut all = Self::default();
+        for (node, file) in BTreeSet::from_iter(files).iter().enumerate() {
+            let heartbeat = Heartbeat::read(bucket, &format!("{HEARTBEATS}/{file}"))
+                .or_else(ArchiveError::or_default_if_damaged)?;
+            all.interval = all.interval.max(heartbeat.interval);
+            for lull in heartbeat.lulls {
+                all.lulls.entry(lull.life).or_default().push((node, lull));
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether a majority of a life's voters had no input beyond the entry `last` at that time. One voter's word
+    /// would not do, since it may have been cut off from the others.
+    fn was_idle(&self, life: Timeline, last: LogIndex, time: Timestamp) -> bool {
+        let fitting = || (self.of(life)).filter(|(_, it)| it.after <= last && it.until >= time);
+        let nodes = BTreeSet::from_iter(fitting().map(|(node, _)| node));
+        let quorum = fitting().map(|(_, it)| usize::from(it.quorum)).max();
+        quorum.is_some_and(|it| nodes.len() >= it)
+    }
+
+    /// The last entry of a life that any voter has seen in the archive.
+    fn archived(&self, life: Timeline) -> LogIndex {
+        let archived = self.of(life).filter(|(_, it)| it.is_archived);
+        archived.map(|(_, it)| it.after).max().unwrap_or_default()
+    }
+
+    fn of(&self, life: Timeline) -> impl Iterator<Item = &(usize, Lull)> {
+        self.lulls.get(&life).into_iter().flatten()
+    }
+}

@@ -1,0 +1,29 @@
+//! Working on many worlds side by side.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, mpsc};
+use std::thread;
+
+use anyhow::Result;
+
+/// Works on so many items at a time, and returns the results in order, or the first failure.
+pub(super) fn side_by_side<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    jobs: u8,
+    work: impl Fn(T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let (items, (sender, results)) = (Mutex::new(items.into_iter().enumerate()), mpsc::channel());
+    let next = || items.lock().ok()?.next();
+    let job = || {
+        while let Some((place, item)) = next() {
+            _ = sender.send((place, work(item)));
+        }
+    };
+    thread::scope(|scope| {
+        let builder = || thread::Builder::new().stack_size(reprise_server::STACK_BYTES);
+        (0..jobs).try_for_each(|_| builder().spawn_scoped(scope, job).map(drop))
+    })?;
+    BTreeMap::from_iter(results.try_iter())
+        .into_values()
+        .collect()
+}

@@ -1,0 +1,343 @@
+//! The plan of a restore: the life that each world comes from, and the position that it reaches.
+//!
+//! One world, `--with` and `--all` differ only in the names that are planned for, and a drill makes the same plan.
+//! Every world is replayed before any is sent, since any of them may turn out to have heard from any other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use reprise_archive::{Archive, Timeline};
+use reprise_past::{
+    Cut, Member, Past, Point, Standing, State, Unrecorded, last_time, make_consistent,
+};
+use reprise_types::Position;
+use reprise_types::settings::WorldSettings;
+use serde::Serialize;
+
+use super::attempt::Attempt;
+use super::jobs::side_by_side;
+use crate::api::{Cluster, Target};
+use crate::output::Output;
+use crate::past::live::state_at;
+use crate::past::lives::{self, Lineage};
+use crate::past::{Namesakes, Source};
+
+/// The states that fit in this much stay in memory until they are sent. The rest are replayed again.
+const KEPT_BYTES: u64 = 1 << 30;
+/// What a state counts for beside its rows.
+const STATE_BYTES: u64 = 16 << 20;
+/// The archives of worlds that were lost at one moment end within so many intervals of each other, even after a failover.
+const USUAL_LAG_INTERVALS: u32 = 6;
+const LEAST_USUAL_LAG: Duration = Duration::from_secs(30);
+
+/// How the worlds were asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    One,
+    Named,
+    All,
+}
+
+/// What has come of one world.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Outcome {
+    Restored,
+    /// It has exchanged messages, or is a match or a template.
+    RestoredTogether,
+    /// It was replayed in a dry run.
+    Checked,
+    /// The cluster already has a world of its name.
+    Live,
+    /// It had been deleted by then, and so is restored only by name.
+    Deleted,
+    /// It had no module by then.
+    Unopened,
+}
+
+pub(super) struct Planner<'a> {
+    pub source: &'a Source,
+    /// Where a world that is still live may vouch for its recording.
+    pub cluster: &'a Cluster,
+    pub scope: Scope,
+    pub at: Point,
+    pub max_rollback: Option<Duration>,
+    pub jobs: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// The worlds that nothing ties to another.
+    pub alone: Vec<Planned>,
+    pub together: Vec<Planned>,
+    pub left_out: BTreeMap<String, Outcome>,
+    pub failed: BTreeMap<String, anyhow::Error>,
+}
+
+/// One world that is to be restored.
+pub(super) struct Planned {
+    pub name: String,
+    pub life: Timeline,
+    pub past: Past,
+    pub standing: Standing,
+    /// Where it stood at the point that was asked for, before it went back to agree with the others.
+    pub asked: Position,
+    pub settings: WorldSettings,
+    /// The nonces that messages for it may be bound to.
+    pub nonces: Vec<u64>,
+    /// The size of its rows.
+    pub bytes: u64,
+    /// The run that has opened it already, if one has.
+    pub earlier: Option<Attempt>,
+    /// The run that made the life that it comes from, if that run never finished.
+    parent: Option<Attempt>,
+    is_deleted: bool,
+    /// The worlds that it has messages for.
+    destinations: Vec<String>,
+    takes_messages: bool,
+    kept: Mutex<Option<State>>,
+}
+
+enum Found {
+    World(Box<Planned>),
+    /// With the nonces of its worlds that may have run, though the archive has nothing of them.
+    LeftOut(Outcome, Vec<u64>),
+    /// Its folder has no life in it.
+    Nothing,
+}
+
+impl Planned {
+    pub(super) fn state(&self) -> Result<State> {
+        let position = self.standing.position;
+        let kept = self.kept.lock().ok().and_then(|mut it| it.take());
+        let kept = kept.filter(|it| it.world.position() == position);
+        kept.map_or_else(|| self.past.state_at(Point::Position(position)), Ok)
+    }
+
+    fn has_terms(&self) -> bool {
+        self.settings.template.is_some() || self.settings.match_of.is_some()
+    }
+}
+
+impl Planner<'_> {
+    /// Each name comes with the run that has opened it already, if one has.
+    pub(super) fn plan(&self, names: &[(String, Option<Attempt>)], output: Output) -> Result<Plan> {
+        let (bar, kept_bytes) = (
+            output.bar("replaying", names.len() as u64),
+            AtomicU64::new(0),
+        );
+        let found = side_by_side(names, self.jobs, |(name, earlier)| {
+            let mut found = self.find(name, *earlier);
+            if let Ok(Found::World(it)) = &mut found {
+                it.earlier = *earlier;
+                let bytes = it.bytes + STATE_BYTES;
+                let total = kept_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+                if total > KEPT_BYTES && names.len() > self.jobs.into() {
+                    it.kept = Mutex::default();
+                }
+            }
+            bar.inc(1);
+            Ok(found)
+        })?;
+        bar.finish_and_clear();
+
+        let (mut plan, mut worlds, mut absent) = (Plan::default(), Vec::new(), Cut::new());
+        for ((name, _), found) in names.iter().zip(found) {
+            match found {
+                Ok(Found::World(it)) => worlds.push(*it),
+                Ok(Found::LeftOut(outcome, lost)) => {
+                    plan.left_out.insert(name.clone(), outcome);
+                    absent.extend(lost.into_iter().map(|nonce| (nonce, Position(0))));
+                }
+                Ok(Found::Nothing) => {}
+                Err(error) => _ = plan.failed.insert(name.clone(), error),
+            }
+        }
+        absent.extend(worlds.iter().filter_map(|it| it.parent?.departure()));
+        (plan.together, plan.alone) = self.divide(worlds, !plan.failed.is_empty());
+
+        let agreement = match plan.failed.is_empty() {
+            true => output.during("finding where they agree", || {
+                self.agree(&mut plan.together, &absent)
+            }),
+            false if self.scope != Scope::All => return Ok(plan),
+            false => Err(anyhow::anyhow!(
+                "it may have exchanged messages with a world that has failed; mend that one, or name it in --except"
+            )),
+        };
+        match agreement {
+            Err(error) if self.scope == Scope::All => plan.fail_together(&error),
+            agreement => agreement?,
+        }
+        Ok(plan)
+    }
+
+    /// Parts the worlds that are tied to another, on either side, from the rest. A world that cannot be read may
+    /// have sent to any that takes messages.
+    fn divide(&self, worlds: Vec<Planned>, has_failures: bool) -> (Vec<Planned>, Vec<Planned>) {
+        let heard = BTreeSet::from_iter(
+            worlds
+                .iter()
+                .flat_map(|it| it.standing.heard.keys().copied()),
+        );
+        let awaited = BTreeSet::from_iter(worlds.iter().flat_map(|it| it.destinations.clone()));
+        let is_tied = |it: &Planned| {
+            !it.standing.heard.is_empty()
+                || !it.destinations.is_empty()
+                || heard.contains(&it.standing.nonce)
+                || awaited.contains(&it.name)
+                || it.takes_messages && (has_failures || !heard.is_empty())
+                || it.has_terms()
+        };
+        worlds.into_iter().partition(|it| match self.scope {
+            Scope::One => false,
+            Scope::Named => true,
+            Scope::All => is_tied(it),
+        })
+    }
+
+    fn agree(&self, worlds: &mut [Planned], absent: &Cut) -> Result<()> {
+        if worlds.is_empty() {
+            return Ok(());
+        }
+        let usual_lag = (self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG);
+        let mut members = Vec::from_iter(worlds.iter().map(|it| Member {
+            name: &it.name,
+            past: &it.past,
+            standing: it.standing.clone(),
+            is_deleted: it.is_deleted,
+        }));
+        make_consistent(&mut members, absent, self.max_rollback.unwrap_or(usual_lag))?;
+        let standings = Vec::from_iter(members.into_iter().map(|it| it.standing));
+        for (world, standing) in worlds.iter_mut().zip(standings) {
+            world.standing = standing;
+        }
+        Ok(())
+    }
+
+    fn find(&self, name: &str, earlier: Option<Attempt>) -> Result<Found> {
+        if self.source.is_folder() {
+            let past = self.source.open(name, Namesakes::Refuse)?;
+            return self.replay(name, past).map(Found::World);
+        }
+        let bucket = self.source.bucket()?;
+        let lives = Archive::lives(&bucket, name)?;
+        let mut named = lives
+            .iter()
+            .filter(|it| self.source.life.contains(&it.life()));
+        let life = match (earlier, named.next()) {
+            (Some(earlier), _) => Archive::new(bucket, name, earlier.life),
+            (None, Some(life)) => life.clone(),
+            (None, None) if self.scope == Scope::One => {
+                lives::choose(&bucket, name, Namesakes::Refuse)?
+            }
+            (None, None) if !lives.is_empty() => return self.find_among(name, &lives),
+            (None, None) if self.scope == Scope::All => return Ok(Found::Nothing),
+            (None, None) => bail!(lives::unknown_world(&bucket, name)),
+        };
+        ensure!(named.next().is_none(), "--life names two lives of `{name}`");
+        self.replay_life(name, life).map(Found::World)
+    }
+
+    /// Takes the world that had the name at the point.
+    fn find_among(&self, name: &str, lives: &[Archive]) -> Result<Found> {
+        let lineage = Lineage::of(name, lives)?;
+        let mut passed = Vec::from_iter(lineage.unopened.iter().map(|it| it.life().nonce));
+        for (place, world) in lineage.worlds.iter().enumerate().rev() {
+            let life = world.present();
+            if place > 0 && life.deletion()?.is_some() && Attempt::is_unfinished_in(life)? {
+                eprintln!(
+                    "note: life {} of `{name}` is passed over, since its restore was given up",
+                    life.life()
+                );
+                passed.push(life.life().nonce);
+                continue;
+            }
+            let found = match self.scope == Scope::All && self.was_deleted(life)? {
+                true => Ok(Found::LeftOut(
+                    Outcome::Deleted,
+                    lost_among(&lineage.unopened)?,
+                )),
+                false => self.replay_life(name, life.clone()).map(|mut it| {
+                    it.nonces.extend(&passed);
+                    Found::World(it)
+                }),
+            };
+            let error = found.as_ref().err().and_then(|it| it.downcast_ref());
+            if !matches!(
+                (error, self.at.time()),
+                (Some(Unrecorded::Unpublished(_)), Some(_))
+            ) {
+                lineage.life_of(place).context(lives::ADVICE)?;
+                return found;
+            }
+        }
+        ensure!(self.scope == Scope::All, "it had no module by then");
+        Ok(Found::LeftOut(
+            Outcome::Unopened,
+            lost_among(&lineage.unopened)?,
+        ))
+    }
+
+    fn was_deleted(&self, life: &Archive) -> Result<bool> {
+        Ok(match (life.deletion()?, self.at.time()) {
+            (Some(deletion), Some(time)) => deletion.time <= time && last_time(life)? <= Some(time),
+            (deletion, _) => deletion.is_some(),
+        })
+    }
+
+    fn replay_life(&self, name: &str, life: Archive) -> Result<Box<Planned>> {
+        let life = self.source.with_heartbeats(life);
+        if self.at == Point::End {
+            life.check_end()?;
+        }
+        let mut world = self.replay(name, self.source.open_life(life.clone())?)?;
+        world.life = life.life();
+        (world.settings, world.is_deleted) = (life.settings()?, life.deletion()?.is_some());
+        Ok(world)
+    }
+
+    fn replay(&self, name: &str, past: Past) -> Result<Box<Planned>> {
+        let live = Target::named(name.to_owned(), self.cluster.clone());
+        let state = state_at(&past, self.at, &live)?;
+        let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
+        let parent = Attempt::that_made(&state);
+        let former = parent.map(|it| it.life.nonce);
+        Ok(Box::new(Planned {
+            name: name.to_owned(),
+            life: Timeline::first(standing.nonce),
+            past,
+            asked: standing.position,
+            settings: WorldSettings::default(),
+            nonces: former.into_iter().chain([standing.nonce]).collect(),
+            standing,
+            bytes: state.world.tables().logical_bytes(),
+            earlier: None,
+            parent,
+            is_deleted: false,
+            destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),
+            takes_messages: outside.accepted().next().is_some(),
+            kept: Mutex::new(Some(state)),
+        }))
+    }
+}
+
+impl Plan {
+    /// None of the worlds that are tied to each other is restored unless all are.
+    pub(super) fn fail_together(&mut self, error: &anyhow::Error) {
+        let failures = self.together.drain(..);
+        (self.failed).extend(failures.map(|it| (it.name, anyhow::anyhow!("{error:#}"))));
+    }
+}
+
+/// A world that was made just before its cluster was lost may have dealt with others already.
+fn lost_among(unopened: &[Archive]) -> Result<Vec<u64>> {
+    let mut nonces = Vec::new();
+    for life in unopened {
+        nonces.extend(life.deletion()?.is_none().then_some(life.life().nonce));
+    }
+    Ok(nonces)
+}

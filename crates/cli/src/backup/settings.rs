@@ -1,0 +1,95 @@
+//! Reading a world's settings from its cluster, and giving them to the world that takes its place.
+
+use anyhow::Result;
+use reprise_types::Identity;
+use reprise_types::settings::{MatchTerms, TemplateTerms, WorldSettings};
+use serde_json::Value as Json;
+
+use crate::access::Access;
+use crate::api::{Refusal, Request, Target};
+use crate::output::plain;
+
+/// As the directory has them now.
+pub(super) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
+    let mut answer = world.send(Request::get("copies"))?;
+    Ok(WorldSettings {
+        testers: Access::in_answer(&answer).testers(),
+        quota_bytes: answer["quota_bytes"].as_u64(),
+        template: serde_json::from_value(answer["template"].take()).unwrap_or_default(),
+        match_of: match_terms(&answer["match"]),
+    })
+}
+
+fn match_terms(shown: &Json) -> Option<MatchTerms> {
+    Some(MatchTerms {
+        template: shown["template"].as_str().map(str::to_owned),
+        creator: Identity::parse(&plain(&shown["creator"]))?,
+        expire_after_s: shown["expire_after_s"].as_u64()?.try_into().ok()?,
+    })
+}
+
+/// A quota and a match's key go by name, so a copy under another name has neither.
+pub(super) fn under_another_name(settings: WorldSettings) -> WorldSettings {
+    let WorldSettings {
+        testers,
+        quota_bytes: _,
+        template,
+        match_of: _,
+    } = settings;
+    WorldSettings {
+        testers,
+        quota_bytes: None,
+        template,
+        match_of: None,
+    }
+}
+
+/// Makes a world a match or a template. It must be open, since a match that is not would be filled from its
+/// template. By then it has its access and its quota.
+pub(super) fn give_terms(settings: &WorldSettings, new: &Target) -> Result<()> {
+    let WorldSettings {
+        testers: _,
+        quota_bytes: _,
+        template,
+        match_of,
+    } = settings;
+    if let Some(MatchTerms {
+        template,
+        creator,
+        expire_after_s,
+    }) = match_of
+    {
+        let template = template.iter().map(|it| format!("&template={it}"));
+        let template = String::from_iter(template);
+        put_as_owner(
+            new,
+            &format!("match?creator={creator}&expire_after_s={expire_after_s}{template}"),
+        )?;
+    }
+    if let Some(TemplateTerms {
+        max_matches,
+        per_player,
+        guests,
+        expire_after_s,
+    }) = template
+    {
+        let limits = format!("max_matches={max_matches}&per_player={per_player}");
+        put_as_owner(
+            new,
+            &format!("template?{limits}&guests={guests}&expire_after_s={expire_after_s}"),
+        )?;
+    }
+    Ok(())
+}
+
+/// A tenant may restore a world, but may not give it what only the cluster's owner can. Says whether it was done.
+pub(super) fn put_as_owner(new: &Target, path: &str) -> Result<bool> {
+    match new.send(Request::put(path, "")) {
+        Err(refusal) if refusal.is_forbidden() => {
+            let (world, what) = (&new.world, path.split('?').next().unwrap_or(path));
+            eprintln!("note: {world} lacks the old world's {what} settings: {refusal}");
+            Ok(false)
+        }
+        answer => Ok(answer.map(|_| true)?),
+    }
+}

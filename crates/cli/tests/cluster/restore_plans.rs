@@ -1,0 +1,373 @@
+//! A restore of several worlds gives each just what was asked for, from the right life, or fails.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::SystemTime;
+
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
+use crate::rig::files::files;
+use crate::rig::{NODES, Stage, assert_says, output, wait_until};
+use crate::sites::refusing;
+
+pub(crate) fn now() -> String {
+    humantime::format_rfc3339_micros(SystemTime::now()).to_string()
+}
+
+pub(crate) fn attempt(stage: &Stage, words: &str) -> Result<String, String> {
+    output(stage.command().args(words.split(' ')))
+}
+
+pub(crate) fn wait_for_archives(stage: &mut Stage) {
+    for _ in 0..stage.worlds.len() {
+        stage.wait_for_archive();
+        stage.worlds.rotate_left(1);
+    }
+}
+
+pub(crate) fn publish(stage: &Stage, module: &str, world: &str) {
+    let file = tempfile::Builder::new().suffix(".wasm").tempfile().unwrap();
+    fs::write(&file, reprise_builder::bundled_module(module).unwrap()).unwrap();
+    stage.order(&format!(
+        "publish {} --world {world}",
+        file.path().display()
+    ));
+}
+
+pub(crate) fn flag(archive: &TempDir) -> String {
+    format!("--archive={}", archive.path().display())
+}
+
+/// Gives another archive one world's files as they are now.
+pub(crate) fn copy_world(world: &str, from: &Path, to: &Path) {
+    let mut copy = Command::new("cp");
+    copy.arg("-r").arg(from.join(world)).arg(to);
+    wait_until("a copy of the archive", || output(&mut copy).is_ok());
+}
+
+fn stock_nothing(stage: &Stage) -> Json {
+    stage.attempt("stock", json!({"first": 0, "count": 0})).body["position"].take()
+}
+
+fn delete_both(stage: &Stage) {
+    stage.order("world delete west --yes");
+    stage.order("world delete east --yes");
+}
+
+/// An archive in which one world ends just before the first message between them, and the other after its outcome.
+fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
+    let (mut old, folder, _) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    wait_for_archives(&mut old);
+    copy_world(behind, folder.path(), cut.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    stock_nothing(&old);
+    wait_for_archives(&mut old);
+    copy_world(ahead, folder.path(), cut.path());
+    cut
+}
+
+fn assert_each_crate_is_in_one_place(stage: &Stage) {
+    stage.order("outbox release --world west");
+    wait_for_outbox(stage);
+    let all = [crates(stage, "east"), crates(stage, "west")].concat();
+    assert_eq!(all, [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn the_first_message_between_two_worlds_is_neither_lost_nor_doubled() {
+    for (behind, ahead) in [("east", "west"), ("west", "east")] {
+        let cut = cut_at_the_first_message(behind, ahead);
+        let new = Stage::start("caravan", &[], &[]);
+
+        let answer = new.order(&format!("restore --all {}", flag(&cut)));
+
+        assert_each_crate_is_in_one_place(&new);
+        for state in answer["states"].as_array().unwrap() {
+            assert_eq!(state["rolled_back_from"].is_u64(), state["world"] == ahead);
+        }
+    }
+}
+
+#[test]
+fn a_world_goes_back_no_further_than_is_allowed_and_a_drill_says_so() {
+    let cut = cut_at_the_first_message("east", "west");
+    let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    drill.args([
+        "restore",
+        "--world=west",
+        "--with=east",
+        "--dry-run",
+        &flag(&cut),
+    ]);
+
+    let refusal = output(drill.arg("--max-rollback=0s")).unwrap_err();
+
+    assert_says(refusal, "`west` would lose");
+}
+
+#[test]
+fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
+    let (mut first, folder, _) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    wait_for_archives(&mut first);
+    copy_world("east", folder.path(), cut.path());
+    ship(&first, "east");
+    wait_for_outbox(&first);
+    wait_for_archives(&mut first);
+    let outcome = first.order(&format!(
+        "history --world west --reducer shipped {}",
+        flag(&folder)
+    ));
+    let on_its_way = outcome["position"].as_u64().unwrap() - 1;
+    drop(first);
+
+    let mut second = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
+    second.order(&format!(
+        "restore --world west --at {on_its_way} {}",
+        flag(&folder)
+    ));
+    second.worlds.push("west");
+    second.order("outbox release --world west");
+    assert_eq!(wait_for_outbox(&second)["outbox"]["unknown"], 1);
+    second.order("setting set played on --world west");
+    second.wait_for_archive();
+    drop(second);
+
+    let third = Stage::start("caravan", &[], &[]);
+    third.order(&format!("restore --all {}", flag(&cut)));
+    assert_says(third.order("setting list --world west"), "played");
+}
+
+#[test]
+fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_soon() {
+    let (mut old, folder, _) = trading_pair();
+    let stale = TempDir::new().unwrap();
+    wait_for_archives(&mut old);
+    copy_world(".", folder.path(), stale.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    let time = now();
+    old.settle();
+    old.kill_together(&NODES);
+    let new = Stage::start("caravan", &[], &[]);
+    let restore = format!("restore --world west --with east {}", flag(&stale));
+
+    let refusal = attempt(&new, &format!("{restore} --at {time}")).unwrap_err();
+    assert_says(refusal, "ends before that time");
+}
+
+#[test]
+fn worlds_are_restored_together_from_a_folder_although_an_archive_is_named() {
+    let (mut old, folder, _) = trading_pair();
+    let stale = TempDir::new().unwrap();
+    wait_for_archives(&mut old);
+    copy_world(".", folder.path(), stale.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    old.settle();
+    old.kill_together(&NODES);
+    let new = Stage::start("caravan", &[], &[]);
+
+    let (archive, data) = (flag(&stale), old.data(0).display());
+    new.order(&format!(
+        "restore --world west --with east {archive} --data {data} --unconfirmed"
+    ));
+
+    assert_eq!(crates(&new, "east"), [1]);
+}
+
+#[test]
+fn a_time_gives_the_worlds_of_that_time_whether_they_were_idle_or_have_come_or_gone_since() {
+    let (mut old, _folder, archive) = trading_pair();
+    publish(&old, "caravan", "gone");
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    let time = now();
+    old.order("world delete gone --yes");
+    publish(&old, "caravan", "young");
+    old.worlds.push("young");
+    wait_for_archives(&mut old);
+    let restore = format!("restore --all --at {time} {archive}");
+    wait_until("the nodes to vouch for the idle worlds", || {
+        attempt(&old, &format!("{restore} --dry-run")).is_ok()
+    });
+    drop(old);
+
+    let new = Stage::start("caravan", &[], &[]);
+    let outcomes =
+        json!({"restored": ["gone"], "restored_together": ["east", "west"], "unopened": ["young"]});
+    assert_eq!(new.order(&restore)["worlds"], outcomes);
+}
+
+#[test]
+fn folders_that_hold_no_world_hold_up_no_restore() {
+    let (mut old, folder, archive) = trading_pair();
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    wait_for_archives(&mut old);
+    drop(old);
+    for path in ["lost+found", "tidied", "forked/00000000000000aa/access"] {
+        fs::create_dir_all(folder.path().join(path)).unwrap();
+    }
+
+    let new = Stage::start("caravan", &[], &[]);
+    let outcomes = json!({"restored_together": ["east", "west"], "unopened": ["forked"]});
+    assert_eq!(
+        new.order(&format!("restore --all {archive}"))["worlds"],
+        outcomes
+    );
+}
+
+#[test]
+fn worlds_are_restored_together_again_to_a_time_before_their_last_restore() {
+    let (stage, _folder, archive) = trading_pair();
+    let time = now();
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    delete_both(&stage);
+    stage.order(&format!("restore --world west --with east {archive}"));
+    delete_both(&stage);
+
+    stage.order(&format!(
+        "restore --world west --with east --at {time} {archive}"
+    ));
+
+    assert_eq!(crates(&stage, "west"), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_restore_that_is_cut_short_and_cleared_away_begins_again_from_the_old_lives() {
+    let cut = cut_at_the_first_message("west", "east");
+    let new = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
+    let restore = ["restore", "--world=west", "--with=east", &flag(&cut)];
+    let broken = refusing("east/restore", &new.urls[0]);
+    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
+    new.order("world delete west --yes");
+
+    new.order(&restore.join(" "));
+
+    assert_each_crate_is_in_one_place(&new);
+}
+
+#[test]
+fn another_clusters_namesake_is_not_taken_for_the_world() {
+    let (mut live, _folder, archive) = trading_pair();
+    wait_for_archives(&mut live);
+    let life = live.copy(0, "west")["archive"]["life"].take();
+    drop(live);
+    Stage::start(
+        "caravan",
+        &["west"],
+        &[&archive, "--archive-interval=100ms"],
+    )
+    .wait_for_archive();
+    let new = Stage::start("caravan", &[], &[]);
+
+    attempt(&new, &format!("restore --all {archive}")).unwrap_err();
+    let refusal = attempt(
+        &new,
+        &format!("export cargo --world west --at latest {archive}"),
+    );
+    assert_says(refusal.unwrap_err(), "are of two clusters");
+
+    new.order(&format!(
+        "restore --all --life {} {archive}",
+        life.as_str().unwrap()
+    ));
+    assert_eq!(crates(&new, "west").len(), 6);
+}
+
+#[test]
+fn a_restore_to_the_time_that_is_printed_for_a_write_has_that_write() {
+    let (stage, _folder, archive) = trading_pair();
+    let position = stock_nothing(&stage);
+    stage.wait_for_archive();
+    let listed = stage.order(&format!("backups --world west {archive}"));
+    let time = listed["backups"][0]["to"].as_str().unwrap();
+
+    let drill = stage.order(&format!(
+        "restore --world west --dry-run --at {time} {archive}"
+    ));
+
+    assert!(drill["position"].as_u64() >= position.as_u64());
+}
+
+#[test]
+fn a_drill_notices_that_the_last_files_have_gone() {
+    let (stage, folder, archive) = trading_pair();
+    stage.wait_for_archive();
+    let stale = TempDir::new().unwrap();
+    copy_world("west", folder.path(), stale.path());
+    stock_nothing(&stage);
+    let mut vouched = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    vouched.args([
+        "restore",
+        "--world=west",
+        "--dry-run",
+        "--at",
+        &now(),
+        &archive,
+    ]);
+    wait_until("the nodes to have seen it archived", || {
+        output(&mut vouched).is_ok()
+    });
+
+    wait_until("the drill to fail", || {
+        for it in files(folder.path(), ".") {
+            copy_world(it.to_str().unwrap(), folder.path(), stale.path());
+        }
+        let drill = attempt(
+            &stage,
+            &format!("restore --world west --dry-run {}", flag(&stale)),
+        );
+        drill.is_err_and(|it| it.contains("a node has seen it reach"))
+    });
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn wrong_clocks_do_not_make_an_old_life_the_latest() {
+    use crate::clocks::{allow_skew, skew};
+
+    let (_folder, operator, mut stage) = crate::backups::with_folder("mischief");
+    allow_skew(&mut stage);
+    let begin = |stage: &mut Stage, seconds, text| {
+        stage.order("world delete mischief --yes");
+        stage.kill_together(&NODES);
+        NODES.iter().for_each(|&node| skew(stage, node, seconds));
+        stage.restart_all(&NODES);
+        publish(stage, "mischief", "mischief");
+        stage.run("write", json!({"text": text}));
+        stage.wait_for_archive();
+    };
+    begin(&mut stage, 3600, "abandoned");
+    begin(&mut stage, 0, "played");
+
+    let latest = operator.gets(&["sql", "SELECT text FROM note", "--at=latest"]);
+    assert_eq!(latest["rows"], json!([{"text": "played"}]));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
+    use crate::clocks::{allow_skew, skew};
+
+    let (_folder, operator, mut stage) = crate::backups::with_folder("mischief");
+    allow_skew(&mut stage);
+    NODES.iter().for_each(|&node| skew(&stage, node, 3600));
+    let soon = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800) * 1_000_000;
+    wait_until("the world's time to follow", || {
+        stage.run("write", json!({"text": "kept"}));
+        stage.wait_for_archive();
+        operator.gets(&["history", "-n=1"])["time"].as_u64() > Some(soon)
+    });
+
+    let refusal = operator.reads(&["restore", "--dry-run", "--at=0s ago"]);
+
+    assert_says(refusal.unwrap_err(), "s ahead");
+}

@@ -1,0 +1,156 @@
+//! A world that is restored or rewound is all that it was: closed, paused, a template or a match, with its quota.
+
+use std::fs;
+
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::backups::with_folder;
+use crate::poison::{Poisoning, WORLD};
+use crate::restore_plans::{attempt, flag, wait_for_archives};
+use crate::rig::{NODES, Stage, assert_says, held_request, wait_until};
+
+const TESTER: &str = "0123456789abcdef0123456789abcdef";
+
+fn settings(stage: &Stage, world: &str) -> [Json; 4] {
+    let listed = stage.listed(world);
+    ["closed", "testers", "template", "match"].map(|it| listed[it].clone())
+}
+
+/// Whether the archive has a file of the world's whose path has these words.
+fn has_file(archive: &TempDir, world: &str, words: &str) -> bool {
+    let mut files = walkdir::WalkDir::new(archive.path().join(world))
+        .into_iter()
+        .flatten();
+    files.any(|it| it.file_type().is_file() && it.path().to_str().unwrap().contains(words))
+}
+
+#[test]
+fn templates_matches_testers_and_quotas_outlive_their_cluster() {
+    let archive = TempDir::new().unwrap();
+    let mut old = Stage::start(
+        "mischief",
+        &["vale"],
+        &[&flag(&archive), "--archive-interval=100ms"],
+    );
+    let quota = |node| {
+        old.http(
+            node,
+            "PUT",
+            "worlds/vale/quota?bytes=7654321",
+            &old.token,
+            b"",
+        )
+    };
+    old.insist(NODES, quota).success().unwrap();
+    old.order("world template vale --expire-after 3600 --per-player 2");
+    old.order("world match vale party");
+    old.order(&format!("world close vale --testers {TESTER}"));
+    old.worlds.push("vale--party");
+    wait_for_archives(&mut old);
+    wait_until("the last change", || {
+        has_file(&archive, "vale", "access/closed")
+    });
+    let before = ["vale", "vale--party"].map(|it| settings(&old, it));
+    drop(old);
+
+    let new = Stage::start("mischief", &[], &[]);
+    new.order(&format!("restore --all {}", flag(&archive)));
+
+    assert_eq!(["vale", "vale--party"].map(|it| settings(&new, it)), before);
+    assert_eq!(
+        new.order("copy list --world vale")["quota_bytes"],
+        7_654_321
+    );
+    let nonce = new.listed("vale--party")["nonce"].take();
+    assert_eq!(new.order("world match vale party")["nonce"], nonce);
+}
+
+#[test]
+fn a_world_that_takes_a_closed_worlds_name_is_closed() {
+    let (_folder, operator, stage) = with_folder("mischief");
+    operator.reads(&["fork", "--as=staging"]).unwrap();
+    stage.order("world delete staging --yes");
+
+    assert_eq!(operator.gets(&["restore", "--as=staging"])["closed"], true);
+}
+
+#[test]
+fn an_archive_that_is_emptied_gets_a_sleeping_world_again_and_that_it_is_closed() {
+    let (archive, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let flags = [
+        &flag(&archive),
+        "--archive-interval=50ms",
+        "--sleep-after-ms=300",
+    ];
+    let stage = Stage::start("mischief", &["vale"], &flags);
+    stage.order("world close vale");
+    wait_until("the mark", || has_file(&archive, "vale", "access/closed"));
+    crate::sleep::wait_for_sleep(&stage);
+
+    fs::rename(archive.path(), elsewhere.path().join("gone")).unwrap();
+
+    let drill = format!("restore --world vale --dry-run {}", flag(&archive));
+    wait_until("the world to be sent again", || {
+        attempt(&stage, &drill).is_ok()
+    });
+    wait_until("the mark", || has_file(&archive, "vale", "access/closed"));
+}
+
+#[test]
+fn a_rewound_template_is_a_template_and_its_copies_are_paused_as_it_is() {
+    let archive = TempDir::new().unwrap();
+    let flags = [&flag(&archive), "--archive-interval=100ms"];
+    let stage = Stage::sabotaged_with(&[WORLD], &flags, |_| "panic".to_owned());
+    stage.order("world template poisoned --expire-after 3600");
+    let before = settings(&stage, WORLD);
+    let poisoning = Poisoning::of(stage, "panic");
+    let stage = &poisoning.stage;
+
+    poisoning.rewind(0, &[]).unwrap();
+    stage.order(&format!(
+        "fork --world poisoned --as copy {}",
+        flag(&archive)
+    ));
+
+    let is_paused = |node| stage.copy(node, "copy")["paused"] == true;
+    assert_eq!(
+        (settings(stage, WORLD), NODES.into_iter().any(is_paused)),
+        (before, true)
+    );
+}
+
+#[test]
+fn a_rewind_that_has_deleted_the_world_cannot_be_cancelled() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    held_request(
+        &mut poisoning.rewind_command(0),
+        &stage.urls[0],
+        "poisoned/restore",
+    );
+
+    let refusal = attempt(stage, "rewind --cancel --world poisoned").unwrap_err();
+
+    assert_says(refusal, "run the rewind again");
+}
+
+#[test]
+fn a_rewind_that_is_cut_short_once_the_world_has_opened_finishes() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    held_request(
+        &mut poisoning.rewind_command(0),
+        &stage.urls[0],
+        "poisoned/restore",
+    );
+    let file = stage.data(0).join("rewind-poisoned");
+    let saved = fs::read(&file).unwrap();
+    held_request(&mut poisoning.rewind_command(0), &stage.urls[0], "/rewind-");
+    fs::write(&file, saved).unwrap();
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    assert_eq!((stage.listed_worlds().len(), file.exists()), (2, false));
+    poisoning.assert_paused_with(&["before"]);
+}
