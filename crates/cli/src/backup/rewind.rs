@@ -400,7 +400,7 @@ impl Saved {
     }
 
     /// Anyone may take the name of a spare or a trial, or write to one. It must then be neither relied on nor deleted.
-    /// Only a rewind makes a paused world. Returns the position at which it was found so, if it is live.
+    /// Only a rewind pauses a world of such a name. Returns the position at which it was found so, if it is live.
     fn check_dispensable(&self, world: &Target) -> Result<Option<u64>> {
         let Some(Restoration::OpenPaused { state, .. }) = self.steps.last() else {
             bail!("the saved state has no end");

@@ -14,6 +14,7 @@ use super::attempt::Attempt;
 use super::jobs::side_by_side;
 use super::outbox::Addresses;
 use super::plan::Planned;
+use super::rewind::is_temporary;
 use super::{report, settings};
 use crate::access::Access;
 use crate::api::{Cluster, Refusal, Request, Target};
@@ -171,7 +172,20 @@ fn fill(state: &State, new: &Target, settings: &WorldSettings, output: Output) -
         output,
     )?;
     quota_bytes.map(set_quota).transpose()?;
-    send(steps, 1, new, output)
+    // A rewind takes a paused world under one of its own names for its own, and deletes it.
+    let opening = steps.map(|step| match step {
+        Restoration::OpenPaused {
+            counters,
+            present,
+            state,
+        } if is_temporary(&new.world) => Restoration::Open {
+            counters,
+            present,
+            state,
+        },
+        step => step,
+    });
+    send(opening, 1, new, output)
 }
 
 /// The new world must have been created. Returns the position that it opens at.

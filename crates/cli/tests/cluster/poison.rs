@@ -368,6 +368,8 @@ fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_c
     poisoning.rewind(0, &[]).unwrap();
     assert!(!file.exists());
     fs::rename(kept, &file).unwrap();
+    // This plays on in the rewound world.
+    poisoning.assert_paused_with(&["before"]);
     assert_says(poisoning.rewind(0, &[]).unwrap_err(), "it is live");
     poisoning
         .stage

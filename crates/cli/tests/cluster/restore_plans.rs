@@ -132,6 +132,8 @@ fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
         flag(&folder)
     ));
     second.worlds.push("west");
+    // It takes the id that the east had.
+    second.order("world create north");
     second.order("outbox release --world west");
     assert_eq!(wait_for_outbox(&second)["outbox"]["unknown"], 1);
     second.order("setting set played on --world west");
@@ -359,15 +361,14 @@ fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
 
     let (_folder, operator, mut stage) = crate::backups::with_folder("mischief");
     allow_skew(&mut stage);
+    stage.kill_together(&NODES);
     NODES.iter().for_each(|&node| skew(&stage, node, 3600));
-    let soon = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800) * 1_000_000;
-    wait_until("the world's time to follow", || {
-        stage.run("write", json!({"text": "kept"}));
-        stage.wait_for_archive();
-        operator.gets(&["history", "-n=1"])["time"].as_u64() > Some(soon)
-    });
+    stage.restart_all(&NODES);
+    publish(&stage, "mischief", "ahead");
+    stage.worlds = vec!["ahead"];
+    stage.wait_for_archive();
 
-    let refusal = operator.reads(&["restore", "--dry-run", "--at=0s ago"]);
+    let refusal = operator.reads(&["restore", "--world=ahead", "--dry-run", "--at=0s ago"]);
 
     assert_says(refusal.unwrap_err(), "s ahead");
 }

@@ -139,6 +139,7 @@ impl Project {
 
     fn start_dev(&mut self, flags: &str) {
         let mut dev = self.command(REPRISE, &format!("dev --json --port 0 {flags}"));
+        dev.env("REPRISE_ARCHIVE", self.home.path().join("live-archive"));
         dev.stdout(File::create(self.path("dev.log")).unwrap());
         self.dev = Some(dev.spawn().unwrap());
     }
@@ -184,6 +185,18 @@ fn a_new_project_is_checked_tested_and_built_with_node_alone() {
     assert_says(over_the_source.unwrap_err(), "is not a module");
     let failed = output(&mut project.command(REPRISE, "test"));
     assert_says(failed.unwrap_err(), "some tests failed");
+}
+
+#[test]
+fn dev_does_not_write_to_the_archive_that_its_shell_names() {
+    let mut project = Project::new();
+    project.start_dev("");
+    project.outcome(0);
+
+    let status = output(&mut project.command(REPRISE, "status --json")).unwrap();
+
+    assert_says(&status, "position");
+    assert!(!status.contains("\"life\""), "{status}");
 }
 
 #[test]
