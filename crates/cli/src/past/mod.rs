@@ -11,7 +11,7 @@ mod replay;
 pub(crate) mod show;
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
@@ -217,13 +217,6 @@ pub(crate) fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
     })
 }
 
-/// The parser overlooks an offset that follows a fraction.
-fn is_in_utc(time: &str) -> bool {
-    let fraction = time.split_once('.').map_or("", |(_, rest)| rest);
-    let zone = fraction.trim_start_matches(|it: char| it.is_ascii_digit());
-    ["", "Z", "+00:00"].contains(&zone)
-}
-
 /// Reads a position, `latest`, a time or an age.
 pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
     if text == "latest" {
@@ -232,19 +225,15 @@ pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
     if let Ok(position) = text.parse() {
         return Ok(Point::Position(Position(position)));
     }
-    let (age, now) = (text.strip_suffix("ago").map(str::trim), SystemTime::now());
-    let time = match age {
-        Some(age) => (humantime::parse_duration(age).ok()).and_then(|it| now.checked_sub(it)),
-        None => humantime::parse_rfc3339_weak(text)
-            .ok()
-            .filter(|_| is_in_utc(text)),
+    let point = match text.strip_suffix("ago").map(str::trim) {
+        Some(age) => humantime::parse_duration(age).ok().and_then(|age| {
+            let now = UNIX_EPOCH.elapsed().ok()?;
+            let [time, now] = [now.checked_sub(age)?, now].map(|it| Timestamp(0) + it);
+            Some(Point::Ago { time, now })
+        }),
+        None => reprise_query::read_time(text).map(Point::Time),
     };
-    let stamp = |it: SystemTime| Some(Timestamp(0) + it.duration_since(UNIX_EPOCH).ok()?);
-    let point = |(time, now)| match age {
-        Some(_) => Point::Ago { time, now },
-        None => Point::Time(time),
-    };
-    time.and_then(stamp).zip(stamp(now)).map(point).ok_or(
+    point.ok_or(
         "give a position, `latest`, a time in UTC (2027-01-04T13:00:00Z) or an age (`15m ago`)",
     )
 }
@@ -254,12 +243,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_time_with_an_offset_is_refused_even_if_it_has_a_fraction() {
+    fn a_time_with_an_offset_is_honoured_even_if_it_has_a_fraction() {
         let at = |ending| point(&format!("2027-01-05T03:23:20{ending}"));
 
-        for ending in ["+02:00", ".173+02:00", ".173-02:00", ".1+00:30", ".173+02Z"] {
+        for ending in [".173+02Z", " CET", "+2:00 or so"] {
             assert!(at(ending).is_err(), "{ending}");
         }
+        assert_eq!(at(".173+02:00"), point("2027-01-05T01:23:20.173Z"));
+        assert_eq!(at("-00:30"), point("2027-01-05 03:53:20"));
         for ending in [".173", ".173Z", ".173+00:00"] {
             assert_eq!(
                 at(ending),
