@@ -26,6 +26,26 @@ in one second by their ids.
 
 The simulator then found a world that had stopped at a poison input, and never got its third seat back, since only a copy that served asked for one. One that has stopped at an input now asks too.
 
+## When to give a seat up
+
+Giving it up after three seconds, whatever the reason, stranded two intact nodes ([B201](../bugs/replication/B201-returned-voter-has-no-seat.md)). We tried to refute the argument above in two ways, and both failed.
+
+- *With two seats, b has every write, so it could go on with a.* But c then cannot trust a rebooted b, which may have done that and been rolled back.
+- *c trusts a rebooted b only for some minutes, and b goes on with a only after longer.* That makes safety rest on clocks, and makes a wait for longer than a reboot takes.
+
+So the choice is when. The table follows from the rules. Real nodes ran the first and last columns for the first three rows.
+
+| a is away for over 3 s, and then | Always at 3 s | Never | At 3 s if silent, else 10 min |
+|---|---|---|---|
+| It was killed, stopped or paused. It returns, and c dies | Waits | Serves | Serves |
+| Its machine is dead. b loses power | Serves | Waits | Serves |
+| It was killed. b reboots cleanly | Serves | Serves | Serves |
+| It was killed, stopped or paused. b loses power | Serves | Waits | Waits, until a is started |
+| It was cut off. It returns, and c dies | Waits | Serves | Waits |
+
+We chose the last. The wait that it adds is for a process on a machine that is up, which a supervisor or an operator can start. The wait that it removes was for a machine that had died.
+A knock is a TCP connection, after half a second and then ever more seldom. A seat goes only once a knock has gone unanswered for 1.5 s, so a busy machine errs towards keeping it.
+
 ## The note
 
 The design had the note be the log's last frame, erase the mark, and revive the old life. None of the three was needed.

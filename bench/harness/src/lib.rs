@@ -12,6 +12,7 @@ mod local;
 mod page;
 mod servers;
 mod shop;
+mod silence;
 mod slow_disk;
 mod usage;
 
@@ -26,6 +27,7 @@ pub use janitor::Janitor;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;
 pub use shop::{Order, Shop};
+pub use silence::SilentPort;
 pub use slow_disk::SlowDisk;
 pub use usage::{MachineTime, Usage};
 

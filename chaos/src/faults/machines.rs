@@ -151,6 +151,7 @@ fn reboot_beside_absentee(it: &mut Nemesis<'_>) -> Result<()> {
     let absent = it.victim();
     let (partners, directory) = (it.partners(absent)?, it.directory());
     it.kill_or_reboot(absent)?;
+    it.nodes.unplug(absent)?;
     let is_unseated = |_: &_| directory.has_unseated(absent).then_some(());
     if !it.await_each("a seat to be given up in", RECOVERY, is_unseated) {
         return Ok(());
@@ -194,6 +195,7 @@ pub(super) fn lose_zone(it: &mut Nemesis<'_>) -> Result<()> {
     );
 
     it.reboot(&zone)?;
+    zone.iter().try_for_each(|&node| it.nodes.unplug(node))?;
     let is_unseated = |_: &_| {
         zone.iter()
             .all(|&it| directory.has_unseated(it))

@@ -74,6 +74,10 @@ impl Network {
         self.links == Links::Direct
     }
 
+    pub(super) fn is_proxied(&self) -> bool {
+        self.links == Links::Proxied
+    }
+
     /// Where `from` reaches `to`.
     pub(super) fn dialled(&self, from: usize, to: usize) -> SocketAddr {
         let first_port = if from == CLIENTS {

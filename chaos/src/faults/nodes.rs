@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use reprise_harness::{STANDARD_FLUSH, Servers, SlowDisk, wait_for};
+use reprise_harness::{STANDARD_FLUSH, Servers, SilentPort, SlowDisk, wait_for};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::directory::Directory;
@@ -55,6 +55,7 @@ struct Node {
     is_paused: bool,
     is_stalled: bool,
     is_full: bool,
+    silence: Option<SilentPort>,
     out_since: Option<Time>,
 }
 
@@ -141,6 +142,14 @@ impl Nodes {
         Ok(())
     }
 
+    /// Has a dead node's machine answer nothing, until the node is revived.
+    pub(super) fn unplug(&mut self, node: usize) -> Result<()> {
+        let usual = self.network.listening(node, node);
+        let address = self.addresses.get(&node).copied().unwrap_or(usual);
+        self.nodes[node].silence = Some(SilentPort::hold(address)?);
+        Ok(())
+    }
+
     pub(super) fn terminate(&mut self, node: usize) -> Result<()> {
         self.signal(node, Signal::TERM)?;
         let Some(process) = &mut self.nodes[node].process else {
@@ -207,6 +216,7 @@ impl Nodes {
             self.signal(node, Signal::CONT)?;
         }
         if self.nodes[node].process.is_none() {
+            self.nodes[node].silence = None;
             self.nodes[node].process = Some(self.command(node)?.spawn()?);
             self.nodes[node].starts += 1;
         }
@@ -359,6 +369,10 @@ impl Nodes {
         let view_work_us = VIEW_WORK_US[(node + self.nodes[node].starts) % VIEW_WORK_US.len()];
         command.env("REPRISE_VIEW_WORK_US", view_work_us);
         command.envs(self.variable);
+        if self.network.is_proxied() {
+            // A proxy answers for a machine that has gone.
+            command.env("REPRISE_DROP_STOPPED_AFTER_MS", "0");
+        }
 
         let log = self.data(node).with_extension("log");
         let log = File::options().create(true).append(true).open(log)?;

@@ -175,9 +175,11 @@ pub struct Tuning {
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
     pub repair_grace: Duration,
-    /// How long a voter may be out of reach before the other two give up its seat. Worlds take turns over half as
-    /// long again.
+    /// How long a voter whose machine is silent may be out of reach before the other two give up its seat. Worlds
+    /// take turns over half as long again.
     pub drop_absent_after: Duration,
+    /// The same for one whose machine still answers, if that is longer. It can come back as the life that has the seat.
+    pub drop_stopped_after: Duration,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
     /// How many sleeping copies a node looks at for each report to the fleet controller.
@@ -247,6 +249,7 @@ impl Default for Tuning {
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),
+            drop_stopped_after: Duration::from_secs(600),
             sleepers_per_report: 128,
             reviews_per_poll: 64,
             moves_per_node: 4,

@@ -66,6 +66,9 @@ pub enum Effect {
     /// From now on, keeps a connection to each of these peers, at its address. Any other may still
     /// call. Only the replicator does this.
     Dial(Vec<(NodeId, String)>),
+    /// Opens a connection to each of a peer's addresses, only to see whether its machine is up, and reports
+    /// [`ReplicatorEvent::Knocked`]. Only the replicator does this.
+    Knock(NodeId, Vec<String>),
     /// Appends to the log and flushes it, then reports [`ReplicatorEvent::Flushed`]. Several writes
     /// may share one flush and one report. Only the replicator does this.
     WriteLog {

@@ -32,6 +32,13 @@ pub enum ReplicatorEvent {
     Reader(NodeId, Vec<u8>),
     /// A peer's connection was reset or refused, so there is no need to wait for its silence.
     PeerClosed(NodeId),
+    /// What came of a [knock](crate::Effect::Knock).
+    Knocked {
+        /// Whose machine it was for.
+        peer: NodeId,
+        /// Whether a connection was accepted or refused.
+        is_answered: bool,
+    },
     /// The log is durable through this write.
     Flushed {
         /// As in [`Effect::WriteLog`](crate::Effect::WriteLog).

@@ -289,3 +289,8 @@ pub(crate) const WAKING_BYTES_PER_S: u64 = 256 << 20;
 pub(crate) const MAX_HEARD_ATTESTATIONS: usize = 32;
 /// However busy a world is, one input with outcomes is logged in each such time without waiting for its turn.
 pub(crate) const UNSCHEDULED_OUTCOME_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How soon a node knocks at the address of a peer that has gone out of reach, and how soon again.
+pub(crate) const LEAST_KNOCK_INTERVAL: Duration = Duration::from_millis(500);
+/// Knocks wait in a paused process's queue of connections, so they grow this seldom.
+pub(crate) const MOST_KNOCK_INTERVAL: Duration = Duration::from_secs(5);

@@ -7,7 +7,8 @@ use std::io;
 pub use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 #[cfg(unix)]
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 #[cfg(not(unix))]
 pub use crate::plain_files::{DirBuilderExt, FileExt, OpenOptionsExt};
@@ -17,6 +18,58 @@ pub fn open_folder(folder: &Path) -> io::Result<File> {
     cfg_select! {
         unix => File::open(folder),
         _ => File::options().read(true).write(true).create(true).truncate(false).open(folder.join("lock")),
+    }
+}
+
+/// An open folder, with a path that leads to it even after it is renamed or something is mounted over it.
+/// Only Linux has such a path. Elsewhere it is the one that was opened.
+#[derive(Clone)]
+pub struct HeldFolder {
+    handle: Arc<File>,
+    path: PathBuf,
+}
+
+impl HeldFolder {
+    /// Holds the folder that is at `path` now.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let mut folder = Self {
+            handle: Arc::new(open_folder(path)?),
+            path: path.to_owned(),
+        };
+        if let Some(path) = descriptor_path(&folder.handle).filter(|it| folder.is_at(it)) {
+            folder.path = path;
+        }
+        Ok(folder)
+    }
+
+    /// As from [`open_folder`].
+    pub fn handle(&self) -> &File {
+        &self.handle
+    }
+
+    /// It means nothing to another process, or to a person.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether a path leads to this very folder. Windows cannot tell, and says that it does.
+    pub fn is_at(&self, path: &Path) -> bool {
+        cfg_select! {
+            unix => matches!(
+                (self.handle.metadata(), path.metadata()),
+                (Ok(held), Ok(named)) if (held.dev(), held.ino()) == (named.dev(), named.ino())
+            ),
+            _ => true,
+        }
+    }
+}
+
+fn descriptor_path(file: &File) -> Option<PathBuf> {
+    cfg_select! {
+        target_os = "linux" => {
+            Some(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file)).into())
+        }
+        _ => None,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::membership::{EntryId, Succession};
+use reprise_types::membership::{EntryId, Succession, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 use reprise_wal::RecordBody;
 
@@ -68,6 +68,10 @@ pub trait Host {
     fn declared_lost(&self) -> &[NodeId];
     /// Whether a node is one of those, and no other machine has been seen to take its place.
     fn is_lost(&self, node: NodeId) -> bool;
+    /// Whether this life may be the world's first primary, and so stand with an empty log.
+    fn may_found(&self, _life: VoterId) -> bool {
+        true
+    }
     /// The lives that are known to have heirs.
     fn successions(&self) -> &[Succession] {
         &[]

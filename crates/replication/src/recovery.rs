@@ -65,6 +65,7 @@ impl Group {
     /// Whether it has a seat or stands in for one, lacks nothing that it knows of, and reaches a quorum.
     pub(crate) fn could_lead(&self, host: &impl Host) -> bool {
         (self.configuration.names(self.life.node) || self.is_forced())
+            && (self.last_index() > LogIndex(0) || self.is_forced() || host.may_found(self.life))
             && !self.recovery.has_rival
             && self.log().reaches(self.floor())
             && self.reaches_quorum(host)

@@ -16,6 +16,8 @@ pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
 pub(crate) const LOG_IDLE: Duration = Duration::from_secs(1);
 /// The same, while it is rewriting a damaged segment. Each time it writes 256 KiB.
 pub(crate) const LOG_REWRITE_PAUSE: Duration = Duration::from_millis(20);
+/// How often a node looks whether another folder has taken the place of its own.
+pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Between the steps of a scrub of the log, which so reads about 1 MiB a second.
 pub(crate) const SCRUB_PAUSE: Duration = Duration::from_millis(250);
 /// Between one scrub and the next.
@@ -69,6 +71,8 @@ pub(crate) const LINK_UPKEEP: Duration = Duration::from_millis(25);
 pub(crate) const DIAL_DEFERENCE: Duration = Duration::from_millis(100);
 /// How often the name of a peer that cannot be reached is looked up again.
 pub(crate) const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a machine has to accept or refuse a connection. TCP repeats a lost first packet after a second.
+pub(crate) const KNOCK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A link with nothing to say sends an empty message this often.
 pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
 /// A link whose window is full says so at each upkeep, for as long as it has heard its peer this lately.

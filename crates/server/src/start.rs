@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use reprise_node::{Config, Node};
+use reprise_os::fs::HeldFolder;
 use reprise_os::process::{file_limit, raise_file_limit};
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 
@@ -36,19 +37,19 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let files = allow_many_files();
     let folder = take_over(|| DataFolder::lock(&settings.data))
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
-    let folder = Arc::new(folder);
+    let (data, folder) = (folder.held().clone(), Arc::new(folder));
     let generation = Generation::watch(&settings.restore_signs);
     let (log, recovered) = open_log(&settings, folder.clone(), &generation)?;
     let mut config = settings.config.clone();
     config.remembers_founding = settings.founding.exist();
-    let crash_record = Arc::new(open_crash_record(&settings)?);
+    let crash_record = Arc::new(open_crash_record(&settings, &data)?);
 
     let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);
     let (clients, peers) = (settings.listen, settings.peer_listen);
     tracing::info!("listening for clients on {clients} and for peers on {peers}");
 
     let secret = config.auth.derive_key("reprise machine code 1");
-    let runtime = compiler::runtime(Some(CodeCache::new(&settings.data, secret)))?;
+    let runtime = compiler::runtime(Some(CodeCache::new(data.clone(), secret)))?;
     let node = Node::start(
         config,
         recovered,
@@ -64,7 +65,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         generation.can_see_restores(),
     );
     let gauges = Arc::new(gauges);
-    let (supervisor, reports) = Supervisor::new(gauges.clone(), &settings);
+    let (supervisor, reports) = Supervisor::new(gauges.clone(), &settings, data.clone());
     let addresses = start_threads(
         &settings,
         node,
@@ -86,6 +87,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
             reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
         }
     });
+    tokio.spawn(disk::report_replacement(data, settings.data.clone()));
     tokio.block_on(async {
         let sockets = files - files / limits::FILES_KEPT_DIVISOR;
         tracing::info!("the limit on open files allows {sockets} clients");
@@ -116,10 +118,10 @@ fn open_log(
     Ok((log, recovered))
 }
 
-fn open_crash_record(settings: &Settings) -> Result<CrumbFiles> {
+fn open_crash_record(settings: &Settings, data: &HeldFolder) -> Result<CrumbFiles> {
     let Config { cluster, node, .. } = settings.config;
     let mark = (settings.mark_folder.as_ref()).map(|marks| mark_path(marks, cluster, node));
-    CrumbFiles::open(&settings.data, mark.as_deref()).context("cannot read how the last run ended")
+    CrumbFiles::open(data.path(), mark.as_deref()).context("cannot read how the last run ended")
 }
 
 fn start_threads(

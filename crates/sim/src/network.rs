@@ -134,6 +134,14 @@ impl Network {
         self.severed.contains(&(from, to))
     }
 
+    /// Whether neither direction of a link is cut.
+    pub(crate) fn is_open(&self, one: NodeId, other: NodeId, now: Moment) -> bool {
+        [(one, other), (other, one)].iter().all(|ends| {
+            let mut cuts = self.links.get(ends).into_iter().flat_map(|it| &it.cuts);
+            !self.severed.contains(ends) && !cuts.any(|(_, span)| span.contains(&now))
+        })
+    }
+
     /// From here on, messages on links that are not cut arrive once, in order and promptly.
     pub(crate) fn calm(&mut self) {
         self.weather = Weather::fair(self.weather.delay);

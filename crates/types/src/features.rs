@@ -172,6 +172,11 @@ features! {
     /// A world may be a template, and matches be made from it.
     matches: 6,
 
+    // Nodes and seats.
+
+    /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.
+    notes_outlast_restarts: 7,
+
     // World time and the state audit.
 
     /// A primary whose process is young logs how long the world has served, so that receipts expire however

@@ -24,6 +24,11 @@ pub fn reached(path: &'static str) {
     });
 }
 
+/// Whether this thread has taken a rare path since it began to count.
+pub fn has_reached(path: &str) -> bool {
+    REACHED.with_borrow(|counts| counts.as_ref().is_some_and(|it| it.contains_key(path)))
+}
+
 /// Runs `work`, counting the rare paths that it takes on this thread.
 pub fn count_reached<T>(work: impl FnOnce() -> T) -> (T, Reached) {
     REACHED.set(Some(Reached::new()));

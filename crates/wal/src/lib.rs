@@ -11,7 +11,7 @@ pub mod sectors;
 
 pub use deleted::{Deleted, DeletedRun};
 pub use log::{Flaw, Log, LogError, LogOptions, OpenError, PADDING, Scrub};
-pub use record::{Archived, Asleep, Recovered, Run, WorldLog};
+pub use record::{Archived, Asleep, KeptNote, Recovered, Run, WorldLog};
 pub use record::{
     CORRUPT_ENTRY, Damage, Entry, HardState, Owner, Record, RecordBody, RecoveryReason,
 };

@@ -130,7 +130,8 @@ pub enum RecordBody {
     Lost(DiskId),
     /// The founding that this log belongs to, for good. This concerns every world too.
     Founding(FoundingId),
-    /// The copy is of the world whose row in the directory has this nonce.
+    /// The copy is of the world whose row in the directory has this nonce. The directory has no row: a copy
+    /// of it has the founding's id here, if it was there at the founding.
     Nonce(u64),
     /// The copy takes no more part in its world, which is being deleted by force.
     Abandon,
@@ -147,6 +148,19 @@ pub enum RecordBody {
     Note(VoterId),
     /// Replaces what the copy knew when it last fell asleep.
     Asleep(Asleep),
+    /// Replaces the note that is kept for a peer. This concerns every world.
+    Kept(Box<KeptNote>),
+}
+
+/// A peer's [note](RecordBody::Note), as its keeper has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptNote {
+    /// The nonce of the life that keeps it. Any other may have forgotten that it was spent.
+    pub keeper: u64,
+    /// The life that left it.
+    pub ended: VoterId,
+    /// The first other life of that node that has been met since.
+    pub next: Option<VoterId>,
 }
 
 /// What a copy must know of its state in order to leave it on disk.
@@ -199,6 +213,8 @@ pub struct Recovered {
     pub life: VoterId,
     /// The life before this one, if that ended with a [note](RecordBody::Note) and the log seems whole.
     pub predecessor: Option<VoterId>,
+    /// The notes that are kept for peers, by this life or an earlier one.
+    pub kept: Vec<KeptNote>,
     /// The disks that have been declared gone for good.
     pub lost: BTreeSet<DiskId>,
     /// The founding that it belongs to, if that has been recorded.

@@ -180,7 +180,7 @@ impl Cluster {
                 let earlier = self.responses.insert(id, response);
                 assert!(earlier.is_none(), "a request was answered twice");
             }
-            Effect::Dial(_) => {}
+            Effect::Dial(_) | Effect::Knock(..) => {}
             Effect::Found(id, rows) => {
                 let rows = reprise_types::json::from_rows(&rows).expect("rows fit their columns");
                 next.push(Effect::Respond(id, Ok(rows)));

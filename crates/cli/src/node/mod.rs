@@ -111,10 +111,13 @@ struct Node {
     /// node the same [default: 30000]
     #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
     repair_grace_ms: Option<u64>,
-    /// How long a voter may be out of reach before the other two give up its seat. Either may then reboot, but
+    /// How long a voter's machine may be silent before the other two give up its seat. Either may then reboot, but
     /// it cannot stand in for one that dies. Give every node the same [default: 2000]
     #[arg(long, value_name = "MS", env = "REPRISE_DROP_ABSENT_AFTER_MS")]
     drop_absent_after_ms: Option<u32>,
+    /// The same for a voter whose process is stopped or paused, on a machine that still answers [default: 600000]
+    #[arg(long, value_name = "MS", env = "REPRISE_DROP_STOPPED_AFTER_MS")]
+    drop_stopped_after_ms: Option<u32>,
     /// How long a world may have no player, call or timer before its rows leave memory. With 0 they never do
     /// [default: 300000]
     #[arg(long, value_name = "MS", env = "REPRISE_SLEEP_AFTER_MS")]
@@ -380,6 +383,11 @@ impl Node {
             drop_absent_after: self
                 .drop_absent_after_ms
                 .map_or(usual.drop_absent_after, |it| {
+                    Duration::from_millis(it.into())
+                }),
+            drop_stopped_after: self
+                .drop_stopped_after_ms
+                .map_or(usual.drop_stopped_after, |it| {
                     Duration::from_millis(it.into())
                 }),
             settling_time: (self.survey_interval_ms).map_or(usual.settling_time, |it| {

@@ -23,8 +23,6 @@ fn cluster() -> (TempDir, Stage) {
         "--archive-snapshot-interval=1h",
         "--snapshot-replay-ms=5",
         "--snapshot-log-bytes=20000",
-        // A voter must fall a whole log behind and still have its seat, which takes a busier world by default.
-        "--drop-absent-after-ms=3600000",
     ];
     let stage = Stage::start("mischief", &["amber"], &flags);
     (folder, stage)

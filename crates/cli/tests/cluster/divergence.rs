@@ -225,11 +225,12 @@ fn three_different_hashes_stop_the_world_until_two_agree() {
 #[test]
 fn a_voter_that_has_lost_its_seat_comes_back_and_settles_a_dispute() {
     let mut stage = stage();
-    stage.kill(2).unwrap();
+    let silence = stage.switch_off(&[2]);
     crate::reboots::wait_for_two_seats(&stage);
     let (text, _) = split(&stage, &[1], 0);
     wait_for_report(&stage, 0, "no two agree");
 
+    drop(silence);
     stage.restart(2).unwrap();
 
     wait_for_report(&stage, 1, "differs from the majority");

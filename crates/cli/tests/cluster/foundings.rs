@@ -1,12 +1,14 @@
 //! Only `reprise cluster init` founds a cluster. One that is founded again with the same secrets shares nothing with the disks of the first.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use reprise_client::Config;
 use serde_json::{Value, json};
 
-use crate::forgetting::WORLDS;
+use crate::forgetting::{WORLDS, assert_no_service};
+use crate::rig::files::files;
 use crate::rig::{Crowd, NODES, Player, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
@@ -244,4 +246,91 @@ fn a_lone_founder_on_an_empty_folder_waits_for_its_volume_or_for_an_order() {
     stage.restart(A).unwrap();
     stage.init(&["--replace"]).unwrap();
     assert_eq!(stage.order("world list")["worlds"], json!([]));
+}
+
+/// Leaves an ended node as after a reboot that has not mounted its volume, and returns where that is.
+fn unmount(stage: &Stage, node: usize) -> PathBuf {
+    let volume = stage.data(node).with_extension("volume");
+    stage.erase_mark(node).unwrap();
+    fs::rename(stage.data(node), &volume).unwrap();
+    volume
+}
+
+fn mount(volume: &Path, data: &Path) {
+    fs::rename(data, data.with_extension("hidden")).unwrap();
+    fs::rename(volume, data).unwrap();
+}
+
+fn volumes_come_under_running_nodes(bring: fn(&Path, &Path), complaint: &str) {
+    let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.kill_together(&NODES);
+    let volumes = NODES.map(|node| unmount(&stage, node));
+    let before = NODES.map(|node| stage.log(node).unwrap().len());
+    stage.restart_all(&NODES);
+    let says = |node: usize, words: &str| stage.log(node).unwrap()[before[node]..].contains(words);
+
+    for node in NODES {
+        wait_until("the node to ask for its disk", || {
+            says(node, "data folder is empty")
+        });
+    }
+    NODES
+        .iter()
+        .for_each(|&it| bring(&volumes[it], stage.data(it)));
+    for node in NODES {
+        wait_until("the node to notice", || {
+            assert!(!says(node, "is damaged"), "it takes the log for its own");
+            says(node, complaint)
+        });
+    }
+
+    for node in NODES {
+        assert!(stage.kill(node).is_ok() || stage.has_died(node).unwrap());
+    }
+    stage.restart_all(&NODES);
+    acknowledged.assert_kept(&stage);
+}
+
+#[test]
+fn volumes_that_are_mounted_under_running_nodes_are_left_alone() {
+    volumes_come_under_running_nodes(mount, "Restart the node to use it");
+}
+
+#[test]
+fn so_are_logs_that_are_moved_into_their_folders() {
+    let move_files = |volume: &Path, data: &Path| {
+        for file in [files(volume, "snapshot-"), files(volume, "log-")].concat() {
+            fs::rename(&file, data.join(file.file_name().unwrap())).unwrap();
+        }
+    };
+    volumes_come_under_running_nodes(move_files, "has been left as it is");
+}
+
+#[test]
+fn empty_founders_that_have_only_heard_of_the_founding_do_not_repeat_it() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.kill_together(&NODES);
+    let founding = stage.founding(A);
+    let mentions = |stage: &Stage| stage.log(B).unwrap().matches(&founding).count();
+    let before = mentions(&stage);
+    let [b, c] = [B, C].map(|node| unmount(&stage, node));
+    stage.restart_all(&NODES);
+    wait_until("an empty founder to hear the id", || {
+        mentions(&stage) > before
+    });
+    stage.kill_together(&NODES);
+    let volumes = [unmount(&stage, A), b, c];
+
+    stage.restart_all(&NODES);
+
+    assert_no_service(&stage, &NODES);
+    stage.kill_together(&NODES);
+    for node in NODES {
+        mount(&volumes[node], stage.data(node));
+        stage.erase_mark(node).unwrap();
+    }
+    stage.restart_all(&NODES);
+    acknowledged.assert_kept(&stage);
 }

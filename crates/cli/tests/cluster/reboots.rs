@@ -1,9 +1,12 @@
 //! A reboot beside an absent voter needs no operator, and an old disk still costs no acknowledged write.
 
+use std::time::Duration;
+
+use reprise_harness::SilentPort;
 use serde_json::json;
 
 use crate::forgetting::{WORLDS, assert_no_service};
-use crate::rig::{Crowd, Stage, assert_says, output, wait_until};
+use crate::rig::{Crowd, NODES, Stage, assert_says, others, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -45,7 +48,7 @@ fn zone_of(stage: &Stage, node: usize) -> (String, Vec<usize>) {
 #[test]
 fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
     let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    stage.kill(C).unwrap();
+    let silence = stage.switch_off(&[C]);
     wait_for_two_seats(&stage);
     for node in [A, B] {
         let acknowledged = Crowd::gather(&stage).disperse();
@@ -55,6 +58,7 @@ fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
 
     // A node is ready only once it has its seats back, so another may then go.
     let acknowledged = Crowd::gather(&stage).disperse();
+    drop(silence);
     stage.restart(C).unwrap();
     wait_until("the third to be ready", || probe(&stage, C, "ready"));
     stage.kill(A).unwrap();
@@ -64,10 +68,11 @@ fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
 #[test]
 fn the_absent_voter_takes_the_place_of_a_survivor_that_is_declared_lost() {
     let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    stage.kill(C).unwrap();
+    let silence = stage.switch_off(&[C]);
     wait_for_two_seats(&stage);
     let acknowledged = Crowd::gather(&stage).disperse();
     stage.kill(B).unwrap();
+    drop(silence);
     stage.restart(C).unwrap();
     wait_until("the advice", || {
         stage.log(A).unwrap().contains("reprise node lost b")
@@ -88,6 +93,7 @@ fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {
     wait_until("the node to be ready", || probe(&stage, B, "ready"));
     // It may be the note's keeper, and a pause does not make it forget.
     stage.pause(C).unwrap();
+    SilentPort::fill(stage.peer_address(C).parse().unwrap()).unwrap();
     wait_for_two_seats(&stage);
     let acknowledged = Crowd::gather_at(&stage, &WORLDS, &[A, B]).disperse();
 
@@ -107,7 +113,7 @@ fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {
 fn a_fleet_that_has_lost_a_zone_bears_a_reboot() {
     let mut stage = Stage::fleet(6, &WORLDS, &["--zones=3"], NO_REPAIR_MS);
     let (_, zone) = zone_of(&stage, C);
-    stage.kill_together(&zone);
+    let _silence = stage.switch_off(&zone);
     wait_for_two_seats(&stage);
 
     let survivors: Vec<_> = stage.running().collect();
@@ -210,4 +216,76 @@ fn one_command_declares_a_zone_lost_and_local_reads_go_on_until_then() {
     let answer = stage.order(&format!("node lost --zone {name}"));
     assert_eq!(answer["lost"].as_array().unwrap().len(), zone.len());
     wait_until("the world to go on", || call() == 200);
+}
+
+/// The other two wait for node c for longer than they would for a silent machine. Then one of them dies.
+fn returns_as_another_dies(leave: fn(&mut Stage), come_back: fn(&mut Stage)) {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    NODES.iter().for_each(|&it| stage.wait_until_ready(it));
+    leave(&mut stage);
+    let crowd = Crowd::gather_at(&stage, &WORLDS, &[A, B]);
+    std::thread::sleep(Duration::from_secs(6));
+    let acknowledged = crowd.disperse();
+
+    stage.kill(B).unwrap();
+    come_back(&mut stage);
+
+    acknowledged.assert_kept_by(&stage, &[A, C]);
+}
+
+#[test]
+fn a_voter_whose_process_was_dead_for_a_while_stands_in_for_the_next_that_dies() {
+    returns_as_another_dies(|it| it.kill(C).unwrap(), |it| it.restart(C).unwrap());
+}
+
+#[test]
+fn so_does_one_that_was_paused() {
+    returns_as_another_dies(|it| it.pause(C).unwrap(), |it| it.resume(C).unwrap());
+}
+
+#[test]
+fn a_dead_process_on_a_machine_that_answers_loses_its_seat_in_the_end() {
+    let mut stage = Stage::start("mischief", &WORLDS, &["--drop-stopped-after-ms=4000"]);
+    stage.kill(C).unwrap();
+    wait_for_two_seats(&stage);
+    let acknowledged = Crowd::gather(&stage).disperse();
+
+    reboot(&mut stage, A);
+
+    acknowledged.assert_kept_by(&stage, &[A, B]);
+}
+
+/// Until each node has its seats, and knows the cluster's revision.
+fn wait_until_whole(stage: &Stage) {
+    NODES.iter().for_each(|&it| stage.wait_until_ready(it));
+    stage.settle();
+}
+
+#[test]
+fn any_two_nodes_serve_after_all_three_were_stopped_in_turn() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    for missing in NODES {
+        wait_until_whole(&stage);
+        let acknowledged = Crowd::gather(&stage).disperse();
+        NODES.iter().for_each(|&it| stage.terminate(it).unwrap());
+
+        stage.restart_all(&others(missing));
+
+        acknowledged.assert_kept_by(&stage, &others(missing));
+        stage.restart(missing).unwrap();
+    }
+}
+
+#[test]
+fn a_note_outlasts_a_restart_of_its_keeper() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    wait_until_whole(&stage);
+    stage.kill(A).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.terminate(B).unwrap();
+    stage.terminate(C).unwrap();
+
+    stage.restart_all(&[B, C]);
+
+    acknowledged.assert_kept_by(&stage, &[B, C]);
 }

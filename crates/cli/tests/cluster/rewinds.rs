@@ -68,7 +68,7 @@ fn a_copy_that_was_removed_while_the_world_served_is_no_risk_to_a_rewind() {
 #[test]
 fn a_voter_that_has_lost_its_seat_is_a_risk_to_a_rewind_and_gets_no_read_copy() {
     let mut poisoning = Poisoning::by("panic");
-    poisoning.stage.kill(2).unwrap();
+    let _silence = poisoning.stage.switch_off(&[2]);
     crate::reboots::wait_for_two_seats(&poisoning.stage);
 
     let refusal = poisoning.rewind(0, &[]).unwrap_err();

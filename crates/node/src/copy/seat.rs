@@ -223,12 +223,15 @@ impl WorldCopy {
         }
     }
 
-    /// Whether the world has a majority only for as long as both of two voters keep their lives.
-    pub(crate) fn has_absent_voter(&self, peers: &Peers) -> bool {
+    /// Whether the world has a majority only for as long as both of two voters keep their lives, and no one has
+    /// asked the third to stop.
+    pub(crate) fn has_failed_voter(&self, peers: &Peers) -> bool {
         let voters = self.configuration().nodes();
         self.configuration().names(self.group.life().node)
             && voters.clone().count() > LEAST_SEATS
-            && voters.clone().any(|it| !peers.is_up(it))
+            && voters
+                .clone()
+                .any(|it| !peers.is_up(it) && !peers.was_stopped(it))
     }
 
     /// Whether the world would do as well without this copy.
@@ -242,6 +245,9 @@ impl WorldCopy {
 
 /// Whether the primary should give up a seat. Without one that no one fills, either of the other two voters can
 /// reboot and need no operator. But the world then needs both, so they must be sound, and agree.
+///
+/// A voter whose machine still answers keeps its seat far longer, since it can come back and make a majority with
+/// either of them. `journal/decisions/absent-voters.md` shows that no rule gives both.
 pub(super) fn is_gone(
     seat: VoterId,
     group: &Group,
@@ -256,7 +262,10 @@ pub(super) fn is_gone(
     }
     let timeout = context.tuning().drop_absent_after;
     let slot = (context.world.0 % u64::from(ABSENCE_SLOTS)) as u32;
-    let due = since + timeout + timeout / 2 * slot / ABSENCE_SLOTS;
+    let latest = since + context.tuning().drop_stopped_after;
+    let silent_since = context.host.peers.silent_since(seat.node);
+    let given_up_at = silent_since.unwrap_or(latest).max(since + timeout);
+    let due = given_up_at + timeout / 2 * slot / ABSENCE_SLOTS;
     if !context.has_come(due) {
         return false;
     }

@@ -8,7 +8,7 @@ use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecu
 use reprise_directory as directory;
 use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
-use reprise_types::membership::{Configuration, EntryId, Succession};
+use reprise_types::membership::{Configuration, EntryId, Succession, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_wal::{Folder, Owner, RecordBody};
 
@@ -298,6 +298,11 @@ impl reprise_replication::Host for Context<'_> {
 
     fn lost_disks(&self) -> &[DiskId] {
         self.host.peers.lost()
+    }
+
+    /// Any other world's first seats name their disks, so its empty founders are known to be harmed.
+    fn may_found(&self, life: VoterId) -> bool {
+        self.world != WorldId::DIRECTORY || life.incarnation == 0 && self.host.saw_founding
     }
 
     fn successions(&self) -> &[Succession] {

@@ -45,6 +45,8 @@ pub(crate) struct Host {
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
+    /// This log was a founder's when `reprise cluster init` was given.
+    pub saw_founding: bool,
     /// The cluster has two histories, so this process does nothing more but say so.
     pub has_rival: bool,
     pub fullness: Fullness,

@@ -63,6 +63,8 @@ pub(crate) enum Note {
     Left,
     /// The receiver's life is the heir that its pings claim to be.
     Spent,
+    /// The sender has been asked to stop. Every peer is told.
+    Stopping,
 }
 
 /// The life whose note a node found in its log.

@@ -7,6 +7,7 @@
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
 //! members of its worlds and whoever follows those worlds, however large the fleet is.
 
+mod absence;
 pub(crate) mod address_file;
 mod assembly;
 pub(crate) mod calendar;
@@ -82,6 +83,9 @@ struct Link {
     /// `None` while it is up.
     down_since: Option<Moment>,
     up_since: Moment,
+    absence: absence::Absence,
+    /// Whether its process has said that it was asked to stop.
+    was_stopped: bool,
     is_wanted: bool,
     /// When either end was last known to want it.
     wanted_at: Moment,
@@ -292,6 +296,7 @@ impl Peers {
             if is_up != link.down_since.is_none() {
                 link.down_since = (!is_up).then_some(now);
                 (link.up_since, link.owes_ping) = (now, true);
+                link.absence = Default::default();
                 changed.push((peer, is_up));
             }
         }

@@ -65,6 +65,11 @@ impl Peers {
         }
     }
 
+    /// The sequence of the last message, to any peer.
+    pub(crate) fn last_sent(&self) -> u64 {
+        self.sent
+    }
+
     /// Sends the parts that it is time for. They outlast a brief silence, as a connection's queue does.
     pub(crate) fn send_parts(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         let timeout = self.process.config.tuning.request_timeout;

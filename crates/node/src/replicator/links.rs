@@ -87,7 +87,7 @@ impl Replicator {
         let is_left = |node| {
             !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
         };
-        let linked = self.host.peers.linked().filter(|&node| !is_left(node));
+        let linked = self.host.peers.linked();
         self.told_addresses.retain(|node, _| wanted.contains(node));
         let address = |node| {
             let listed = directory.member(node, config).map(|member| member.peer);
@@ -112,7 +112,8 @@ impl Replicator {
         }
         let others = |it| alternatives(it, self.told_addresses.get(&it).cloned(), &self.host);
         let addresses = linked.flat_map(|it| address(it).into_iter().chain(others(it)));
-        let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
+        self.addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
+        let addresses = Vec::from_iter(self.addresses.iter().filter(|it| !is_left(it.0)).cloned());
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
             effects.push(Effect::Dial(addresses));

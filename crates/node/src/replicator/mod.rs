@@ -20,6 +20,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
+use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
@@ -53,6 +54,8 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     founding: Bootstrap,
+    /// The last life of the first founder that was seen to have no founding.
+    unfounded_first: Option<VoterId>,
     copies: BTreeMap<WorldId, Box<WorldCopy>>,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
@@ -64,7 +67,9 @@ pub struct Replicator {
     partners: Partners,
     creations: Creations,
     controller: FleetController,
-    /// What the shell was last told to dial.
+    /// Where each peer that has a link may be.
+    addresses: Vec<(NodeId, String)>,
+    /// Those of them that the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
     /// Addresses from peers or from the file, for as long as the directory snapshot may not have them.
     told_addresses: BTreeMap<NodeId, String>,
@@ -106,6 +111,11 @@ impl Actor for Replicator {
                 self.receive_from_reader(it, &bytes, now, effects)
             }
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
+            ReplicatorEvent::Knocked { peer, is_answered } => {
+                if self.host.peers.on_knocked(peer, is_answered, now.steady) {
+                    self.wake_all();
+                }
+            }
             ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
             ReplicatorEvent::DiskFull => {
                 self.host.writes.on_full();
@@ -113,6 +123,7 @@ impl Actor for Replicator {
             }
             ReplicatorEvent::HandOver => {
                 self.host.is_leaving = true;
+                self.announce_stop(effects);
                 self.wake_all();
             }
             ReplicatorEvent::Panicked {
@@ -165,6 +176,7 @@ impl Actor for Replicator {
             self.fleet_revision = votes_in_directory
                 .then(|| fleet_revision(&self.host))
                 .flatten();
+            self.host.peers.knock(&self.addresses, now.steady, effects);
         }
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
@@ -197,6 +209,7 @@ impl Actor for Replicator {
         self.host.peers.ping(health, now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
+        self.review_exit(effects);
         self.review_retirement(effects);
     }
 
@@ -234,13 +247,14 @@ impl Replicator {
             partners: Partners::default(),
             creations: Creations::default(),
             controller: FleetController::default(),
+            addresses: Vec::new(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),
             address_file: AddressFile::default(),
             lacks_addresses: false,
             fleet_revision: None,
             calls: Calls::default(),
-            notes: Notes::new(recovered.predecessor),
+            notes: Notes::new(&recovered),
             disk_room: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
@@ -253,6 +267,7 @@ impl Replicator {
                 activity: Default::default(),
                 random,
                 is_leaving: false,
+                saw_founding: false,
                 has_rival: false,
                 fullness: Default::default(),
                 declared_lost: Vec::new(),
@@ -275,6 +290,7 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),
+            unfounded_first: None,
             active: BTreeSet::new(),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),

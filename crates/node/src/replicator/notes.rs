@@ -1,4 +1,5 @@
-//! Clean reboots. A life that stops logs a note, falls silent, and tells one peer, which keeps that in memory.
+//! Clean reboots. A life that stops logs a note, falls silent, and tells one peer, which keeps that for as long as
+//! its own life lasts, or its heir's.
 //!
 //! A next life that finds the note in its log has all that the last one promised, and says so in its pings. The
 //! keeper spends the note on the first new life that it meets, so a life has at most one heir. An heir counts for
@@ -11,42 +12,74 @@ use std::collections::BTreeMap;
 use reprise_actor::{Effect, Now, ReplicatorEvent, Report};
 use reprise_types::membership::{Succession, VoterId};
 use reprise_types::probe::reached;
-use reprise_types::{NodeId, WorldId};
-use reprise_wal::RecordBody;
+use reprise_types::{Features, NodeId, WorldId, wire};
+use reprise_wal::{KeptNote, RecordBody, Recovered};
 
-use crate::peers::message::{Body, Note, Ping, Predecessor};
+use crate::host::writes::Writes;
+use crate::peers::message::{Body, Envelope, Note, Ping, Predecessor};
 use crate::replicator::Replicator;
 
 pub(crate) struct Notes {
     /// What this node's pings say of its last life.
     pub predecessor: Option<Predecessor>,
     /// The last note of each peer.
-    kept: BTreeMap<NodeId, KeptNote>,
+    kept: BTreeMap<NodeId, Kept>,
+    /// Those that the last life kept. They are this one's once it is known to be the heir.
+    bequeathed: Vec<KeptNote>,
     own: OwnNote,
+    /// Whether the process is to exit without a note, once those that it keeps are durable.
+    is_exiting: bool,
 }
 
-struct KeptNote {
-    ended: VoterId,
-    /// The first other life of that node that has been met since.
-    next: Option<VoterId>,
+struct Kept {
+    note: KeptNote,
+    /// The write that holds it as it now is, if it is in the log at all.
+    write: Option<u64>,
 }
 
 #[derive(PartialEq)]
 enum OwnNote {
     Unwritten,
-    Flushing { write: u64, keeper: NodeId },
-    Sent,
+    Flushing {
+        write: u64,
+        keeper: NodeId,
+    },
+    /// In the message with this sequence.
+    Sent {
+        sequence: u64,
+        keeper: NodeId,
+    },
+    Delivered,
 }
 
 impl Notes {
-    pub(crate) fn new(predecessor: Option<VoterId>) -> Self {
+    pub(crate) fn new(recovered: &Recovered) -> Self {
+        let predecessor = recovered.predecessor;
+        let kept_by = |life: VoterId| {
+            recovered
+                .kept
+                .iter()
+                .copied()
+                .filter(move |it| it.keeper == life.nonce)
+        };
+        let durable = |note: KeptNote| {
+            (
+                note.ended.node,
+                Kept {
+                    note,
+                    write: Some(0),
+                },
+            )
+        };
         Self {
             predecessor: predecessor.map(|it| Predecessor {
                 nonce: it.nonce,
                 is_confirmed: false,
             }),
-            kept: BTreeMap::new(),
+            kept: kept_by(recovered.life).map(durable).collect(),
+            bequeathed: predecessor.into_iter().flat_map(kept_by).collect(),
             own: OwnNote::Unwritten,
+            is_exiting: false,
         }
     }
 
@@ -56,21 +89,58 @@ impl Notes {
     }
 }
 
-impl KeptNote {
-    /// Returns whether `life`, which claims to follow `ended`, is the heir.
-    fn meet(&mut self, life: VoterId, ended: Option<VoterId>) -> bool {
-        life != self.ended && *self.next.get_or_insert(life) == life && ended == Some(self.ended)
+impl Kept {
+    /// Returns whether `life`, which claims to follow `ended`, may be told that it is the heir. That must be durable
+    /// first, or a restart of this process could give the note a second heir.
+    fn meet(&mut self, life: VoterId, ended: Option<VoterId>, writes: &mut Writes) -> bool {
+        if life != self.note.ended && self.note.next.is_none() {
+            self.note.next = Some(life);
+            self.write = self.write.map(|_| log(self.note, writes));
+        }
+        (self.note.next, ended) == (Some(life), Some(self.note.ended)) && self.is_settled(writes)
+    }
+
+    fn is_settled(&self, writes: &Writes) -> bool {
+        self.write.is_none_or(|it| it <= writes.flushed())
     }
 }
 
+fn log(note: KeptNote, writes: &mut Writes) -> u64 {
+    writes.push(WorldId::DIRECTORY, RecordBody::Kept(Box::new(note)))
+}
+
 impl Replicator {
-    /// A note ends a life that its mark might have kept. So it is left only if the mark is about to go, or if a
-    /// world could not bear that.
+    fn do_notes_outlast_restarts(&self) -> bool {
+        Features::at(self.host.directory.revision()).notes_outlast_restarts
+    }
+
+    pub(crate) fn announce_stop(&mut self, effects: &mut Vec<Effect>) {
+        if self.do_notes_outlast_restarts() {
+            for peer in Vec::from_iter(self.host.peers.linked()) {
+                self.host
+                    .peers
+                    .send(peer, Body::Note(Note::Stopping), effects);
+            }
+        }
+    }
+
+    pub(crate) fn review_exit(&mut self, effects: &mut Vec<Effect>) {
+        let is_settled = |it: &Kept| it.is_settled(&self.host.writes);
+        if self.notes.is_exiting && self.notes.kept.values().all(is_settled) {
+            self.notes.is_exiting = false;
+            effects.push(Effect::Report(Report::Exiting { keeper: None }));
+        }
+    }
+
+    /// A note ends a life that its mark might have kept, and the next counts for nothing without the keeper. So it
+    /// is left only if the mark is about to go, or if a world that has lost a voter could not bear that. Nodes that
+    /// are stopped one after another leave none, since any two of them may be the ones that are started again.
     pub(crate) fn stop(&mut self, expects_reboot: bool, now: Now, effects: &mut Vec<Effect>) {
         let peers = &self.host.peers;
-        let is_needed = expects_reboot || self.copies.values().any(|it| it.has_absent_voter(peers));
+        let is_needed = expects_reboot || self.copies.values().any(|it| it.has_failed_voter(peers));
         let Some(keeper) = self.choose_keeper().filter(|_| is_needed) else {
-            return effects.push(Effect::Report(Report::Exiting { keeper: None }));
+            self.notes.is_exiting = true;
+            return self.review_exit(effects);
         };
         let note = RecordBody::Note(self.host.process.life);
         let write = self.host.writes.push(WorldId::DIRECTORY, note);
@@ -91,16 +161,33 @@ impl Replicator {
 
     /// All that a life does once it has ended.
     pub(crate) fn finish_note(&mut self, event: &ReplicatorEvent, effects: &mut Vec<Effect>) {
-        if let OwnNote::Flushing { write, keeper } = self.notes.own
-            && matches!(event, ReplicatorEvent::Flushed { write: flushed } if *flushed >= write)
-        {
-            reached("node: a life leaves a note");
-            self.notes.own = OwnNote::Sent;
-            self.host
-                .peers
-                .send(keeper, Body::Note(Note::Left), effects);
-            let keeper = Some(self.host.directory.name(keeper, &self.host.process.config));
-            effects.push(Effect::Report(Report::Exiting { keeper }));
+        match (&self.notes.own, event) {
+            (&OwnNote::Flushing { write, keeper }, ReplicatorEvent::Flushed { write: flushed })
+                if *flushed >= write =>
+            {
+                reached("node: a life leaves a note");
+                self.host
+                    .peers
+                    .send(keeper, Body::Note(Note::Left), effects);
+                let sequence = self.host.peers.last_sent();
+                self.notes.own = OwnNote::Sent { sequence, keeper };
+            }
+            // What a process sends just before it exits may never arrive.
+            (&OwnNote::Sent { sequence, keeper }, ReplicatorEvent::Peer(bytes)) => {
+                if let Ok(Envelope {
+                    from,
+                    body: Body::Ping(ping),
+                    ..
+                }) = wire::decode(bytes)
+                    && from == keeper
+                    && ping.received >= sequence
+                {
+                    self.notes.own = OwnNote::Delivered;
+                    let keeper = Some(self.host.directory.name(keeper, &self.host.process.config));
+                    effects.push(Effect::Report(Report::Exiting { keeper }));
+                }
+            }
+            _ => {}
         }
     }
 
@@ -108,12 +195,9 @@ impl Replicator {
     pub(crate) fn on_note(&mut self, from: NodeId, note: Note, effects: &mut Vec<Effect>) {
         match (note, &mut self.notes.predecessor) {
             (Note::Left, _) => {
-                let note = self
-                    .host
-                    .peers
-                    .life(from)
-                    .map(|ended| KeptNote { ended, next: None });
-                self.notes.kept.extend(note.map(|it| (from, it)));
+                if let Some(ended) = self.host.peers.life(from) {
+                    self.keep(ended, None, self.do_notes_outlast_restarts());
+                }
             }
             (Note::Spent, Some(predecessor)) if !predecessor.is_confirmed => {
                 reached("node: a note is spent on an heir");
@@ -122,9 +206,26 @@ impl Replicator {
                 let keeper = self.host.directory.name(from, &self.host.process.config);
                 effects.push(Effect::Report(Report::Succeeded { keeper }));
                 self.hear_of(succession);
+                for note in std::mem::take(&mut self.notes.bequeathed) {
+                    if !self.notes.kept.contains_key(&note.ended.node) {
+                        self.keep(note.ended, note.next, true);
+                    }
+                }
             }
             (Note::Spent, _) => {}
+            (Note::Stopping, _) => self.host.peers.on_stopping(from),
         }
+    }
+
+    fn keep(&mut self, ended: VoterId, next: Option<VoterId>, is_logged: bool) {
+        let keeper = self.host.process.life.nonce;
+        let note = KeptNote {
+            keeper,
+            ended,
+            next,
+        };
+        let write = is_logged.then(|| log(note, &mut self.host.writes));
+        self.notes.kept.insert(ended.node, Kept { note, write });
     }
 
     /// A claim is in every ping until it has been confirmed, so the answer may be lost.
@@ -132,7 +233,8 @@ impl Replicator {
         let predecessor = ping.health.predecessor;
         let claim = predecessor.map(|it| it.succeeded_by(ping.life));
         let note = self.notes.kept.get_mut(&from);
-        let is_heir = note.is_some_and(|it| it.meet(ping.life, claim.map(|it| it.ended)));
+        let is_heir = note
+            .is_some_and(|it| it.meet(ping.life, claim.map(|it| it.ended), &mut self.host.writes));
         match claim.filter(|_| predecessor.is_some_and(|it| it.is_confirmed)) {
             Some(succession) => self.hear_of(succession),
             None if is_heir => self.host.peers.send(from, Body::Note(Note::Spent), effects),
@@ -161,28 +263,41 @@ mod tests {
         }
     }
 
-    fn note() -> KeptNote {
-        KeptNote {
+    fn kept(write: Option<u64>) -> (Kept, Writes) {
+        let note = KeptNote {
+            keeper: 0,
             ended: life(1),
             next: None,
-        }
+        };
+        (Kept { note, write }, Writes::default())
     }
 
     #[test]
     fn a_note_is_spent_on_one_life_however_often_that_asks() {
-        let mut note = note();
-        assert!(!note.meet(life(1), None));
-        assert!(note.meet(life(2), Some(life(1))));
-        assert!(!note.meet(life(3), Some(life(1))));
-        assert!(note.meet(life(2), Some(life(1))));
+        let (note, writes) = &mut kept(None);
+        assert!(!note.meet(life(1), None, writes));
+        assert!(note.meet(life(2), Some(life(1)), writes));
+        assert!(!note.meet(life(3), Some(life(1)), writes));
+        assert!(note.meet(life(2), Some(life(1)), writes));
     }
 
     #[test]
     fn a_life_without_the_note_makes_it_void() {
         for claim in [None, Some(life(9))] {
-            let mut note = note();
-            assert!(!note.meet(life(2), claim));
-            assert!(!note.meet(life(3), Some(life(1))));
+            let (note, writes) = &mut kept(None);
+            assert!(!note.meet(life(2), claim, writes));
+            assert!(!note.meet(life(3), Some(life(1)), writes));
         }
+    }
+
+    #[test]
+    fn a_note_in_the_log_is_spent_only_once_the_log_says_so() {
+        let (note, writes) = &mut kept(Some(0));
+        assert!(!note.meet(life(2), Some(life(1)), writes));
+
+        writes.issue(Default::default(), &mut Vec::new());
+        writes.on_flushed(1, Default::default());
+
+        assert!(note.meet(life(2), Some(life(1)), writes));
     }
 }

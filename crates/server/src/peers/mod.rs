@@ -3,6 +3,7 @@
 mod contacts;
 mod handshake;
 mod handshake_limiter;
+mod knocks;
 mod link;
 mod network;
 #[cfg(test)]
@@ -79,6 +80,7 @@ impl Part for ReplicatorPart {
             match effect {
                 Effect::SendPeer(node, message) => network.queue(node, &message),
                 Effect::Dial(peers) => network.dial(peers),
+                Effect::Knock(peer, hosts) => network.knocks.begin(peer, hosts),
                 Effect::WriteLog { write, records } => {
                     // If the log's thread has failed, it has said why and the process is exiting.
                     _ = log.send(Write {

@@ -12,6 +12,7 @@ use reprise_types::{Moment, NodeId};
 use super::contacts::Contacts;
 use super::handshake::Credentials;
 use super::handshake_limiter::HandshakeLimiter;
+use super::knocks::Knocks;
 use super::link::Link;
 use crate::limits;
 use crate::runtime::clock;
@@ -28,6 +29,7 @@ pub(crate) struct Network {
     handshake_limiter: HandshakeLimiter,
     credentials: Credentials,
     contacts: Contacts,
+    pub(super) knocks: Knocks,
     links: BTreeMap<u64, Link>,
     /// The link that each peer proved itself on last.
     routes: BTreeMap<NodeId, u64>,
@@ -56,6 +58,7 @@ impl Network {
             handshake_limiter: HandshakeLimiter::default(),
             credentials,
             contacts: Contacts::default(),
+            knocks: Knocks::default(),
             links: BTreeMap::new(),
             routes: BTreeMap::new(),
             last_link: LISTENER,
@@ -180,6 +183,7 @@ impl Network {
     fn upkeep(&mut self, now: Moment) {
         self.upkeep_at = now + limits::LINK_UPKEEP;
         self.for_each_link(|link, _, _| link.keep_alive(now));
+        self.news.extend(self.knocks.take_finished());
         // An earlier try may have failed for want of a file descriptor.
         self.may_accept = true;
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::SystemTime;
 
-use reprise_os::fs::OpenOptionsExt;
+use reprise_os::fs::{HeldFolder, OpenOptionsExt};
 use reprise_os::{machine, process};
 use reprise_sandbox::{Compilation, Runtime};
 
@@ -20,7 +20,7 @@ use crate::limits::{
 const PREFIX: &str = "code-";
 
 pub(crate) struct CodeCache {
-    folder: PathBuf,
+    folder: HeldFolder,
     secret: [u8; 32],
     /// It takes a reading of the whole program, so it is made when the first large module comes.
     key: OnceLock<Option<[u8; 32]>>,
@@ -34,9 +34,9 @@ pub(super) struct Entry<'a> {
 }
 
 impl CodeCache {
-    pub(crate) fn new(folder: &Path, secret: [u8; 32]) -> Self {
+    pub(crate) fn new(folder: HeldFolder, secret: [u8; 32]) -> Self {
         Self {
-            folder: folder.to_owned(),
+            folder,
             secret,
             key: OnceLock::new(),
         }
@@ -51,8 +51,8 @@ impl CodeCache {
         let key = *blake3::keyed_hash(key, wasm).as_bytes();
         let name = format!("{PREFIX}{:.32}", blake3::hash(&key).to_hex().as_str());
         Some(Entry {
-            folder: &self.folder,
-            path: self.folder.join(name),
+            folder: self.folder.path(),
+            path: self.folder.path().join(name),
             key,
         })
     }
@@ -136,7 +136,8 @@ mod tests {
     #[test]
     fn only_a_whole_file_of_this_node_and_this_module_is_read() {
         let folder = tempfile::tempdir().unwrap();
-        let [cache, foreign] = [1, 2].map(|it| CodeCache::new(folder.path(), [it; 32]));
+        let [cache, foreign] =
+            [1, 2].map(|it| CodeCache::new(HeldFolder::open(folder.path()).unwrap(), [it; 32]));
         let entry = cache.entry(&module(0)).unwrap();
         entry.write(b"code");
         assert_eq!(entry.read().unwrap(), b"code");
@@ -161,7 +162,7 @@ mod tests {
     fn a_filling_disk_keeps_what_was_last_used_and_all_that_is_not_code() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("log-1"), "data").unwrap();
-        let cache = CodeCache::new(folder.path(), [0; 32]);
+        let cache = CodeCache::new(HeldFolder::open(folder.path()).unwrap(), [0; 32]);
         let entries = [0, 1, 2].map(|it| cache.entry(&module(it)).unwrap());
         for entry in &entries {
             entry.write(&[0; 100]);

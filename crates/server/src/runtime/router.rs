@@ -155,6 +155,7 @@ impl Router {
             Effect::Report(report) => self.addresses.supervisor.report(report),
             Effect::SendPeer(..)
             | Effect::Dial(_)
+            | Effect::Knock(..)
             | Effect::WriteLog { .. }
             | Effect::SendClient(..)
             | Effect::PingClient(_)

@@ -3,13 +3,13 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use reprise_node::{ReplicatorEvent, Report, Severity};
+use reprise_os::fs::HeldFolder;
 use reprise_os::signal::{HANG_UP, Listener, STOP_SIGNALS, stop_at_once};
 use reprise_types::Escaped;
 use tokio::net::TcpListener;
@@ -34,7 +34,7 @@ pub(crate) struct Reports {
     gauges: Arc<Gauges>,
     notes: FoundingNotes,
     has_mark: bool,
-    data: PathBuf,
+    data: HeldFolder,
 }
 
 /// Why a node has stopped, if it has not failed.
@@ -59,7 +59,11 @@ pub fn may_start_again() -> bool {
 }
 
 impl Supervisor {
-    pub(crate) fn new(gauges: Arc<Gauges>, settings: &Settings) -> (Self, Reports) {
+    pub(crate) fn new(
+        gauges: Arc<Gauges>,
+        settings: &Settings,
+        data: HeldFolder,
+    ) -> (Self, Reports) {
         let (sender, receiver) = unbounded_channel();
         (
             Self(sender),
@@ -68,7 +72,7 @@ impl Supervisor {
                 gauges,
                 notes: settings.founding.clone(),
                 has_mark: settings.mark_folder.is_some(),
-                data: settings.data.clone(),
+                data,
             },
         )
     }
@@ -151,7 +155,9 @@ impl Reports {
             self.gauges.note(&report);
             match report {
                 Report::Founding(id) => self.notes.keep(id),
-                Report::Rebuilding { .. } | Report::Stopped { .. } => code_cache::clear(&self.data),
+                Report::Rebuilding { .. } | Report::Stopped { .. } => {
+                    code_cache::clear(self.data.path())
+                }
                 _ => {}
             }
             let (event, world) = report.subject();

@@ -1,5 +1,7 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
+use std::time::Duration;
+
 use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, ReplicatorEvent, Report, Role};
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json, probe};
@@ -13,6 +15,9 @@ use crate::faults::{Cue, is_rewinders};
 use crate::fleet::{INIT, OPERATOR};
 use crate::simulation::Simulation;
 use crate::trace::Phase;
+
+/// As in the real shell.
+const KNOCK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Simulation {
     /// `sender` is the actor that asks, unless a job does.
@@ -57,6 +62,7 @@ impl Simulation {
                 }
             }
             Effect::Dial(peers) => self.process(node).dialled = peers.into_iter().collect(),
+            Effect::Knock(peer, addresses) => self.knock(node, peer, &addresses),
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);
@@ -166,6 +172,24 @@ impl Simulation {
         self.settings.has_machine(other)
             && (self.route(one, other))
                 .is_some_and(|it| dials(one, other) || dials(it, self.name_of(one)))
+    }
+
+    /// A machine that has power answers, whatever has become of its process.
+    fn knock(&mut self, node: NodeId, peer: NodeId, addresses: &[String]) {
+        let now = self.now();
+        let is_answered = self.settings.has_machine(peer)
+            && self
+                .route(node, peer)
+                .is_some_and(|it| self.machine(it).has_power)
+            && addresses.iter().any(|it| self.is_at(peer, it))
+            && self.network.is_open(self.name_of(node), peer, now);
+        let wait = if is_answered {
+            self.settings.weather.delay * 2
+        } else {
+            KNOCK_TIMEOUT
+        };
+        let mail = Mail::Replicator(ReplicatorEvent::Knocked { peer, is_answered });
+        self.schedule(node, now + wait, Internal::Mail(mail));
     }
 
     fn pass(&mut self, node: NodeId, sender: Option<Address>, mail: Mail) {

@@ -52,7 +52,10 @@ impl Simulation {
             writer.scrub = None;
             return Ok(());
         };
-        if let Some(file) = step.and_then(|flaw| writer.log.rewrite(flaw)) {
+        let damaged = step.map_or(Ok(None), |flaw| writer.log.rewrite(flaw));
+        let disowned =
+            |error| Promise::NoBreakdown.broken(format!("node {node}'s log fails: {error}"));
+        if let Some(file) = damaged.map_err(disowned)? {
             let text = format!("node {node} finds that {file} is damaged");
             require!(
                 Promise::NoBreakdown,

@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::membership::VoterId;
-use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
+use reprise_types::{DiskId, FoundingId, LogIndex, NodeId, WorldId};
 
 use super::format::{Item, Place};
 use super::world::{LiveBytes, World};
-use crate::{Damage, Deleted, Entry, Record, RecordBody, Recovered, RecoveryReason};
+use crate::{Damage, Deleted, Entry, KeptNote, Record, RecordBody, Recovered, RecoveryReason};
 
 #[derive(Default)]
 pub(super) struct Contents {
@@ -24,6 +24,7 @@ pub(super) struct Contents {
     pub(super) founding: Option<FoundingId>,
     /// The last life that has left a note.
     noted: Option<VoterId>,
+    kept: BTreeMap<NodeId, KeptNote>,
 }
 
 impl Contents {
@@ -44,6 +45,10 @@ impl Contents {
                 body: RecordBody::Note(life),
                 ..
             }) => return self.noted = Some(life),
+            Item::Record(Record {
+                body: RecordBody::Kept(note),
+                ..
+            }) => return self.kept.extend([(note.ended.node, *note)]),
             Item::Record(Record {
                 body: RecordBody::Deleted(run),
                 ..
@@ -141,6 +146,8 @@ impl Contents {
         let bodies = losses.chain(self.founding.map(RecordBody::Founding));
         let bodies = bodies.chain(self.deleted.runs().map(RecordBody::Deleted));
         let bodies = bodies.chain(self.note().map(RecordBody::Note));
+        let kept = self.kept.values().filter(|it| it.keeper == self.life.nonce);
+        let bodies = bodies.chain(kept.map(|&it| RecordBody::Kept(Box::new(it))));
         let world = WorldId::DIRECTORY;
         bodies.map(move |body| Item::Record(Record { world, body }))
     }
@@ -195,6 +202,7 @@ impl Contents {
             damage,
             life: self.life,
             predecessor: None,
+            kept: self.kept.values().copied().collect(),
             lost: self.lost.clone(),
             founding: self.founding,
             deleted: self.deleted.clone(),

@@ -231,21 +231,29 @@ impl Log {
             folder: self.segments.folder(),
             owner: self.owner,
             ends: used.map(|(&segment, &size)| (segment, size)).collect(),
+            lineage: self.lineage.clone(),
             at: 0,
         }
     }
 
     /// Has the next frames write a damaged segment's live entries again, from memory, and then remove it.
     /// Returns the file's name, unless it was on its way out already.
-    pub fn rewrite(&mut self, Flaw(segment): Flaw) -> Option<String> {
+    ///
+    /// A file of another log must not be removed, so this log fails instead.
+    pub fn rewrite(&mut self, flaw: Flaw) -> Result<Option<String>, LogError> {
+        let segment = flaw.segment;
+        if flaw.is_foreign {
+            self.has_failed = true;
+            return Err(LogError::Failed(segments::foreign(segment)));
+        }
         // One that is on its way out is still needed until the frame that says so is synced.
         let is_news = segment > self.damaged;
         self.damaged = self.damaged.max(segment);
-        (is_news && segment >= self.floor).then(|| {
+        Ok((is_news && segment >= self.floor).then(|| {
             probe::reached("disk: a scrub finds damage");
             self.to_carry = Carry::through(segment);
             format::segment_name(segment)
-        })
+        }))
     }
 
     fn unless_failed(

@@ -44,6 +44,7 @@ impl Recaps {
         let is_progress = match record.body {
             RecordBody::Lost(_)
             | RecordBody::Note(_)
+            | RecordBody::Kept(_)
             | RecordBody::Founding(_)
             | RecordBody::Deleted(_) => {
                 return self.shared = sequence;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use super::format::{self, FRAME_HEADER_BYTES, Frame, SEGMENT_HEADER_BYTES, SegmentHeader};
+use super::format::{
+    self, FRAME_HEADER_BYTES, Frame, Lineage, SEGMENT_HEADER_BYTES, SegmentHeader,
+};
 use super::limits::SCRUB_STEP_BYTES;
 use crate::{File, Folder, Owner};
 
@@ -15,30 +17,58 @@ pub struct Scrub {
     pub(super) owner: Owner,
     /// The segments that are left, and where each one's frames end.
     pub(super) ends: BTreeMap<u64, u64>,
+    pub(super) lineage: Lineage,
     /// How much of the first of those is sound.
     pub(super) at: u64,
 }
 
 /// A segment that does not read back. It may only have been removed in the meantime.
 #[derive(Clone, Copy, Debug)]
-pub struct Flaw(pub(super) u64);
+pub struct Flaw {
+    pub(super) segment: u64,
+    /// Whether the file is sound, and is of another log.
+    pub(super) is_foreign: bool,
+}
 
 impl Iterator for Scrub {
     type Item = Option<Flaw>;
 
     fn next(&mut self) -> Option<Option<Flaw>> {
         let (&segment, &end) = self.ends.first_key_value()?;
-        let reached = self.step(segment, end).ok().flatten();
+        let is_foreign = self.at == 0 && self.is_foreign(segment).unwrap_or(false);
+        let reached = self
+            .step(segment, end)
+            .ok()
+            .flatten()
+            .filter(|_| !is_foreign);
         self.at = reached.unwrap_or(end);
         if self.at >= end {
             self.ends.pop_first();
             self.at = 0;
         }
-        Some(reached.is_none().then_some(Flaw(segment)))
+        Some(reached.is_none().then_some(Flaw {
+            segment,
+            is_foreign,
+        }))
     }
 }
 
 impl Scrub {
+    /// Whether the file begins with a sound frame that this log did not write. No damage can make one.
+    fn is_foreign(&self, segment: u64) -> io::Result<bool> {
+        let file = self.folder.open(&format::segment_name(segment))?;
+        let header = SegmentHeader::read(&read_afresh(&*file, 0, SEGMENT_HEADER_BYTES as u64)?);
+        if header.is_some_and(|it| it.owner != self.owner) {
+            return Ok(true);
+        }
+        let read = |length| read_afresh(&*file, SEGMENT_HEADER_BYTES as u64, length);
+        let seed = format::seed(self.owner, segment);
+        let length = Frame::length(&read(FRAME_HEADER_BYTES as u64)?, seed);
+        let first = Frame::read(&read(length.unwrap_or(0).min(file.len()?))?, 0, seed);
+        let both = first.zip(self.lineage.get(&segment));
+        Ok(both.is_some_and(|(found, own)| found.link.checksum != own.first))
+    }
+
     /// Returns how much of the segment is now known to be sound, unless the very next part is not.
     fn step(&self, segment: u64, end: u64) -> io::Result<Option<u64>> {
         let file = self.folder.open(&format::segment_name(segment))?;

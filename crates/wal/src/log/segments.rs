@@ -57,7 +57,11 @@ impl Segments {
             return Ok(false);
         }
         for ahead in 1..=SEGMENTS_PER_FOLDER_SYNC {
-            self.folder.create(&segment_name(self.newest() + ahead))?;
+            let number = self.newest() + ahead;
+            match self.open_spare(number) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => self.folder.create(&segment_name(number))?,
+            };
         }
         Ok(true)
     }
@@ -74,10 +78,19 @@ impl Segments {
     pub(super) fn roll(&mut self) -> io::Result<()> {
         let next = self.newest() + 1;
         assert!(next <= self.ready_through, "a spare is ready");
-        self.file = Some(self.folder.open(&segment_name(next))?);
+        self.file = Some(self.open_spare(next)?);
         self.sizes.insert(next, 0);
         self.padded_to = 0;
         Ok(())
+    }
+
+    /// This log has written nothing there, so whatever the file holds is another's.
+    fn open_spare(&self, number: u64) -> io::Result<Box<dyn File>> {
+        let file = self.folder.open(&segment_name(number))?;
+        match file.len()? {
+            0 => Ok(file),
+            _ => Err(foreign(number)),
+        }
     }
 
     /// After a failure, the next append goes to the same place.
@@ -126,4 +139,12 @@ impl Segments {
         }
         Ok(())
     }
+}
+
+/// For a file of another log, which has been put into the folder while this one was open.
+pub(super) fn foreign(number: u64) -> io::Error {
+    io::Error::other(format!(
+        "{} was put into the data folder while the node ran, and has been left as it is",
+        segment_name(number)
+    ))
 }

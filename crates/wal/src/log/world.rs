@@ -87,6 +87,7 @@ impl World {
             RecordBody::Relist(incarnation) => summary.incarnation = incarnation,
             RecordBody::Lost(_)
             | RecordBody::Note(_)
+            | RecordBody::Kept(_)
             | RecordBody::Founding(_)
             | RecordBody::Deleted(_)
             | RecordBody::Forget => {}

@@ -206,7 +206,10 @@ fn a_scrub_has_a_damaged_segment_written_again() {
 
     let flaws: Vec<_> = log.scrub().flatten().collect();
     assert_eq!(flaws.len(), 1);
-    assert_eq!(log.rewrite(flaws[0]).as_deref(), Some(FIRST_SEGMENT));
+    assert_eq!(
+        log.rewrite(flaws[0]).unwrap().as_deref(),
+        Some(FIRST_SEGMENT)
+    );
     while log.needs_upkeep() {
         log.upkeep().unwrap();
     }
@@ -223,7 +226,10 @@ fn a_segment_that_is_removed_during_a_scrub_is_not_taken_for_damage() {
     write(&mut log, BUSY, RecordBody::Drop);
     write(&mut log, IDLE, RecordBody::Drop);
 
-    let names: Vec<_> = scrub.flatten().map(|flaw| log.rewrite(flaw)).collect();
+    let names: Vec<_> = scrub
+        .flatten()
+        .map(|flaw| log.rewrite(flaw).unwrap())
+        .collect();
     assert_eq!(names, [None]);
 }
 
@@ -238,7 +244,7 @@ fn a_damaged_segment_that_is_on_its_way_out_counts_until_it_has_gone() {
     }
     log.write().unwrap();
 
-    assert_eq!(log.rewrite(flaws[0]), None);
+    assert_eq!(log.rewrite(flaws[0]).unwrap(), None);
     assert!(log.is_rewriting());
     log.sync().unwrap();
     assert!(!log.is_rewriting() && disk.open(FIRST_SEGMENT).is_err());

@@ -401,7 +401,7 @@ proptest! {
         flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
 
         for flaw in run.log.scrub().flatten() {
-            run.log.rewrite(flaw);
+            run.log.rewrite(flaw).unwrap();
         }
         while run.log.needs_upkeep() {
             run.log.upkeep().unwrap();

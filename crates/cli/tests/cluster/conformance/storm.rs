@@ -84,6 +84,5 @@ fn every_cache_and_its_callbacks_equal_the_world_after_each_round_of_play_and_fa
             player.comes_to_hold(&seen.collect::<Vec<_>>().join(" "));
         }
         stage.restart(victim).unwrap();
-        stage.wait_until_ready(victim);
     }
 }

@@ -6,7 +6,7 @@ use std::thread;
 
 use reprise_builder::bundled_module;
 use reprise_client::Config;
-use reprise_harness::{LocalCluster, Response, STANDARD_FLUSH};
+use reprise_harness::{LocalCluster, Response, STANDARD_FLUSH, SilentPort};
 use serde_json::Value as Json;
 
 use super::{find, wait_until};
@@ -225,6 +225,15 @@ impl Stage {
     pub(crate) fn kill_together(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|&node| self.pause(node).unwrap());
         nodes.iter().for_each(|&node| self.kill(node).unwrap());
+    }
+
+    /// The same, as if their machines had gone too. Drop the result before they start again.
+    #[must_use]
+    pub(crate) fn switch_off(&mut self, nodes: &[usize]) -> Vec<SilentPort> {
+        self.kill_together(nodes);
+        let hold =
+            |&node: &usize| SilentPort::hold(self.peer_address(node).parse().unwrap()).unwrap();
+        nodes.iter().map(hold).collect()
     }
 
     pub(crate) fn restart_all(&mut self, nodes: &[usize]) {

@@ -7,6 +7,9 @@
 //! Founders that are all empty may be new, or their disks may be lost or not yet mounted, and nothing that they can
 //! see tells which. So an id is drawn only on an operator's order. The order is carried out at once or refused, and
 //! is never kept, so it cannot take effect later.
+//!
+//! Only a founder that was there when the order was given may stand with an empty log. One that has merely heard the
+//! id waits to be sent the log. The id names the life that drew it, so that the other founders can tell.
 
 use rand::Rng;
 use reprise_actor::{Effect, Report};
@@ -43,6 +46,8 @@ impl Bootstrap {
 impl Replicator {
     pub(crate) fn recover_founding(&mut self, recovered: &Recovered, effects: &mut Vec<Effect>) {
         if let Some(id) = recovered.founding {
+            let directory = recovered.worlds.get(&WorldId::DIRECTORY);
+            self.host.saw_founding = directory.is_some_and(|it| it.nonce == Some(id.0));
             self.know_founding(id, effects);
         }
     }
@@ -50,7 +55,9 @@ impl Replicator {
     /// Takes what a peer's present process says that its founding is.
     pub(crate) fn hear_founding(&mut self, id: FoundingId) {
         if let Bootstrap::Unknown(_) | Bootstrap::AwaitingOrder = self.founding {
-            self.adopt(id);
+            let is_witness =
+                (self.unfounded_first).is_some_and(|it| it.nonce as u32 == id.0 as u32);
+            self.adopt(id, is_witness);
         }
     }
 
@@ -65,6 +72,13 @@ impl Replicator {
 
     /// The pings of a node that has peers give this its turns.
     pub(crate) fn review_founding(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if !self.is_founded()
+            && let Some(first) = self
+                .first_founder()
+                .filter(|&it| self.host.peers.has_no_founding(it))
+        {
+            self.unfounded_first = self.host.peers.life(first);
+        }
         match self.founding {
             Bootstrap::Unknown(_) | Bootstrap::AwaitingOrder
                 if self.unheard_founder().is_some() =>
@@ -90,6 +104,16 @@ impl Replicator {
         }
     }
 
+    fn first_founder(&self) -> Option<NodeId> {
+        self.host
+            .process
+            .config
+            .founders
+            .iter()
+            .map(|it| it.id)
+            .min()
+    }
+
     /// A fellow founder that is not known to be empty.
     fn unheard_founder(&self) -> Option<NodeId> {
         let Host { process, peers, .. } = &self.host;
@@ -105,7 +129,7 @@ impl Replicator {
     pub(crate) fn found(&mut self, replace: bool) -> Result<(), Error> {
         let config = &self.host.process.config;
         let name = |node| self.host.directory.name(node, config);
-        let first = config.founders.iter().map(|it| it.id).min();
+        let first = self.first_founder();
         if let Bootstrap::Known = self.founding {
             return Err(ErrorCode::Superseded.because("this node already has a cluster"));
         }
@@ -127,8 +151,9 @@ impl Replicator {
         }
         self.check_for_earlier_cluster(replace)?;
 
-        let id = FoundingId(self.host.random.random_range(1..=u64::MAX));
-        self.adopt(id);
+        let random = u64::from(self.host.random.random_range(1..=u32::MAX));
+        let id = FoundingId(random << 32 | u64::from(self.host.process.life.nonce as u32));
+        self.adopt(id, true);
         Ok(())
     }
 
@@ -170,7 +195,11 @@ impl Replicator {
         (reader.map(EarlierCluster::Reader)).or(note.then_some(EarlierCluster::Note))
     }
 
-    fn adopt(&mut self, id: FoundingId) {
+    fn adopt(&mut self, id: FoundingId, is_witness: bool) {
+        if is_witness {
+            self.host.saw_founding = true;
+            (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Nonce(id.0));
+        }
         let write = (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Founding(id));
         self.founding = Bootstrap::Writing(id, write);
         // A lone founder has waited with its copy of the directory, in which it would have elected itself.

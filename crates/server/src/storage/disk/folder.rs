@@ -1,4 +1,7 @@
 //! A node's data folder, which only one process may have.
+//!
+//! Files are reached through the folder that was opened, and never by the name that it had then. A volume may be
+//! mounted there later, with a log whose files have the same names.
 
 use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
@@ -6,10 +9,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Mutex, MutexGuard};
-use reprise_os::fs::{FileExt, OpenOptionsExt, announce_reader, open_folder, sync_folder};
+use reprise_os::fs::{
+    FileExt, HeldFolder, OpenOptionsExt, announce_reader, open_folder, sync_folder,
+};
 use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
+use crate::limits::FOLDER_CHECK_INTERVAL;
 use crate::runtime::code_cache;
 
 const PID_FILE: &str = "pid";
@@ -32,9 +38,8 @@ pub fn holder(data: &Path) -> io::Result<Option<u32>> {
 }
 
 pub(crate) struct DataFolder {
-    path: PathBuf,
     /// Locked for as long as it is open.
-    handle: fs::File,
+    held: HeldFolder,
     /// There is none if the folder is only for reading.
     shredder: Option<Shredder>,
     /// Every snapshot file that has been listed or made, and not removed. Reading the folder to wake or save one world
@@ -46,16 +51,15 @@ impl DataFolder {
     /// Makes the folder if it is missing. Fails with `WouldBlock` if another process has it.
     pub(crate) fn lock(path: &Path) -> io::Result<Self> {
         create_durably(&std::path::absolute(path)?)?;
-        let handle = open_folder(path)?;
-        handle.try_lock().map_err(explain_lock)?;
+        let held = HeldFolder::open(path)?;
+        held.handle().try_lock().map_err(explain_lock)?;
 
         // Only `holder` needs this, so a full disk must not stop the node here.
-        _ = fs::write(path.join(PID_FILE), std::process::id().to_string());
+        _ = fs::write(held.path().join(PID_FILE), std::process::id().to_string());
 
         let folder = Self {
-            path: path.to_owned(),
-            handle,
-            shredder: Some(Shredder::start(path)?),
+            shredder: Some(Shredder::start(held.path())?),
+            held,
             snapshot_names: Mutex::default(),
         };
         folder.list().map(|_| folder)
@@ -64,18 +68,29 @@ impl DataFolder {
     /// For a folder that no node is using. None can start on it while this is open.
     pub(crate) fn read_only(path: &Path) -> io::Result<Self> {
         let folder = Self::unlocked(path)?;
-        folder.handle.try_lock_shared().map_err(explain_lock)?;
+        folder
+            .held
+            .handle()
+            .try_lock_shared()
+            .map_err(explain_lock)?;
         Ok(folder)
     }
 
     /// For reading only, behind the back of any node that is using it.
     pub(crate) fn unlocked(path: &Path) -> io::Result<Self> {
         Ok(Self {
-            path: path.to_owned(),
-            handle: open_folder(path)?,
+            held: HeldFolder::open(path)?,
             shredder: None,
             snapshot_names: Mutex::default(),
         })
+    }
+
+    pub(crate) fn held(&self) -> &HeldFolder {
+        &self.held
+    }
+
+    fn path_of(&self, name: &str) -> PathBuf {
+        self.held.path().join(name)
     }
 
     /// The log's files are left out, so that its thread never waits for a job.
@@ -91,7 +106,7 @@ impl DataFolder {
             .write(self.shredder.is_some())
             .mode(0o600);
         options.create(afresh).truncate(afresh);
-        let file = options.open(self.path.join(name))?;
+        let file = options.open(self.path_of(name))?;
         if self.shredder.is_none() {
             // This keeps a running node's shredder from cutting it short.
             announce_reader(&file)?;
@@ -109,6 +124,24 @@ fn explain_lock(error: fs::TryLockError) -> io::Error {
     }
 }
 
+/// Tells the operator once `name` no longer leads to the folder that the node runs on.
+///
+/// The node does not start again by itself, since the new folder may be a copy that is still being made.
+pub(crate) async fn report_replacement(held: HeldFolder, name: PathBuf) {
+    loop {
+        tokio::time::sleep(FOLDER_CHECK_INTERVAL).await;
+        let (held, name) = (held.clone(), name.clone());
+        if let Ok(false) = tokio::task::spawn_blocking(move || held.is_at(&name)).await {
+            break;
+        }
+    }
+    tracing::error!(
+        "{} is no longer the folder that this node started on, as when a volume is mounted late. The node \
+         keeps to the first and leaves this one alone. Restart the node to use it",
+        name.display()
+    );
+}
+
 /// Makes a folder that outlasts a power cut.
 pub fn create_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
@@ -121,10 +154,10 @@ pub fn create_durably(path: &Path) -> io::Result<()> {
 
 impl Folder for DataFolder {
     fn free_bytes(&self) -> Option<u64> {
-        let disk = reprise_os::machine::disk_space(&self.path)?;
+        let disk = reprise_os::machine::disk_space(self.held.path())?;
         // A file system that has no size, such as one in memory, says that it has no blocks.
         let free_bytes = (disk.total_bytes > 0).then_some(disk.free_bytes);
-        free_bytes.inspect(|&it| code_cache::give_way(&self.path, it))
+        free_bytes.inspect(|&it| code_cache::give_way(self.held.path(), it))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -139,7 +172,7 @@ impl Folder for DataFolder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        let entries = fs::read_dir(&self.path)?;
+        let entries = fs::read_dir(self.held.path())?;
         let names: Vec<_> = entries
             .map(|entry| entry.map(name))
             .collect::<io::Result<_>>()?;
@@ -160,14 +193,14 @@ impl Folder for DataFolder {
         let names = index
             .range(prefix.to_owned()..)
             .take_while(|it| it.starts_with(prefix));
-        let may_exist = |name: &&String| self.path.join(name).try_exists().unwrap_or(true);
+        let may_exist = |name: &&String| self.path_of(name).try_exists().unwrap_or(true);
         Ok(names.filter(may_exist).cloned().collect())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         // The lock keeps a listing from missing the file under both names.
         let index = self.index_for(to).or_else(|| self.index_for(from));
-        fs::rename(self.path.join(from), self.path.join(to))?;
+        fs::rename(self.path_of(from), self.path_of(to))?;
         if let Some(mut index) = index {
             index.remove(from);
             index.insert(to.to_owned());
@@ -176,7 +209,7 @@ impl Folder for DataFolder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.path.join(name);
+        let path = self.path_of(name);
         let held = OpenOptions::new().write(true).open(&path);
         let index = self.index_for(name);
         fs::remove_file(&path)?;
@@ -188,7 +221,7 @@ impl Folder for DataFolder {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.held.handle().sync_all()
     }
 }
 
@@ -263,6 +296,30 @@ mod tests {
         shred(&file, &fs::File::open(&folder).unwrap()).unwrap();
 
         segment.read_at(SHRED_BYTES, &mut [0]).unwrap();
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_folder_that_takes_the_place_of_the_locked_one_is_not_touched() {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, hidden] = ["data", "hidden"].map(|it| parent.path().join(it));
+        let folder = DataFolder::lock(&path).unwrap();
+        fs::rename(&path, &hidden).unwrap();
+        fs::create_dir(&path).unwrap();
+        let names = ["code-1", "log-1", "snapshot-1-a", "snapshot-1-b"];
+        for name in names {
+            fs::write(path.join(name), "theirs").unwrap();
+            folder.create(name).unwrap();
+        }
+
+        folder.rename("snapshot-1-a", "snapshot-1-b").unwrap();
+        folder.remove("log-1").unwrap();
+        code_cache::clear(folder.held().path());
+
+        assert_eq!(folder.list_prefixed("snapshot-").unwrap(), ["snapshot-1-b"]);
+        for name in names {
+            assert_eq!(fs::read(path.join(name)).unwrap(), b"theirs");
+        }
     }
 
     #[test]

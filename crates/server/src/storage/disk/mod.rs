@@ -14,7 +14,7 @@ mod writer;
 pub(crate) use self::shutdown::is_mark_about_to_go;
 pub use crash_record::reach_path;
 pub(crate) use crash_record::{CrumbFiles, read_aborts};
-pub(crate) use folder::DataFolder;
+pub(crate) use folder::{DataFolder, report_replacement};
 pub use folder::{create_durably, holder};
 pub use founding::{FoundingNotes, note_path};
 pub(crate) use generation::Generation;

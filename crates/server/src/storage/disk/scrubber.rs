@@ -3,7 +3,7 @@
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, thread};
 
-use reprise_wal::{Flaw, Log, Scrub};
+use reprise_wal::{Flaw, Log, LogError, Scrub};
 
 use crate::limits;
 use crate::runtime::supervisor::Supervisor;
@@ -30,12 +30,12 @@ impl Scrubber {
     }
 
     /// Acts on what the thread has said, without waiting for it.
-    pub(super) fn attend(&self, log: &mut Log) {
+    pub(super) fn attend(&self, log: &mut Log) -> Result<(), LogError> {
         for news in self.news.try_iter() {
             match news {
                 News::Ready => _ = self.passes.send(log.scrub()),
                 News::Found(flaw) => {
-                    if let Some(file) = log.rewrite(flaw) {
+                    if let Some(file) = log.rewrite(flaw)? {
                         tracing::error!(
                             "{file} is damaged. Nothing is lost, since it is being written again \
                              from memory, but this disk may be failing"
@@ -44,6 +44,7 @@ impl Scrubber {
                 }
             }
         }
+        Ok(())
     }
 }
 

@@ -37,7 +37,7 @@ pub(crate) fn write_log(
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
         result.context("stopping, since what the disk holds is unknown; check it and restart")?;
-        scrubber.attend(&mut log);
+        scrubber.attend(&mut log)?;
     }
 }
 

@@ -71,6 +71,7 @@ impl Log {
             RecordBody::Trim { .. }
             | RecordBody::Lost(_)
             | RecordBody::Note(_)
+            | RecordBody::Kept(_)
             | RecordBody::Founding(_)
             | RecordBody::Deleted(_)
             | RecordBody::Abandon

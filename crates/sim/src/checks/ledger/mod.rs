@@ -160,7 +160,10 @@ impl Ledger {
                     self.notes.ended.insert(life);
                     continue;
                 }
-                RecordBody::Lost(_) | RecordBody::Founding(_) | RecordBody::Deleted(_) => continue,
+                RecordBody::Lost(_)
+                | RecordBody::Founding(_)
+                | RecordBody::Deleted(_)
+                | RecordBody::Kept(_) => continue,
                 RecordBody::Forget | RecordBody::Relist(_) => {
                     log.apply(body);
                     continue;

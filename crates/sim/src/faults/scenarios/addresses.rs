@@ -28,7 +28,6 @@ impl Simulation {
 
     /// Two voters move while each is cut off from the other's news. The third must tell them where to dial.
     pub(super) fn two_voters_move_unawares(&mut self) -> Checked {
-        self.keep_absent_voters();
         self.play()?;
         let [_, early, late] = self.cast(WorldId::DIRECTORY);
         self.inflict(Fault::Stop(Ending::Crash), late, NEVER);

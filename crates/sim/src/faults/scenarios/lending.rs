@@ -11,14 +11,12 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// A replica falls behind the trimmed logs, and then the other replica dies. Only the primary can lend.
     pub(super) fn only_the_primary_can_lend(&mut self) -> Checked {
-        self.keep_absent_voters();
         let world = self.play_with_snapshots()?;
-        let [primary, other, behind] = self.cast(world);
-        self.sever(behind, &[primary, other]);
-        self.run_for(ms(8000))?;
+        let [_, other, behind] = self.cast(world);
+        self.crash_for_long(behind)?;
 
         self.doom(Fault::Stop(Ending::PowerCut), other);
-        self.mend(behind, &[primary, other]);
+        self.switch_on(behind)?;
         self.run_for(ms(500))?;
         self.until_served(world)?;
         self.finish()

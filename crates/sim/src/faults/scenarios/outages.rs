@@ -144,18 +144,16 @@ impl Simulation {
     /// A replica needs a snapshot, and the first to offer one has a disk that has stalled for good. Nothing
     /// can be committed until it has turned to the primary.
     pub(super) fn stalled_lender(&mut self) -> Checked {
-        self.keep_absent_voters();
         self.settings.tuning.snapshot_log_bytes = 1000;
         let world = self.play()?;
         self.callers.iter_mut().for_each(|it| it.set_idle(true));
         self.run_for(ms(1000))?;
-        let [primary, lender, behind] = self.cast(world);
-        self.sever(behind, &[primary, lender]);
-        self.run_for(ms(8000))?;
+        let [_, lender, behind] = self.cast(world);
+        self.crash_for_long(behind)?;
 
         self.doom(Fault::DiskStall, lender);
         self.run_for(ms(500))?;
-        self.mend(behind, &[primary, lender]);
+        self.switch_on(behind)?;
         self.until_served(world)?;
         self.finish()
     }

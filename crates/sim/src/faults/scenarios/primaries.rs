@@ -93,7 +93,12 @@ impl Simulation {
     pub(super) fn unkeyed_calls_meet_failovers(&mut self) -> Checked {
         self.settings.has_unkeyed_calls = true;
         let world = self.play()?;
-        for _ in 0..20 {
+        let is_repeated = || {
+            reprise_types::probe::has_reached(
+                "sim: a call without a key is repeated by its gateway",
+            )
+        };
+        for _ in (0..400).take_while(|&round| round < 20 || !is_repeated()) {
             let [primary, ..] = self.cast(world);
             self.inflict(Fault::EveryDiskStalls, primary, self.now() + ms(150));
             self.run_for(ms(140))?;

@@ -129,10 +129,12 @@ impl Simulation {
         primary.unwrap_or_else(|| self.voters(world)[0])
     }
 
-    /// For a story in which a voter that is far behind must stand in for another. Call it before the nodes start.
-    pub(super) fn keep_absent_voters(&mut self) {
-        self.settings.tuning.drop_absent_after = Duration::from_secs(3600);
+    /// Has a voter's process miss so much that it needs a snapshot, until it is [switched on](Self::switch_on).
+    pub(super) fn crash_for_long(&mut self, node: NodeId) -> Checked {
+        // The story goes on to lose another voter, and no world is owed progress if the third is corrupt.
         self.storm.spares_lenders = true;
+        self.inflict(Fault::Stop(Ending::Crash), node, NEVER);
+        self.run_for(ms(8000))
     }
 
     pub(super) fn drain(&mut self, node: NodeId) -> Checked {

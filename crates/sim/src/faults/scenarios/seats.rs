@@ -1,0 +1,100 @@
+//! Scenarios in which two sound nodes of three must serve, and three empty ones must not.
+
+use reprise_types::{LogIndex, NodeId, Revision, WorldId};
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
+use crate::faults::Fault;
+use crate::faults::lasting::NEVER;
+use crate::settings::FOUNDERS;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    pub(super) fn any_two_serve_after_a_clean_stop(&mut self) -> Checked {
+        let world = self.play()?;
+        for missing in FOUNDERS {
+            self.until_whole()?;
+            FOUNDERS
+                .into_iter()
+                .try_for_each(|it| self.ask_to_stop(it))?;
+            let mut others = FOUNDERS.into_iter().filter(|&it| it != missing);
+            others.try_for_each(|it| self.switch_on(it))?;
+            self.until_served(world)?;
+            self.switch_on(missing)?;
+        }
+        self.finish()
+    }
+
+    pub(super) fn keeper_of_a_note_restarts(&mut self) -> Checked {
+        let world = self.play()?;
+        self.until_whole()?;
+        let [keeper, leaver, dead] = self.cast(world);
+        self.doom(Fault::Stop(Ending::Crash), dead);
+        self.run_for(ms(1000))?;
+        self.ask_to_stop(leaver)?;
+        self.ask_to_stop(keeper)?;
+        self.switch_on(leaver)?;
+        self.switch_on(keeper)?;
+        self.until_served(world)?;
+        self.finish()
+    }
+
+    /// A voter keeps its seat while only its process is dead, and loses it once its machine is too.
+    pub(super) fn machine_falls_silent_after_its_process(&mut self) -> Checked {
+        let world = self.play()?;
+        let [_, rebooted, dead] = self.cast(world);
+        self.inflict(Fault::Stop(Ending::Crash), dead, NEVER);
+        self.run_for(ms(6000))?;
+        require!(
+            Promise::Progress,
+            self.voters(world).contains(&dead),
+            "its seat is gone"
+        );
+
+        self.doom(Fault::Stop(Ending::PowerCut), dead);
+        self.until("its seats to be given up", |it| {
+            let mut placements = reprise_directory::placements(it.directory());
+            placements.all(|it| !it.seating.voters.contains(&dead))
+        })?;
+        self.reboot(rebooted, ms(500));
+        self.until_served(world)?;
+        self.finish()
+    }
+
+    /// Two empty founders hear the founding's id from the third, which is then emptied too.
+    pub(super) fn empty_founders_have_heard_of_the_founding(&mut self) -> Checked {
+        self.play()?;
+        let [a, b, c] = FOUNDERS;
+        [b, c]
+            .into_iter()
+            .for_each(|it| self.harm_regardless(Fault::Wipe, it));
+        self.run_for(ms(3000))?;
+        [b, c].into_iter().for_each(|it| self.reboot(it, ms(500)));
+        self.harm_regardless(Fault::Wipe, a);
+        self.run_for(ms(5000))?;
+        for node in FOUNDERS {
+            require!(
+                Promise::NoBreakdown,
+                self.checker.ledger.last_entry(node, WorldId::DIRECTORY) == LogIndex(0),
+                "node {node} has a second directory"
+            );
+        }
+        Ok(())
+    }
+
+    /// Until every voter is seated, and has had the time to learn the cluster's revision.
+    fn until_whole(&mut self) -> Checked {
+        self.until_settled()?;
+        self.until("the newest revision", |it| {
+            it.checker.histories[0].revision() == Revision::NEWEST
+        })?;
+        self.run_for(ms(3000))
+    }
+
+    fn ask_to_stop(&mut self, node: NodeId) -> Checked {
+        self.inflict(Fault::HandOver, node, NEVER);
+        self.until("the node to exit", |it| it.life(node).is_none())?;
+        self.run_for(ms(400))
+    }
+}
