@@ -151,6 +151,11 @@ impl Api<'_> {
     }
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+        let is_match = directory::match_of(self.directory.tables(), world).is_some();
+        // Monitors ask for every copy's status, which is no use of a match.
+        if is_match && !matches!(pending.kind, RequestKind::Status) {
+            self.tell_replicator(world, ToReplicator::Use);
+        }
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
@@ -167,6 +172,10 @@ impl Api<'_> {
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
+            // Its primary may have announced it already.
+            _ if is_match && !is_synced && self.host.route(world).catalog().is_none() => {
+                Ok(self.sync(world, ticket))
+            }
             _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),
@@ -174,10 +183,12 @@ impl Api<'_> {
             RequestKind::Sql { sql, arguments, .. } => {
                 self.query(world, ticket, pending, sql, arguments)
             }
-            RequestKind::Outline { sql } => {
+            RequestKind::Outline { sql, declared } => {
                 self.host.on_planned(None);
-                (self.catalog(world, pending)?.outline(sql, pending.caller))
-                    .map(|outline| Step::Respond(json!(outline)))
+                (self
+                    .catalog(world, pending)?
+                    .outline(sql, declared, pending.caller))
+                .map(|outline| Step::Respond(json!(outline)))
             }
             RequestKind::Schema => Ok(Step::Respond(describe::schema(
                 self.catalog(world, pending)?.schema(),
@@ -234,9 +245,9 @@ impl Api<'_> {
     fn may_plan(&mut self, ticket: Ticket, pending: &PendingRequest) -> bool {
         let text_bytes = match &pending.kind {
             RequestKind::Sql { sql, arguments, .. } => {
-                sql.len() + arguments.iter().map(String::len).sum::<usize>()
+                sql.len() + arguments.iter().map(|it| it.text.len()).sum::<usize>()
             }
-            RequestKind::Outline { sql } => sql.len(),
+            RequestKind::Outline { sql, .. } => sql.len(),
             _ => return true,
         };
         self.host.may_plan(ticket, text_bytes)
@@ -270,7 +281,7 @@ impl Api<'_> {
         ticket: Ticket,
         pending: &PendingRequest,
         sql: &str,
-        arguments: &[String],
+        arguments: &[reprise_query::Argument],
     ) -> Stepped {
         let viewer = pending.caller;
         let query = self

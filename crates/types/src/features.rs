@@ -112,6 +112,10 @@ features! {
     imports_grow_with_memory: 6,
     /// An administrator may insert, update and delete rows by SQL.
     sql_writes: 6,
+    /// An import's row may say which optional columns it lacks, and is refused if it would erase one.
+    imports_tell_missing_from_null: 7,
+    /// The rows of an import may trade the values of a unique column.
+    imports_trade_unique_values: 7,
 
     // Timers.
 
@@ -150,6 +154,13 @@ features! {
     upgrades_widen_columns: 6,
     /// A session's call that was packed before its reducer's types grew is translated, and not refused.
     translates_calls: 6,
+
+    // Messages and deletions.
+
+    /// The world itself decides whether a parcel that its primary took for a stranger's is to be refused.
+    world_judges_strangers: 7,
+    /// A node tells a primary whether a deletion is forced.
+    forced_ends: 7,
 
     // The directory.
 
