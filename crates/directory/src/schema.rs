@@ -75,11 +75,12 @@ pub(super) enum Rule {
     Readdress,
     SetTemplate,
     CreateMatch,
+    AdoptMatch,
     DeleteWorldWith,
 }
 
 impl Rule {
-    const ALL: [Self; 31] = [
+    const ALL: [Self; 32] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -110,6 +111,7 @@ impl Rule {
         Self::Readdress,
         Self::SetTemplate,
         Self::CreateMatch,
+        Self::AdoptMatch,
         Self::DeleteWorldWith,
     ];
 
@@ -211,6 +213,7 @@ impl Rule {
                 ("set_access", vec![world, testers])
             }
             Self::SetTemplate => ("set_template", vec![world, terms]),
+            Self::AdoptMatch => ("adopt_match", fields::<Match>()),
             Self::CreateMatch => {
                 let (key, creator) = (field::<String>("key"), field::<Identity>("creator"));
                 let (nonce, lost) = (field::<u64>("nonce"), field::<Vec<u64>>("lost_disks"));

@@ -39,7 +39,7 @@ const TURNS_PER_PUBLISH: u32 = 10;
 pub(crate) struct Caravans {
     turns: u32,
     /// Each node's latest answer to the trader, for a scenario to look at.
-    pub(crate) answers: BTreeMap<NodeId, reprise_node::Response>,
+    pub(crate) answers: BTreeMap<NodeId, Result<serde_json::Value, reprise_types::Error>>,
     /// What the shop has been sent, and under which key.
     orders: BTreeMap<String, String>,
     /// How often each has come.

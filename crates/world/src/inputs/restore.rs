@@ -28,7 +28,7 @@ pub(super) const INHERITED: Presence = Presence::Ended { at: Timestamp(0) };
 
 impl World {
     /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
-    /// There are none without a module.
+    /// There are none without a module. The new world is paused if this one is.
     pub fn restoration(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
         let (counters, state) = (self.game.counters(), self.game.carried_hash());
         let open = Restoration::Open {
@@ -61,7 +61,7 @@ impl World {
                 .chain(outside)
                 .chain(self.account_steps(step_bytes))
                 .chain(carried)
-                .chain([open]),
+                .chain([if self.is_paused() { paused(open) } else { open }]),
         )
     }
 
@@ -100,18 +100,7 @@ impl World {
         &self,
         step_bytes: usize,
     ) -> Option<impl Iterator<Item = Restoration>> {
-        Some(self.restoration(step_bytes)?.map(|step| match step {
-            Restoration::Open {
-                counters,
-                present,
-                state,
-            } => Restoration::OpenPaused {
-                counters,
-                present,
-                state,
-            },
-            step => step,
-        }))
+        Some(self.restoration(step_bytes)?.map(paused))
     }
 
     /// Fails if this caller may not take the step here, whatever it holds.
@@ -301,5 +290,20 @@ impl World {
                 account: accounts.get(&id).map(|it| KeptAccount::new(it)),
             });
         }
+    }
+}
+
+fn paused(step: Restoration) -> Restoration {
+    match step {
+        Restoration::Open {
+            counters,
+            present,
+            state,
+        } => Restoration::OpenPaused {
+            counters,
+            present,
+            state,
+        },
+        step => step,
     }
 }
