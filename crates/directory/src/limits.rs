@@ -45,6 +45,6 @@ pub(crate) const OVERHEAD_NEWS_DIVISOR: u64 = 100;
 /// The weights that the fleet controller logs at once.
 pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
 /// How many deleted worlds' final receipts are kept, for senders that have yet to hear of the deletion.
-pub(crate) const MAX_FINAL_RECEIPTS: u64 = 4096;
+pub(crate) const MAX_FINAL_RECEIPTS: u64 = 1024;
 /// The most that the rows and indexes of a template may come to. It crosses to each match in one message.
 pub const MAX_TEMPLATE_BYTES: u64 = 16 << 20;

@@ -49,6 +49,12 @@ impl Checksums {
         }
     }
 
+    /// The same, for a frozen world that has these in place of the game's tables.
+    pub(crate) fn with_tables(self, tables: &reprise_store::Tables, world: &World) -> Self {
+        let tables = tables.hash().0.wrapping_add(world.keys.hash());
+        Self { tables, ..self }
+    }
+
     /// Says what is wrong with a header, its module or the schema of its game's tables, if anything is.
     pub fn check(&self, mut header: Header, module: &[u8], schema: &Schema) -> Result<(), String> {
         let sessions = Sessions::hash_of(std::mem::take(&mut header.sessions));

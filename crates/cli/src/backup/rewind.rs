@@ -349,7 +349,7 @@ pub(super) fn is_temporary(world: &str) -> bool {
 }
 
 /// The id of the world that a spare or a trial of this name was made from.
-fn rewound_id(world: &str) -> Option<WorldId> {
+pub(super) fn rewound_id(world: &str) -> Option<WorldId> {
     let spare = world.strip_suffix("-trial").unwrap_or(world);
     let (id, position) = spare.strip_prefix("rewind-")?.split_once('-')?;
     position.parse::<u64>().ok()?;

@@ -78,8 +78,7 @@ pub(super) fn restore_alone(
 fn is_beside_its_original(state: &State, new: &Target) -> Result<bool> {
     let name = &state.world.outside().address.name;
     // A rewind's spare never sends.
-    if *name == new.world || super::rewind::rewound_nonce(name, &state.world, &new.world).is_some()
-    {
+    if *name == new.world || super::rewind::rewound_id(name).is_some() {
         return Ok(false);
     }
     match Target::named(name.clone(), new.cluster.clone()).listed() {

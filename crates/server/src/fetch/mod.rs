@@ -135,9 +135,9 @@ async fn attempt(
 ) -> Fetched {
     let request = match build(call, secrets, key) {
         Ok(request) => request,
-        // A secret may have had another value in an earlier attempt, and may be mended before the next.
+        // A secret may have had another value in an earlier attempt, which did leave.
         Err(_) if build(call, &vec![String::new(); secrets.len()], key).is_ok() => {
-            return Fetched::Failed(
+            return Fetched::Hopeless(
                 "a secret has a character that no header may have; set it again".into(),
             );
         }

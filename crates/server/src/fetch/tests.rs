@@ -124,7 +124,7 @@ async fn a_secret_that_fits_no_header_does_not_prove_that_no_attempt_has_left() 
 
     let fetched = attempt(&client, &call, &["two\nlines".to_owned()], None).await;
 
-    assert!(matches!(fetched, Fetched::Failed(_)), "{fetched:?}");
+    assert!(matches!(fetched, Fetched::Hopeless(_)), "{fetched:?}");
 }
 
 #[tokio::test]

@@ -103,14 +103,15 @@ impl World {
     /// Copies no row or receipt: only a pointer for each table and each session. The tables
     /// are checkpoints, so a snapshot can tell what was written since an earlier one.
     pub fn freeze(&mut self) -> Frozen {
-        let (header, module) = self.header();
+        let ((mut header, module), mut tables) = (self.header(), self.game.checkpoint());
+        if self.is_directory() {
+            tables = reprise_directory::shrink(tables, self.revision());
+            header.checksums = header.checksums.map(|it| it.with_tables(&tables, self));
+        }
         Frozen {
             header,
             module,
-            tables: match self.is_directory() {
-                true => reprise_directory::shrink(self.game.checkpoint(), self.revision()),
-                false => self.game.checkpoint(),
-            },
+            tables,
             receipts: self.keys.checkpoint(),
         }
     }
