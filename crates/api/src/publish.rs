@@ -179,7 +179,7 @@ impl PendingRequest {
         let refuse = |problem| ErrorCode::BadModule.because(problem);
         let reviewed = live
             .and_then(Catalog::version)
-            .map(|live| review(live, module.version(), consents));
+            .map(|live| review(live, module.version(), consents, revision));
         let unused = reviewed.transpose().map_err(refuse)?.unwrap_or_default();
 
         let old = live.map(|it| it.schema().clone()).unwrap_or_default();

@@ -223,6 +223,8 @@ impl Instance {
         let reducer = self.module.schema().reducer(context.reducer);
         set_input(machine.host(), context);
         machine.host().max_result_bytes = max_result_bytes(reducer, context.revision);
+        machine.host().sees_only_its_row = reducer.trigger == Trigger::Migration
+            && Features::at(context.revision).migrations_see_only_rows;
         // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
         std::mem::swap(store, &mut machine.host().store);
         std::mem::swap(&mut self.outside, &mut machine.host().outside);

@@ -104,6 +104,8 @@ impl Module {
             declarations: Arc::new(Declarations {
                 module: hash,
                 heritage,
+                // Every SDK that describes a vocabulary does.
+                marks_cursors: !vocabulary.is_empty(),
             }),
             linked,
             deep_linker,

@@ -1,12 +1,27 @@
 //! A job's cursor: the last key that it reached, and then the name of that key's table, so that an
 //! upgrade can tell which jobs a change of keys would lead astray.
 //!
+//! In a job that repeats, the time at which its next sweep is due comes between the two.
+//!
 //! No key begins with another, so the whole still works as a bound in a module that was built before
 //! cursors had names.
 
-use crate::{Table, Type};
+use crate::{Table, Timestamp, Type};
 
 const MARK: &[u8] = b"\xffjob";
+const NEXT_SWEEP_MARK: &[u8] = b"\xffdue";
+
+/// Adds to a key the time at which a repeating job's next sweep is due.
+pub fn note_next_sweep(key: &mut Vec<u8>, due: Timestamp) {
+    key.extend_from_slice(&due.0.to_be_bytes());
+    key.extend_from_slice(NEXT_SWEEP_MARK);
+}
+
+/// The key and that time, if it has one.
+pub fn split_next_sweep(noted: &[u8]) -> Option<(&[u8], Timestamp)> {
+    let (key, due) = noted.strip_suffix(NEXT_SWEEP_MARK)?.split_last_chunk()?;
+    Some((key, Timestamp(i64::from_be_bytes(*due))))
+}
 
 /// Makes a cursor of a key.
 pub fn name_table(key: &mut Vec<u8>, table: &str) {

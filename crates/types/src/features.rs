@@ -54,6 +54,8 @@ features! {
     budget_failures_say_where: 6,
     /// A world knows its name, and has an outbox, inboxes, settings and webhooks. A restore holds the outbox.
     reaches_outside: 6,
+    /// A write that an index refuses pays for the stored row that has its primary key.
+    refused_writes_pay_for_rows: 7,
 
     // Visibility rules and the quota.
 
@@ -150,6 +152,16 @@ features! {
     upgrades_widen_columns: 6,
     /// A session's call that was packed before its reducer's types grew is translated, and not refused.
     translates_calls: 6,
+    /// A migration function fails if it uses a table, an event, a session or random numbers.
+    migrations_see_only_rows: 7,
+    /// A migration function that the live module has too is not run.
+    migrations_run_once: 7,
+    /// An upgrade fails if it adds a field inside a column, and would pass over that field's default or former name.
+    reviews_inner_declarations: 7,
+    /// An upgrade needs consent to drop a table's counter, or to stop its timers repeating.
+    guards_counters_and_periods: 7,
+    /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.
+    knows_cursors_by_mark: 7,
 
     // The directory.
 

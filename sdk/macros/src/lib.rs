@@ -3,7 +3,6 @@
 mod data;
 mod migration;
 mod precomputed;
-mod reads;
 mod reducer;
 mod refusal;
 mod table;
@@ -75,6 +74,9 @@ pub fn reducer(options: TokenStream, item: TokenStream) -> TokenStream {
 /// It takes a struct that derives `Data` and has the table's old columns, and returns the new row or
 /// a `Result` of one. It is used only when a world's table has just those columns, so it can stay in
 /// the source. It may be run on a row more than once.
+///
+/// `#[migration(consumes(gold, silver))]` says that those columns' values go into others, so that they may be
+/// dropped without `--destroy`.
 #[proc_macro_attribute]
 pub fn migration(options: TokenStream, item: TokenStream) -> TokenStream {
     migration::expand(options.into(), parse_macro_input!(item)).into()

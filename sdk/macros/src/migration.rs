@@ -1,30 +1,28 @@
 //! Expands `#[migration]`: leaves the function as it is, and registers it as a reducer of a kind
 //! that only an upgrade runs.
 
-use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
+use proc_macro2::{TokenStream, TokenTree};
+use quote::{ToTokens, quote, quote_spanned};
+use syn::parse::Parser;
 use syn::spanned::Spanned;
-use syn::{Error, FnArg, ItemFn, Result, ReturnType};
+use syn::{Error, FnArg, Ident, ItemFn, Result, ReturnType};
 
-use crate::reads::fields_read;
 use crate::{internal, plain_name};
 
 pub(crate) fn expand(options: TokenStream, function: ItemFn) -> TokenStream {
-    let declaration = declare(&options, &function).unwrap_or_else(Error::into_compile_error);
+    let declaration = declare(options, &function).unwrap_or_else(Error::into_compile_error);
     quote! { #function #declaration }
 }
 
-fn declare(options: &TokenStream, item: &ItemFn) -> Result<TokenStream> {
+fn declare(options: TokenStream, item: &ItemFn) -> Result<TokenStream> {
     let signature = &item.sig;
-    if !options.is_empty() {
-        return Err(Error::new_spanned(options, "a migration has no options"));
-    }
+    let consumed = consumed_columns(options, item)?;
     let inputs: Vec<_> = signature.inputs.iter().collect();
     let ([FnArg::Typed(old)], ReturnType::Type(_, new)) = (&inputs[..], &signature.output) else {
         let message = "a migration takes a table's old row, and returns its new one";
         return Err(Error::new(signature.ident.span(), message));
     };
-    let reads = fields_read(&old.pat, &item.block);
+    let reads = consumed.iter().map(plain_name);
     let (old, function, name) = (&old.ty, &signature.ident, plain_name(&signature.ident));
     let (internal, new) = (
         internal(),
@@ -46,5 +44,35 @@ fn declare(options: &TokenStream, item: &ItemFn) -> Result<TokenStream> {
             };
             __sdk::inventory::submit!(__sdk::Declaration::Reducer(&DECLARATION));
         };
+    })
+}
+
+/// Reads `consumes(gold, silver)`. Only the author can say that a value lives on in the new row, but it
+/// cannot if the function never names it.
+fn consumed_columns(options: TokenStream, item: &ItemFn) -> Result<Vec<Ident>> {
+    let (inputs, body) = (&item.sig.inputs, item.block.to_token_stream());
+    let mut columns = Vec::new();
+    let parser = syn::meta::parser(|option| {
+        if !option.path.is_ident("consumes") {
+            return Err(option.error("a migration's only option is `consumes(column, ..)`"));
+        }
+        option.parse_nested_meta(|column| {
+            let name = column.path.require_ident()?;
+            if !mentions(quote! { #inputs #body }, &plain_name(name)) {
+                return Err(column.error("the function reads no such column"));
+            }
+            columns.push(name.clone());
+            Ok(())
+        })
+    });
+    parser.parse2(options)?;
+    Ok(columns)
+}
+
+fn mentions(code: TokenStream, name: &str) -> bool {
+    code.into_iter().any(|token| match token {
+        TokenTree::Group(group) => mentions(group.stream(), name),
+        TokenTree::Ident(word) => plain_name(&word) == name,
+        TokenTree::Punct(_) | TokenTree::Literal(_) => false,
     })
 }

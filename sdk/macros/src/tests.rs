@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::table::Kind;
-use crate::{reducer, table};
+use crate::{migration, reducer, table};
 
 /// Expands an item by its first attribute, and checks the error that results.
 #[track_caller]
@@ -14,6 +14,9 @@ fn refuses(item: TokenStream, message: &str) {
         _ => TokenStream::new(),
     };
     let expansion = match syn::parse2(item).unwrap() {
+        syn::Item::Fn(mut function) if function.attrs[0].path().is_ident("migration") => {
+            migration::expand(options(&mut function.attrs), function)
+        }
         syn::Item::Fn(mut function) => reducer::expand(options(&mut function.attrs), function),
         syn::Item::Struct(mut item) => {
             let is_event = item.attrs[0].path().is_ident("event");
@@ -95,5 +98,30 @@ fn a_misshapen_reducer_is_explained() {
     refuses(
         quote! { #[reducer(owner, init)] fn a(tx: &mut Tx) {} },
         "only one trigger",
+    );
+}
+
+#[test]
+fn a_migration_consumes_only_the_columns_that_it_declares() {
+    let expand = |options| {
+        let function = syn::parse_quote! {
+            fn convert(old: Old) -> Result<New> {
+                if old.tin > 9 { bail!("a cheat"); }
+                let gold = if old.gold > 9 { 9 } else { old.gold };
+                Ok(New { coins: gold, count: old.items.len() })
+            }
+        };
+        crate::migration::expand(options, function).to_string()
+    };
+
+    assert!(expand(quote! {}).contains("reads : & []"));
+    assert!(expand(quote! { consumes(gold) }).contains(r#"reads : & ["gold"]"#));
+}
+
+#[test]
+fn a_migration_cannot_consume_a_column_that_it_never_names() {
+    refuses(
+        quote! { #[migration(consumes(tin))] fn f(old: Old) -> New { New { id: old.id } } },
+        "reads no such column",
     );
 }

@@ -28,11 +28,14 @@ pub trait Job: Timer {
 
 impl Tx {
     /// Visits the next `slice_rows` rows of `R`, and sets the job to run again if there are more.
-    /// When there are none, returns the job as the visits have left it.
+    /// When there are none, returns the job as the visits have left it, with its cursor back at the start.
     ///
     /// Call it from the job's timer reducer. Every row that exists throughout is visited exactly
     /// once. A slice that fails is rolled back, and ends the job. An upgrade that changes the
     /// table's keys waits for the job to end.
+    ///
+    /// A job with an `#[every]` column sweeps the whole table once in each period. If one of its
+    /// slices fails, it tries that slice again a period later.
     ///
     /// ```
     /// # use reprise_module::prelude::*;
@@ -65,14 +68,25 @@ impl Tx {
         mut visit: impl FnMut(&mut Self, &mut J, R) -> Result,
     ) -> Result<Option<J>> {
         assert!(slice_rows > 0, "a sweep must visit some rows in each slice");
-        let Cursor(Blob(mut reached)) = job.progress().0.clone();
+        let Cursor(Blob(mut reached)) = std::mem::take(job.progress().0);
         if let Some((key, _)) = cursor::split(&reached) {
+            reached.truncate(key.len());
+        }
+        // Slices overwrite the due time, so the cursor carries the one that the first slice found.
+        let mut next_sweep = self.next_due(&job);
+        if let Some((key, due)) = next_sweep.and(cursor::split_next_sweep(&reached)) {
+            next_sweep = Some(due);
             reached.truncate(key.len());
         }
 
         for _ in 0..slice_rows {
             // Each row is read just before its visit, which an earlier visit may have changed.
             let Some(row) = self.row_after::<R>(&reached) else {
+                // A visit may have deleted the row, to stop it repeating.
+                if let Some(due) = self.next_due(&job).and(next_sweep) {
+                    *job.progress().1 = due;
+                    self.table().upsert(&job)?;
+                }
                 return Ok(Some(job));
             };
             reached.clear();
@@ -80,11 +94,24 @@ impl Tx {
             visit(self, &mut job, row)?;
         }
 
+        if let Some(due) = next_sweep {
+            cursor::note_next_sweep(&mut reached, due);
+        }
         cursor::name_table(&mut reached, R::declaration().name);
         let (cursor, due) = job.progress();
         (*cursor, *due) = (Cursor(Blob(reached)), self.time() + PAUSE);
         self.table().upsert(&job)?;
         Ok(None)
+    }
+
+    /// When the job's stored row is due, if it repeats. The row of one that does not is deleted as it fires.
+    fn next_due<J: Job>(&self, job: &J) -> Option<Timestamp> {
+        J::declaration().every?;
+        let mut key = Vec::new();
+        job.pack_key(&mut key);
+        let bound = Bound::Included(key);
+        let rows = self.table::<J>().by_key().between(bound.clone(), bound);
+        Some(*rows.first()?.progress().1)
     }
 
     fn row_after<R: Row>(&self, key: &[u8]) -> Option<R> {

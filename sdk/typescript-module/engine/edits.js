@@ -212,7 +212,10 @@ export const EDITS = {
     const spread = replace(compared, test, SPREAD_OF_STRING + test);
     // To a typed array, "NaN" is an index and not a name.
     const infinity = "        if (!is_num(c)) {\n            if (!(c =='I'";
-    return replace(spread, infinity, infinity.replace("(c))", "(c) && c != 'N')"));
+    const indexed = replace(spread, infinity, infinity.replace("(c))", "(c) && c != 'N')"));
+    // A search of an `Int8Array` compares bytes, whatever their signs.
+    const sought = "uint16_t v;\n        scan8:";
+    return replace(indexed, sought, sought.replace("16", "8"));
   },
 
   // Each turn of a `for` has its own variables. QuickJS's `continue` jumps past the place that sees to it.

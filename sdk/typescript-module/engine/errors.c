@@ -124,15 +124,19 @@ static void finish_with_exception(void) {
     host_finish(FINISH_ERROR, text, length);
 }
 
-// Nothing would ever settle a promise, and one that is rejected would hide a failure. So making one
-// ends the call, whatever the script tries to catch.
+// Ends the call as a panic at the script's present line, whatever the script tries to catch.
+static _Noreturn void panic_here(const char *message) {
+    JS_ThrowPlainError(context, "%s", message);
+    JSValue error = JS_GetException(context);
+    build_backtrace(context, error, JS_UNDEFINED, NULL, 0, 0, 0);
+    panic_with(error);
+}
+
+// Nothing would ever settle a promise, and one that is rejected would hide a failure.
 static void refuse_promise(JSContext *ctx, JSPromiseHookType type, JSValueConst promise,
                            JSValueConst parent, void *opaque) {
-    JS_ThrowPlainError(ctx, "a reducer cannot use `async`, `await` or promises, because it runs to "
-                            "its end as one transaction; for work that comes later, use a timer");
-    JSValue error = JS_GetException(ctx);
-    build_backtrace(ctx, error, JS_UNDEFINED, NULL, 0, 0, 0);
-    panic_with(error);
+    panic_here("a reducer cannot use `async`, `await` or promises, because it runs to its end as one "
+               "transaction; for work that comes later, use a timer");
 }
 
 NATIVE(native_queue_microtask) {

@@ -13,6 +13,7 @@ enum {
 typedef struct {
     JSValue run, name;
     Type arguments, result;
+    bool is_migration;
 } Reducer;
 
 // The start of the module's script section, as `bundle.js` writes it. The mappings, the names of their
@@ -145,13 +146,14 @@ NATIVE(number_table) {
     return JS_UNDEFINED;
 }
 
-// (name, run, arguments, result), in the order of the schema.
+// (name, run, arguments, result, isMigration), in the order of the schema.
 NATIVE(declare_reducer) {
     reducers = realloc(reducers, ++reducer_count * sizeof(Reducer));
     Reducer *reducer = &reducers[reducer_count - 1];
     *reducer = (Reducer){.name = js_dup(argv[0]), .run = js_dup(argv[1])};
     read_type(&reducer->arguments, argv[2]);
     read_type(&reducer->result, argv[3]);
+    reducer->is_migration = argv[4] == JS_TRUE;
     return JS_UNDEFINED;
 }
 
@@ -222,7 +224,7 @@ static const JSCFunctionListEntry ENGINE_MEMBERS[] = {
     JS_CFUNC_DEF("declareTable", 4, declare_table),
     JS_CFUNC_DEF("declareIndex", 2, declare_index),
     JS_CFUNC_DEF("numberTable", 2, number_table),
-    JS_CFUNC_DEF("declareReducer", 4, declare_reducer),
+    JS_CFUNC_DEF("declareReducer", 5, declare_reducer),
     JS_CFUNC_DEF("setHandlers", 3, set_handlers),
     JS_CFUNC_DEF("setDescription", 1, set_description),
 };
@@ -287,6 +289,13 @@ static void make_built_ins(JSObject *object) {
     make_built_ins(object->shape->proto);
 }
 
+// Appends to a list each promise that has no handler as it is rejected. It may yet be given one.
+static void note_rejection(JSContext *ctx, JSValueConst promise, JSValueConst reason,
+                           bool is_handled, void *list) {
+    if (!is_handled)
+        JS_SetPropertyUint32(ctx, *(JSValue *)list, length_of(*(JSValue *)list), js_dup(promise));
+}
+
 static void run_script(void) {
     uint32_t length = host_script(NULL, 0);
     static const char absent[] = "this is only the engine; make a module with `reprise build`";
@@ -305,12 +314,22 @@ static void run_script(void) {
     if (JS_IsException(code))
         panic_with(JS_GetException(context));
     translate(JS_VALUE_GET_PTR(code));
+    JSValue rejected = JS_NewArray(context);
+    JS_SetHostPromiseRejectionTracker(context->rt, note_rejection, &rejected);
     if (JS_IsException(JS_EvalFunction(context, code)))
         panic_with(JS_GetException(context));
 
     // A library may use promises to set itself up.
     JSContext *unused;
-    while (JS_ExecutePendingJob(context->rt, &unused) > 0) {
+    for (int ran; (ran = JS_ExecutePendingJob(context->rt, &unused));)
+        if (ran < 0)
+            panic_with(JS_GetException(context));
+    JS_SetHostPromiseRejectionTracker(context->rt, NULL, NULL);
+    for (uint32_t i = 0; i < length_of(rejected); i++) {
+        JSPromiseData *promise =
+            JS_GetOpaque(JS_GetPropertyUint32(context, rejected, i), JS_CLASS_PROMISE);
+        if (!promise->is_handled)
+            panic_with(promise->promise_result);
     }
 }
 
@@ -348,6 +367,7 @@ EXPORT(reprise_call) void run_reducer(uint32_t id, uint32_t input_length) {
     CallHeader *input = heap_allocate(input_length);
     host_input(input);
     call.header = *input;
+    call.is_migration = reducer->is_migration;
 
     JSValue arguments[] = {js_dup(tx), unpack_row(&reducer->arguments, (const uint8_t *)(input + 1))};
     JSValue result = JS_CallInternal(context, reducer->run, JS_UNDEFINED, JS_UNDEFINED,

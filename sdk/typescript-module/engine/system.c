@@ -5,7 +5,11 @@
 
 enum { WASI_BAD_FILE = 8 };
 
+static _Noreturn void panic_here(const char *message);
+
 WASI(clock_time_get, int32_t clock, int64_t precision, int32_t out) {
+    if (call.is_migration)
+        panic_here("a migration sees only its row, and not the time; use `onUpgrade` for that");
     *(int64_t *)out = call.header.time_us * 1000;
     return 0;
 }

@@ -163,7 +163,12 @@ static ALWAYS_INLINE JSValue write_row(JSValueConst self, JSValueConst value, Wr
         return JS_EXCEPTION;
     const Table *table = range->table;
     uint32_t start = call.output.length;
-    if (unlikely(!pack_struct(&table->row, value)))
+    // A getter may write a row of its own meanwhile.
+    bool was_replacing = call.is_replacing;
+    call.is_replacing = kind != WRITE_INSERT;
+    bool fits = pack_struct(&table->row, value);
+    call.is_replacing = was_replacing;
+    if (unlikely(!fits))
         return abandon(table, start);
 
     Span row = take_output(start);

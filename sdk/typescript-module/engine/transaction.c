@@ -8,6 +8,10 @@ static uint8_t usual_output[USUAL_OUTPUT_BYTES];
 static struct {
     // It is false while the script is loaded, when there are no tables.
     bool is_running;
+    // Whether it is of a migration function, which has no time, and must give every value of its row.
+    bool is_migration;
+    // Whether the row that is being packed takes the place of another.
+    bool is_replacing;
     CallHeader header;
     // The caller as a string, once the script has asked for it.
     JSValue caller;

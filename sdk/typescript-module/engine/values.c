@@ -445,6 +445,17 @@ static bool pack_found(const Type *type, JSValue found) {
     return fits;
 }
 
+// A row that replaces another cannot leave out an optional field, since that would erase its value.
+static bool pack_field(const Type *field, JSValueConst object) {
+    JSValue found = JS_GetProperty(context, object, field->name);
+    if (JS_IsUndefined(found) && field->kind == KIND_OPTION && call.is_replacing) {
+        int is_given = JS_HasProperty(context, object, field->name);
+        if (is_given <= 0)
+            return is_given == 0 && reject(field, found);
+    }
+    return pack_found(field, found);
+}
+
 static bool pack_struct(const Type *type, JSValueConst value) {
     if (unlikely(!JS_IsObject(value)))
         return type->count == 0 || reject(type, value);
@@ -454,7 +465,7 @@ static bool pack_struct(const Type *type, JSValueConst value) {
         // Only an object can run a getter, which might change this one, so any other needs no reference.
         bool is_plain = object->shape == type->shape && !JS_IsObject(object->prop[i].u.value);
         bool fits = likely(is_plain) ? pack(field, object->prop[i].u.value, false)
-                                     : pack_found(field, JS_GetProperty(context, value, field->name));
+                                     : pack_field(field, value);
         if (unlikely(!fits))
             return reject_within(JS_AtomToString(context, field->name));
     }
@@ -520,6 +531,8 @@ static no_inline bool pack_any(const Type *type, JSValueConst value, bool is_key
     case KIND_BYTES: return pack_bytes(type, value, is_key);
     case KIND_IDENTITY: return pack_identity(type, value);
     case KIND_OPTION: {
+        if (call.is_migration && JS_IsUndefined(value))
+            return reject(type, value);
         bool is_present = !JS_IsNull(value) && !JS_IsUndefined(value);
         *append(1) = is_present;
         return !is_present || pack_any(type->parts, value, is_key);

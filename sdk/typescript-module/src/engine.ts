@@ -31,7 +31,13 @@ export interface Engine {
   declareTable(name: string, row: Type, indexes: number[][], autoColumn: number): object;
   declareIndex(table: object, index: number): object;
   numberTable(table: object, id: number): void;
-  declareReducer(name: string, run: Method, parameters: Type, result: Type): void;
+  declareReducer(
+    name: string,
+    run: Method,
+    parameters: Type,
+    result: Type,
+    isMigration: boolean,
+  ): void;
   setDescription(bytes: Uint8Array): void;
   setHandlers(
     /** The message of the panic for something that was thrown. */

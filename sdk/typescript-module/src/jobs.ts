@@ -5,16 +5,20 @@
 
 import { engine } from "./engine.js";
 import type { Tx } from "./reducers.js";
-import type { AnyTable } from "./tables.js";
+import type { AnyTable, Table } from "./tables.js";
+import type { Timestamp } from "./types.js";
 
 /** Keeps the next slice out of the tick that ran this one. */
 const PAUSE_US = 1000n;
 const MARK = "\xffjob";
+const NEXT_SWEEP_MARK = "\xffdue";
+const TIME_BYTES = 8;
 
 type Job = Record<string, unknown>;
+type Jobs = Table<Job, unknown[], unknown>;
 
 export function sweep(
-  this: AnyTable<Job>,
+  this: Jobs,
   job: Job,
   over: AnyTable<unknown>,
   sliceRows: number,
@@ -28,18 +32,52 @@ export function sweep(
   if (!(sliceRows >= 1)) throw new RangeError("a sweep must visit some rows in each slice");
 
   let reached = keyIn(job[cursorColumn] as Uint8Array);
+  // Slices overwrite the due time, so the cursor carries the one that the first slice found.
+  let nextSweep = nextDue(this, job, dueColumn);
+  if (nextSweep !== undefined && reached.endsWith(NEXT_SWEEP_MARK)) {
+    [reached, nextSweep] = splitNextSweep(reached);
+  }
+
   for (let visited = 0; visited < sliceRows; visited++) {
     // Each row is read just before its visit, which an earlier visit may have changed.
     const next = engine.rowAfter(over, reached);
-    if (next === undefined) return true;
+    if (next === undefined) {
+      job[cursorColumn] = new Uint8Array();
+      // A visit may have deleted the row, to stop it repeating.
+      if (nextSweep !== undefined && nextDue(this, job, dueColumn) !== undefined) {
+        job[dueColumn] = nextSweep;
+        this.update(job);
+      }
+      return true;
+    }
     reached = next[0];
     visit(next[1]);
   }
 
+  if (nextSweep !== undefined) reached = noteNextSweep(reached, nextSweep);
   job[cursorColumn] = cursorAt(reached, over.declaration.name);
   job[dueColumn] = (engine.tx as Tx).time + PAUSE_US;
   this.upsert(job);
   return false;
+}
+
+/** When the job's stored row is due, if it repeats. The row of one that does not is deleted as it fires. */
+function nextDue(jobs: Jobs, job: Job, dueColumn: string): Timestamp | undefined {
+  const { row, indexes, every } = jobs.declaration;
+  if (every < 0) return undefined;
+  const key = indexes[0]?.columns.map((place) => job[row.names[place] ?? ""]) ?? [];
+  return jobs.get(...key)?.[dueColumn] as Timestamp | undefined;
+}
+
+function noteNextSweep(key: string, due: Timestamp): string {
+  const time = new Uint8Array(TIME_BYTES);
+  new DataView(time.buffer).setBigInt64(0, due);
+  return key + String.fromCharCode(...time) + NEXT_SWEEP_MARK;
+}
+
+function splitNextSweep(noted: string): [key: string, due: Timestamp] {
+  const keyEnd = -TIME_BYTES - NEXT_SWEEP_MARK.length;
+  return [noted.slice(0, keyEnd), new DataView(bytesOf(noted.slice(keyEnd)).buffer).getBigInt64(0)];
 }
 
 function keyIn(cursor: Uint8Array): string {
@@ -51,7 +89,10 @@ function keyIn(cursor: Uint8Array): string {
 }
 
 function cursorAt(key: string, table: string): Uint8Array {
-  const text = key + table + String.fromCharCode(table.length) + MARK;
+  return bytesOf(key + table + String.fromCharCode(table.length) + MARK);
+}
+
+function bytesOf(text: string): Uint8Array {
   const bytes = new Uint8Array(text.length);
   for (let place = 0; place < bytes.length; place++) bytes[place] = text.charCodeAt(place);
   return bytes;

@@ -165,7 +165,37 @@ export function migration<Row, Old extends Fields>(
   }
   const declaration = declarationOf(table);
   const rest = { args: t.struct(old), returns: declaration.row, table: declaration, consumes };
-  return declare("migration", (_: Tx, row: Values<Old>) => convert(row), rest);
+  const renamings = renamingsOf(declaration.row, old);
+  const run = (_: Tx, before: Values<Old>) => carryOver(renamings, before, convert(before));
+  return declare("migration", run, rest);
+}
+
+/** `isReused` says whether the new table has another column under the old name. */
+type Renaming = [name: string, was: string, isReused: boolean];
+
+/** The columns of `row` that are renamed in an upgrade from the `old` ones. */
+function renamingsOf(row: Type, old: Fields): Renaming[] {
+  return row.names.flatMap((name, place): Renaming[] => {
+    const was = row.parts[place]?.history.was;
+    const applies = was !== undefined && Object.hasOwn(old, was) && !Object.hasOwn(old, name);
+    return applies ? [[name, was, row.names.includes(was)]] : [];
+  });
+}
+
+/** Gives each renamed column that a migration has left out the value that it has under its old name. */
+function carryOver(
+  renamings: Renaming[],
+  before: Record<string, unknown>,
+  after: unknown,
+): unknown {
+  if (typeof after !== "object" || after === null) return after;
+  const missing = renamings.filter(([name]) => !(name in after));
+  if (missing.length === 0) return after;
+  const row: Record<string, unknown> = { ...after };
+  for (const [name, was, isReused] of missing) {
+    row[name] = was in row && !isReused ? row[was] : before[was];
+  }
+  return row;
 }
 
 function declarationOf(table: Declared<TableDeclaration> | undefined): TableDeclaration {

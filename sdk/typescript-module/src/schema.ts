@@ -180,10 +180,18 @@ function writeConsumed(out: Writer, table: TableDeclaration, reducers: NamedRedu
   });
 }
 
+/** Every type inside one, each under a path such as `pet.name`. That of an option or a list is its `value`. */
+function pathsIn({ parts, names }: Type, prefix = ""): [string, Type][] {
+  return parts.flatMap((part, place): [string, Type][] => {
+    const path = prefix + (names[place] ?? "value");
+    return [[path, part], ...pathsIn(part, `${path}.`)];
+  });
+}
+
 function writeHeritage(out: Writer, { name, was, row }: TableDeclaration): void {
   out.text(name);
   out.option(was, (it) => out.text(it));
-  const columns = fieldsOf(row);
+  const columns = pathsIn(row);
 
   const renamed = columns.filter(([, type]) => type.history.was !== undefined);
   out.list(renamed, ([column, type]) => {

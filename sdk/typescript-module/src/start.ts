@@ -14,8 +14,8 @@ export function start(exports: Record<string, unknown>): void {
   const reducers = registry.reducers.map((it) => nameReducer(it, exports)).sort(byName);
 
   for (const [id, table] of tables.entries()) engine.numberTable(table, id);
-  for (const { name, run, args, returns } of reducers) {
-    engine.declareReducer(`${name}()`, run, args, returns);
+  for (const { name, run, args, returns, trigger } of reducers) {
+    engine.declareReducer(`${name}()`, run, args, returns, trigger === "migration");
   }
   for (const type of registry.sentTypes) encodeType(type);
   const declarations = tables.map((table) => table.declaration);

@@ -58,7 +58,8 @@ impl Plan {
         ensure!(
             may_destroy || losses.is_empty(),
             "this would destroy the data in `{losses}` of {world}. If a table or a column has only \
-             been renamed, say what it `was`; if the loss is meant, add --destroy"
+             been renamed, say what it `was`; if a migration keeps a column's values, say that it `consumes` \
+             it; if the loss is meant, add --destroy"
         );
         Ok(())
     }

@@ -7,6 +7,7 @@ mod condition;
 mod fog;
 mod live;
 mod once;
+mod ranking;
 mod subquery;
 mod watch;
 mod world;
@@ -19,9 +20,8 @@ fn for_each_seed(mut case: impl FnMut(&mut Dice)) {
     let seeds = std::env::var("QUERY_SEEDS").unwrap_or_else(|_| "0..400".to_owned());
     let (first, end) = seeds.split_once("..").expect("seeds are given as A..B");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    for (seed, stream) in
-        seeds.flat_map(|it| [0, fog::STREAM, fog::OTHER_STREAM].map(|on| (it, on)))
-    {
+    let streams = [0, fog::STREAM, fog::OTHER_STREAM, ranking::STREAM];
+    for (seed, stream) in seeds.flat_map(|it| streams.map(|on| (it, on))) {
         let mut dice = Dice::seed_from_u64(seed);
         dice.set_stream(stream);
         let run = std::panic::AssertUnwindSafe(|| case(&mut dice));

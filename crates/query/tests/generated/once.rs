@@ -9,8 +9,9 @@ use reprise_store::Store;
 use reprise_types::{Bytes, Error, Identity, TableId, Type, Value, Visibility};
 
 use crate::condition::{Column, Condition, Operand, Terms, order, plain};
+use crate::subquery::Top;
 use crate::world::{Row, STORED_TABLES, VIEWERS, World, pack};
-use crate::{Dice, for_each_seed};
+use crate::{Dice, for_each_seed, ranking};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -139,14 +140,17 @@ fn check_groups(dice: &mut Dice, world: &World) {
 }
 
 fn check_rows(dice: &mut Dice, world: &World) {
-    let source = Source::generate(dice, world);
+    let mut source = Source::generate(dice, world);
     let selected: Vec<_> = source
         .terms
         .columns
         .choose_multiple(dice, 4)
         .map(|it| it.0)
         .collect();
-    let keys = source.sort_keys(dice, world);
+    let keys = match dice.get_stream() {
+        ranking::STREAM => source.rank(dice, world),
+        _ => source.sort_keys(dice, world),
+    };
     let (offset, limit) = *[(0, 9999), (0, 9999), (0, 1), (2, 3), (1, 0)]
         .choose(dice)
         .unwrap();
@@ -308,6 +312,21 @@ impl Source {
         self.tables.push(id);
         let added = self.terms.beside(side, table);
         self.terms.columns.extend(added.columns);
+    }
+
+    /// Returns an order, and adds conditions on some of its columns.
+    fn rank(&mut self, dice: &mut Dice, world: &World) -> Vec<(Column, bool)> {
+        let table = world.schema.table(self.tables[0]);
+        let mut order = Top::generate(dice, table).order;
+        for condition in ranking::entangle(dice, table, &mut order) {
+            // Each join has one condition of its own.
+            let has_where = self.conditions.len() >= self.tables.len();
+            let lead = if has_where { "AND" } else { "WHERE" };
+            self.sql += &format!(" {lead} {}", condition.sql(&NAMES));
+            self.conditions.push(condition);
+        }
+        let key = |(place, is_descending)| ((0, place), is_descending);
+        order.into_iter().map(key).collect()
     }
 
     /// Half the time they follow an index, so that the planner can leave out the sort.

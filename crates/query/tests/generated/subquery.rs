@@ -35,7 +35,7 @@ pub(crate) struct Subquery {
 #[derive(Clone, Debug)]
 pub(crate) struct Top {
     /// Each column, and whether it descends.
-    order: Vec<(usize, bool)>,
+    pub(crate) order: Vec<(usize, bool)>,
     limit: usize,
 }
 

@@ -8,10 +8,10 @@ use reprise_query::LiveQuery;
 use reprise_store::Tables;
 use reprise_types::{Identity, Table, TableId, Type, Value};
 
-use crate::Dice;
 use crate::condition::{Condition, Operand, Terms, plain};
 use crate::subquery::{Top, cell};
 use crate::world::{EVENTS, Row, STORED_TABLES, VIEWERS, World, key_of, pack, value};
+use crate::{Dice, ranking};
 
 const NAMES: [&str; 2] = ["x", "l"];
 
@@ -56,7 +56,11 @@ impl Watch {
             }
         }
         let is_alone = id != EVENTS && partner.is_none();
-        let top = (is_alone && dice.random_bool(0.4)).then(|| Top::generate(dice, tables[0]));
+        let mut top = (is_alone && (dice.get_stream() == ranking::STREAM || dice.random_bool(0.4)))
+            .then(|| Top::generate(dice, tables[0]));
+        if let Some(top) = &mut top {
+            parts.extend(ranking::entangle(dice, tables[0], &mut top.order));
+        }
         let form = match dice.random_range(0..4) {
             0 if id != EVENTS => Form::columns(dice, tables[0]),
             1 if is_alone && top.is_none() => Form::Totals(0),

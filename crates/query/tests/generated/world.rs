@@ -14,7 +14,7 @@ use reprise_types::{
 
 use crate::condition::{Condition, Terms};
 use crate::subquery::Reading;
-use crate::{Dice, fog};
+use crate::{Dice, fog, ranking};
 
 pub(crate) const STORED_TABLES: u16 = 3;
 pub(crate) const EVENTS: TableId = TableId(STORED_TABLES);
@@ -64,7 +64,10 @@ impl World {
             catalog,
             rules,
         };
-        let count = dice.random_range(0..30);
+        let count = match dice.get_stream() {
+            ranking::STREAM => dice.random_range(20..80),
+            _ => dice.random_range(0..30),
+        };
         (0..count / 2).for_each(|_| world.transact(dice, &mut Vec::new()));
         (world.catalog.index_predicates())
             .for_each(|(id, predicate)| world.store.add_partial_index(id, predicate));
@@ -97,14 +100,11 @@ impl World {
 
     pub(crate) fn random_row(&self, dice: &mut Dice, id: TableId) -> Vec<u8> {
         let table = self.schema.table(id);
-        pack(
-            table,
-            &table
-                .columns
-                .iter()
-                .map(|field| value(dice, &field.ty))
-                .collect(),
-        )
+        let mut row = Row::from_iter(table.columns.iter().map(|field| value(dice, &field.ty)));
+        if dice.get_stream() == ranking::STREAM {
+            row[0] = Value::Integer(dice.random_range(0..ranking::KEYS));
+        }
+        pack(table, &row)
     }
 
     pub(crate) fn reading<'a>(&'a self, tables: &'a Tables, viewer: Identity) -> Reading<'a> {
@@ -211,6 +211,10 @@ fn add_rule(dice: &mut Dice, table: &mut Table, tables: &[Table]) -> Option<Cond
 }
 
 pub(crate) fn value(dice: &mut Dice, ty: &Type) -> Value {
+    // Rankings need many rows that agree.
+    if *ty == Type::U8 && dice.get_stream() == ranking::STREAM && dice.random_bool(0.8) {
+        return Value::Integer(dice.random_range(0..3));
+    }
     let mut integer = |values: &[i128]| *values.choose(dice).unwrap();
     let (least, most) = (i64::MIN.into(), i64::MAX.into());
     match ty {

@@ -54,6 +54,11 @@ impl<'a> Guest<'a> {
         Ok(&self.memory[range])
     }
 
+    /// Bytes that have been [read](Self::read) and paid for already.
+    pub(super) fn read_again(&self, (address, length): Span) -> Result<&[u8], Failure> {
+        Ok(&self.memory[self.locate(address as usize, length as usize)?])
+    }
+
     pub(super) fn read_both(&mut self, [first, second]: [Span; 2]) -> Result<[&[u8]; 2], Failure> {
         let (first, second) = (self.pay_to_read(first)?, self.pay_to_read(second)?);
         Ok([&self.memory[first], &self.memory[second]])

@@ -24,6 +24,7 @@ impl Host {
 
     /// Hashing means that a module that shows its seed gives away no other transaction's.
     pub(super) fn seed(&self, guest: &mut Guest<'_>, out: u32) -> Result<(), Failure> {
+        self.check_reach("random numbers")?;
         guest.pay(price::SEED)?;
         let (batch_seed, position) = self.seed;
         let mut material = [0; 24];
@@ -44,6 +45,7 @@ impl Host {
         player: u32,
         reason: Span,
     ) -> Result<(), Failure> {
+        self.check_reach("sessions")?;
         guest.pay(price::MESSAGE + price::SEEK)?;
         if self.endings.len() == MAX_ENDINGS {
             return Err(misuse(format_args!(

@@ -19,7 +19,7 @@ use wasmtime::{Caller, Engine, Linker};
 
 use self::guest::Guest;
 use crate::memories::{self, Memories};
-use crate::verdict::Stopped;
+use crate::verdict::{Stopped, misuse};
 use crate::{Ending, Event, price};
 
 /// What the imports work on during a call.
@@ -34,6 +34,8 @@ pub(crate) struct Host {
     /// What the transaction's seed is derived from.
     pub(crate) seed: ([u8; 16], Position),
     pub(crate) revision: Revision,
+    /// Whether the call is of a migration function, whose effects no world would keep.
+    pub(crate) sees_only_its_row: bool,
     pub(crate) session: Option<SessionId>,
     pub(crate) endings: Vec<Ending>,
     /// The instance's, during a call of a module that imports `outside`.
@@ -60,6 +62,7 @@ impl Host {
             script: Vec::new(),
             seed: Default::default(),
             revision: Revision::FIRST,
+            sees_only_its_row: false,
             session: None,
             endings: Vec::new(),
             outside: None,
@@ -70,6 +73,17 @@ impl Host {
             max_result_bytes: MAX_RESULT_BYTES,
             import_work: 0,
             last_import: None,
+        }
+    }
+
+    /// Fails unless the call is in a world, and so has `what` to use.
+    #[inline(always)]
+    fn check_reach(&self, what: &str) -> Result<(), Failure> {
+        match self.sees_only_its_row {
+            false => Ok(()),
+            true => Err(misuse(format_args!(
+                "used {what} in a migration function, which sees only its row; use an upgrade reducer for that"
+            ))),
         }
     }
 }

@@ -160,7 +160,10 @@ impl Host {
         match written {
             Ok(()) => Ok(abi::DONE),
             Err(WriteError::Missing) => Ok(abi::MISSING),
-            Err(WriteError::Duplicate { index }) => Ok(abi::DUPLICATE - i32::from(index.0)),
+            Err(WriteError::Duplicate { index }) => {
+                self.pay_for_row_met(guest, id, bytes)?;
+                Ok(abi::DUPLICATE - i32::from(index.0))
+            }
             Err(problem) => {
                 let name = &self.store.tables().schema().table(id).name;
                 Err(misuse(format_args!("cannot write to `{name}`: {problem}")))
@@ -168,8 +171,27 @@ impl Host {
         }
     }
 
+    /// By the time that it refuses a row, the store has copied and read the one that has the same primary key.
+    #[cold]
+    fn pay_for_row_met(
+        &self,
+        guest: &mut Guest<'_>,
+        id: TableId,
+        row: Span,
+    ) -> Result<(), Failure> {
+        if !Features::at(self.revision).refused_writes_pay_for_rows {
+            return Ok(());
+        }
+        let (tables, mut key) = (self.store.tables(), Vec::new());
+        let table = tables.schema().table(id);
+        table.write_key(&mut key, IndexId::PRIMARY, guest.read_again(row)?);
+        let bytes_met = tables.get(id, &key).map_or(0, <[u8]>::len);
+        guest.pay(bytes_met as i64 * price::BYTE_KEPT)
+    }
+
     #[inline(always)]
     pub(super) fn table(&self, number: u32) -> Result<(TableId, &Table), Failure> {
+        self.check_reach("tables or events")?;
         match self.store.tables().schema().tables.get(number as usize) {
             Some(table) => Ok((TableId(number as u16), table)),
             None => Err(misuse(format_args!("has no table {number} to use here"))),

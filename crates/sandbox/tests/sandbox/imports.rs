@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use reprise_sandbox::{CallContext, Event};
 use reprise_types::abi::{self, Scanned};
-use reprise_types::{FailureKind, LogLevel, Position};
+use reprise_types::{Blob, Data, FailureKind, Field, LogLevel, Position, Revision, Type, wire};
 
 use crate::game::*;
 
@@ -267,5 +267,41 @@ proptest! {
     ) {
         let arguments = &strings(&numbers, &data);
         puppet(import).call(CallContext { arguments, ..CONTEXT });
+    }
+}
+
+#[test]
+fn a_refused_write_pays_for_the_row_that_it_meets() {
+    let mut schema = schema();
+    (schema.tables[0].columns).push(Field::new("picture", Type::Bytes));
+    let row = |id, name, bytes| [item(id, 1, name), Blob(vec![0; bytes]).to_packed()].concat();
+    let clash = row(1, "bow", 0);
+    let data = format!("(data (i32.const 2000) {})", quoted(&clash));
+
+    for (import, more) in [
+        ("update", ""),
+        ("upsert", ""),
+        ("insert", "(i32.const 1008)"),
+    ] {
+        let body = format!(
+            "(drop (call ${import} (i32.const 0) (i32.const 2000) (i32.const {}) {more}))",
+            clash.len()
+        );
+        let module = load(&module_for(&wire::encode(&schema), &data, &body)).unwrap();
+        let mut game =
+            Game::running(&module).with_items([row(1, "axe", 800_000), row(2, "bow", 0)]);
+        let mut work_us = |revision| {
+            game.call(CallContext {
+                revision,
+                ..CONTEXT
+            })
+            .work_us
+        };
+
+        assert_eq!(
+            work_us(Revision::NEWEST) - work_us(Revision(6)),
+            800,
+            "{import}"
+        );
     }
 }

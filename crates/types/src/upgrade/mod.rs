@@ -15,7 +15,8 @@ use crate::{Field, NodeId, Position, Timestamp, row};
 
 /// What a module says of one table, for the sake of a world that has an earlier form of it.
 ///
-/// None of it applies once the table has its present form, so it can stay in the source.
+/// None of it applies once the table has its present form, so it can stay in the source. In TypeScript a type
+/// inside a column can make such declarations too. They come with a path, as in `pet.name`, only to be reviewed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heritage {
     /// The table's name.
@@ -26,7 +27,7 @@ pub struct Heritage {
     pub renamed: Vec<(String, String)>,
     /// Columns, each with the packed value that it starts with in rows that lack it.
     pub defaults: Vec<(String, Bytes)>,
-    /// Migration functions, each with an old column that it reads. In a module's description these follow
+    /// Migration functions, each with an old column that it consumes. In a module's description these follow
     /// all the tables' heritage, as one list for each, and may be left out.
     #[serde(skip)]
     pub reads: Vec<(String, String)>,
@@ -39,6 +40,8 @@ pub struct Declarations {
     pub module: [u8; 32],
     /// The former names and the defaults of its tables.
     pub heritage: Vec<Heritage>,
+    /// Whether its SDK is known to [mark](crate::cursor) each cursor that it writes.
+    pub marks_cursors: bool,
 }
 
 /// Where a column of an upgraded row gets its value.

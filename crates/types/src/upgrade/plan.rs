@@ -30,7 +30,7 @@ pub struct Descent {
     pub columns: Vec<Source>,
     /// The migration function that makes the new rows. With one, `columns` only tell the story.
     pub function: Option<ReducerId>,
-    /// The places of the old columns that the function is known to read.
+    /// The places of the old columns that the function consumes.
     pub read: Vec<u16>,
     /// Whether the rows need nothing done to their bytes.
     pub keeps_rows: bool,
@@ -62,7 +62,18 @@ impl Plan {
             let Some(from) = ancestor else {
                 return Ok(None);
             };
-            match Descent::new(from, old.table(from), table, said_of(table), &new, revision) {
+            let runs_once = Features::at(revision).migrations_run_once;
+            let function = find_function(old.table(from), table, &new)
+                .map(|id| (id, new.reducer(id)))
+                .filter(|(_, it)| !(runs_once && has_function(&old, it)));
+            match Descent::new(
+                from,
+                old.table(from),
+                table,
+                said_of(table),
+                function,
+                revision,
+            ) {
                 // There are no old events to convert.
                 Err(_) if !is_stored(table) => Ok(None),
                 Err(problem) => Err(format!("table `{}`: {problem}", table.name)),
@@ -93,10 +104,10 @@ impl Descent {
         old: &Table,
         new: &Table,
         heritage: &Heritage,
-        schema: &Schema,
+        function: Option<(ReducerId, &Reducer)>,
         revision: Revision,
     ) -> Result<Self, String> {
-        let function = find_function(old, new, schema);
+        let (function, name) = function.map(|(id, it)| (id, &it.name)).unzip();
         let columns = sources(old, new, heritage)?;
         let widens = function.is_none() && check_types(old, new, &columns, revision)?;
         if let Some(place) = new.auto_increment.map(usize::from)
@@ -108,7 +119,6 @@ impl Descent {
             ));
         }
 
-        let name = function.map(|id| &schema.reducer(id).name);
         let reads = heritage
             .reads
             .iter()
@@ -234,6 +244,18 @@ pub(super) fn find_function(old: &Table, new: &Table, schema: &Schema) -> Option
     let fits = |it: &Reducer| it.trigger == Trigger::Migration && it.parameters == takes;
     let place = schema.reducers.iter().position(fits)?;
     (old.columns != new.columns).then_some(ReducerId(place as u16))
+}
+
+/// Whether a schema has a migration function of the same name, which takes the same columns. Their table may have
+/// been renamed.
+pub(super) fn has_function(schema: &Schema, function: &Reducer) -> bool {
+    let own = schema
+        .reducer_id(&function.name)
+        .map(|id| schema.reducer(id));
+    own.is_some_and(|own| {
+        let [ours, theirs] = [own, function].map(|it| it.parameters.iter().map(|row| &row.ty));
+        own.trigger == Trigger::Migration && ours.eq(theirs)
+    })
 }
 
 fn sources(old: &Table, new: &Table, heritage: &Heritage) -> Result<Vec<Source>, String> {

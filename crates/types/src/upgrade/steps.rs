@@ -5,14 +5,17 @@ use serde::Serialize;
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
 use crate::evolution::{can_call, can_read, may_overflow};
-use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value, Visibility};
+use crate::{
+    Features, Reducer, Revision, Table, TableId, TableKind, Trigger, Type, Value, Visibility,
+};
 
 /// One thing that an upgrade does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Step {
     /// For a person.
     pub text: String,
-    /// The `table` or `table.column` whose data is lost, if any is.
+    /// The `table` or `table.column` whose data is lost, if any is. A counter is `table.column.auto`, and the
+    /// repeats of timers are `table.column.every`.
     pub destroys: Option<String>,
     /// Whether a client that was built for the old schema may stop working.
     pub breaks_clients: bool,
@@ -55,6 +58,52 @@ impl Step {
         let step = Self::breaking(format!("drop {kind} `{name}`"));
         let destroys = has_data.then_some(name);
         Self { destroys, ..step }
+    }
+}
+
+/// Something that one of a table's columns may be declared to do.
+struct Role {
+    /// As in "start numbering `item` by `id`".
+    activity: &'static str,
+    /// What a consent calls the data that is lost when no column does it any longer.
+    loss: Option<&'static str>,
+}
+
+impl Role {
+    const AUTO: Self = Self {
+        activity: "numbering",
+        loss: Some("auto"),
+    };
+    const DUE: Self = Self {
+        activity: "firing the timers of",
+        loss: None,
+    };
+    /// A timer that no longer repeats is deleted as it next fires.
+    const EVERY: Self = Self {
+        activity: "repeating the timers of",
+        loss: Some("every"),
+    };
+
+    /// The step, if the columns that have this role in the old table and in the new one are not the same.
+    fn step(
+        &self,
+        [before, after]: [Option<u16>; 2],
+        [old, new]: [&Table; 2],
+        descent: &Descent,
+        revision: Revision,
+    ) -> Option<Step> {
+        let (verb, table, place) = match (before, after) {
+            (Some(place), None) => ("stop", old, place),
+            _ if before.and_then(|it| descent.place_of(it)) == after => return None,
+            _ => ("start", new, after?),
+        };
+        let (name, column) = (&table.name, &table.columns[usize::from(place)].name);
+        let is_lost = after.is_none() && Features::at(revision).guards_counters_and_periods;
+        let loss = self.loss.filter(|_| is_lost);
+        Some(Step {
+            destroys: loss.map(|it| format!("{name}.{column}.{it}")),
+            ..Step::harmless(format!("{verb} {} `{name}` by `{column}`", self.activity))
+        })
     }
 }
 
@@ -109,14 +158,23 @@ impl Plan {
         revision: Revision,
         steps: &mut Vec<Step>,
     ) {
-        let (old, name) = (self.old.table(descent.from), &new.name);
+        // Every field is named, so that a new one cannot be left out of plans.
+        let Table {
+            name,
+            visibility,
+            columns: _,
+            indexes: _,
+            auto_increment,
+            kind,
+        } = new;
+        let old = self.old.table(descent.from);
         if old.name != *name {
             steps.push(Step::breaking(format!(
                 "rename table `{}` to `{name}`",
                 old.name
             )));
         }
-        if old.visibility != new.visibility {
+        if old.visibility != *visibility {
             steps.push(Step::breaking(format!("change who may read `{name}`")));
         }
         let function = descent.function.map(|id| &self.new.reducer(id).name);
@@ -129,6 +187,34 @@ impl Plan {
         tell_of_dropped_columns(old, descent, consumer, steps);
         tell_of_columns(old, new, descent, steps);
         tell_of_indexes(old, new, descent, steps);
+
+        let [before, after] = [(&old.kind, old), (kind, new)].map(|(kind, table)| match *kind {
+            TableKind::Timers {
+                reducer,
+                due,
+                every,
+            } => {
+                let due = table.indexes[usize::from(due.0)].columns[0];
+                (Some(reducer), Some(due), every)
+            }
+            TableKind::Rows | TableKind::Events => (None, None, None),
+        });
+        let ((old_reducer, old_due, old_every), (reducer, due, every)) = (before, after);
+        for (role, places) in [
+            (Role::AUTO, [old.auto_increment, *auto_increment]),
+            (Role::DUE, [old_due, due]),
+            (Role::EVERY, [due.and(old_every), old_due.and(every)]),
+        ] {
+            steps.extend(role.step(places, [old, new], descent, revision));
+        }
+        if let (Some(before), Some(after)) = (old_reducer, reducer)
+            && let after = &self.new.reducer(after).name
+            && self.old.reducer(before).name != *after
+        {
+            steps.push(Step::harmless(format!(
+                "give the timers of `{name}` to `{after}`"
+            )));
+        }
     }
 
     fn tell_of_reducers(&self, steps: &mut Vec<Step>) {
@@ -143,7 +229,20 @@ impl Plan {
                 .new
                 .reducer_id(&old.name)
                 .map(|id| self.new.reducer(id));
-            let signature = |it: &Reducer| (it.trigger, it.parameters.clone(), it.returns.clone());
+            let signature = |it: &Reducer| {
+                let Reducer {
+                    name: _,
+                    trigger,
+                    parameters,
+                    returns,
+                    budget_us: _,
+                } = it.clone();
+                (trigger, parameters, returns)
+            };
+            if new.is_some_and(|new| new.budget_us != old.budget_us) {
+                let text = format!("change the budget of reducer `{}`", old.name);
+                steps.push(Step::harmless(text));
+            }
             let verb = match new {
                 None => "drop",
                 Some(new) if signature(old) != signature(new) => "change the signature of",
@@ -170,7 +269,7 @@ impl Plan {
     }
 }
 
-/// A column that a migration function reads is no loss, so that `--destroy` stays a sign of a real one.
+/// A column that a migration function consumes is no loss, so that `--destroy` stays a sign of a real one.
 fn tell_of_dropped_columns(
     old: &Table,
     descent: &Descent,
@@ -264,6 +363,14 @@ fn tell_of_indexes(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<
                     index.name
                 )));
             }
+        }
+    }
+    for (index, shape) in new.indexes.iter().zip(&has).skip(1) {
+        let alike = old.indexes.iter().zip(&had).skip(1);
+        let names = Vec::from_iter(alike.filter(|it| it.1 == shape).map(|it| &it.0.name));
+        if let Some(was) = names.first().filter(|_| !names.contains(&&index.name)) {
+            let text = format!("rename index `{table}.{was}` to `{table}.{}`", index.name);
+            steps.push(Step::harmless(text));
         }
     }
 }

@@ -6,7 +6,9 @@ use reprise_builder::bundled_module;
 use reprise_types::input::{Action, Input, Invocation, Packing};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::upgrade::Stage as Progress;
-use reprise_types::{Answer, Blob, Bytes, Data, ErrorCode, Identity, Signature, Timestamp, Type};
+use reprise_types::{
+    Answer, Blob, Bytes, Data, ErrorCode, Identity, Revision, Signature, Timestamp, Type,
+};
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_TIMER_CATCH_UP, MAX_WAIT_FOR_JOBS};
 use reprise_world::{NoticeBody, World};
 
@@ -20,7 +22,12 @@ fn version(number: u8) -> Bytes {
 }
 
 fn payroll() -> Stage {
-    let mut stage = Stage::over(World::new(runtime()).at_newest_revision());
+    payroll_at(Revision::NEWEST)
+}
+
+fn payroll_at(revision: Revision) -> Stage {
+    let mut stage = Stage::over(World::new(runtime()));
+    stage.apply([crate::revisions::revise(&[revision.0])]);
     value(stage.ask(publish(version(1), None)));
     value(stage.ask(invoke("hire", PURSES as u16)));
     stage
@@ -128,9 +135,9 @@ fn an_upgrade_does_not_wait_for_a_job_for_ever() {
 }
 
 #[test]
-fn the_cursor_of_an_earlier_sdk_is_known_by_its_shape_whatever_its_column_is_called() {
-    let waits_for = |reached: Vec<u8>| {
-        let mut stage = payroll();
+fn bytes_that_look_like_a_key_hold_up_an_upgrade_only_under_earlier_revisions() {
+    let waits_for = |revision, reached: Vec<u8>| {
+        let mut stage = payroll_at(revision);
         value(stage.ask(invoke("plan_census", (START + SECOND, Blob(reached)))));
         stage.begin(version(2), None);
         (0..20).for_each(|_| drop(stage.apply([stage.step(1000)])));
@@ -138,7 +145,29 @@ fn the_cursor_of_an_earlier_sdk_is_known_by_its_shape_whatever_its_column_is_cal
     };
 
     let bytes = [7_u32.to_packed(), vec![7; 3], vec![7; 5], Vec::new()];
-    assert_eq!(bytes.map(waits_for), [true, false, false, false]);
+    assert_eq!(
+        bytes.map(|it| waits_for(Revision(6), it)),
+        [true, false, false, false]
+    );
+    assert!(!waits_for(Revision::NEWEST, 7_u32.to_packed()));
+}
+
+#[test]
+fn a_repeating_job_visits_every_row_in_each_period_and_does_not_drift() {
+    for slice_rows in [40_u16, 50, 200] {
+        let mut stage = payroll();
+        value(stage.ask(invoke("begin_wages", (SECOND, slice_rows))));
+
+        (0..250).for_each(|_| stage.wait(MILLISECOND * 10));
+
+        let paid = Vec::from_iter((0..PURSES).map(|id| (id, 40)));
+        assert_eq!(rows::<(u32, u32)>(&stage, "purse"), paid);
+        let (due, cursor) = (START + SECOND * 3, Blob(Vec::new()));
+        assert_eq!(
+            rows::<(u8, Timestamp, Duration, Blob, u16, u32)>(&stage, "wages"),
+            [(0, due, SECOND, cursor, slice_rows, 3 * PURSES)]
+        );
+    }
 }
 
 #[test]

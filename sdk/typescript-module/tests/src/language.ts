@@ -34,6 +34,10 @@ function* pairs(a: Any, b: Any): Generator<Any> {
 
 export const CASES: Record<string, (a: Any, b: Any) => unknown> = {
   add: (a, b) => a + b,
+  searchOfBytes: (a) =>
+    [Int8Array.of(0, -1, -33, 7, -1), Uint8Array.of(0, 255, 7)].map((it) =>
+      [it.indexOf(a), it.lastIndexOf(a), it.includes(a)].join(),
+    ),
   subtract: (a, b) => a - b,
   multiply: (a, b) => a * b,
   divide: (a, b) => a / b,

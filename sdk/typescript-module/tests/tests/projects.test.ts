@@ -2,28 +2,12 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
-import { after, test } from "node:test";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
 import { OWNER, reducer, seconds, t, table } from "@reprise/module";
 import { TestWorld } from "@reprise/module/testing";
-
-const home = mkdtempSync(join(tmpdir(), "reprise-projects-"));
-symlinkSync(resolve("../../../node_modules"), join(home, "node_modules"));
-after(() => rmSync(home, { recursive: true }));
-
-/** The source begins on the second line of `src/index.ts`. */
-function project(source: string): string {
-  const folder = mkdtempSync(join(home, "game-"));
-  const names = "migration, onInit, onUpgrade, reducer, t, table, timer";
-  mkdirSync(join(folder, "src"));
-  writeFileSync(
-    join(folder, "src/index.ts"),
-    `import { ${names} } from "@reprise/module";\n${source}`,
-  );
-  return folder;
-}
+import { home, project } from "./project.js";
 
 const TABLE = `const vein = table("vein", { columns: { id: t.u8, due: t.timestamp }, key: "id"`;
 
@@ -41,6 +25,10 @@ const REFUSED: [source: string, message: RegExp][] = [
   ],
   ['table("note", { columns: { id: t.u8 }, key: "id", visible: "onwer = :caller" });', /`onwer`/],
   ["for (;;);", /budget/],
+  ['(async () => { throw new Error("early"); })();', /Error: early, at src\/index.ts:2/],
+  ['(async () => { await 1; throw new Error("late"); })();', /Error: late, at src\/index.ts:2/],
+  ['queueMicrotask(() => { throw new Error("queued"); });', /Error: queued, at src\/index.ts:2/],
+  ['Promise.reject("first"); Promise.reject("second").catch(() => {});', /threw "first"/],
   ["await 1;", /Top-level await.*src\/index.ts:2/s],
   ["let 1;", /src\/index.ts:2:4/],
   ['import fs from "node:fs"; fs.rm;', /Could not resolve "node:fs"/],
@@ -50,6 +38,38 @@ for (const [source, message] of REFUSED) {
   test(`a script is refused with ${message}`, () =>
     assert.rejects(TestWorld.start({}, project(source)), message));
 }
+
+test("a script loads if it handles its rejected promises, however late", async () => {
+  const game = { caught: reducer({ returns: t.u8, run: () => 0 }) };
+  const folder = project(`let count = 0;
+    const failed = Promise.reject(new Error("no"));
+    (async () => { await 1; try { await failed; } catch { count++; } })();
+    Promise.all([Promise.reject(1), Promise.reject(2)]).then(() => {}).catch(() => count++);
+    export const caught = reducer({ returns: t.u8, run: () => count });`);
+
+  assert.equal(await (await TestWorld.start(game, folder)).call(OWNER, game.caught), 2);
+});
+
+test("a row may leave out an optional column when it is inserted, but not when it replaces one", async () => {
+  const game = { write: reducer({ args: { how: t.string }, run() {} }) };
+  const folder =
+    project(`const columns = { id: t.u8, nick: t.option(t.string), pet: t.struct({ name: t.option(t.string) }) };
+    const hero = table("hero", { columns, key: "id" });
+    export const write = reducer({ args: { how: t.string }, run: (_, { how }) => ({
+      insert: () => hero.insert({ id: 1, pet: {} }),
+      clear: () => hero.update({ id: 1, nick: undefined, pet: { name: null } }),
+      update: () => hero.update({ id: 1, pet: { name: null } }),
+      upsert: () => hero.upsert({ id: 1, nick: null, pet: {} }),
+    })[how]() });`);
+  const world = await TestWorld.start(game, folder);
+  const write = (how: string) => world.call(OWNER, game.write, { how });
+
+  await write("insert");
+  await write("clear");
+
+  await assert.rejects(write("update"), /`hero.nick` must be a value or null/);
+  await assert.rejects(write("upsert"), /`hero.pet.name` must be a value or null/);
+});
 
 test("an error names its line in a file with a BOM, Windows' line ends and an unusual name", async () => {
   const folder = project('import "./my (é).js";');

@@ -32,6 +32,20 @@ pub struct Payday {
 }
 
 #[table(public)]
+pub struct Wages {
+    #[key]
+    pub id: u8,
+    #[due]
+    pub due: Timestamp,
+    #[every]
+    pub every: Duration,
+    #[cursor]
+    pub cursor: Cursor,
+    pub slice_rows: u16,
+    pub paid: u32,
+}
+
+#[table(public)]
 pub struct Beat {
     #[key]
     pub id: u8,
@@ -98,6 +112,28 @@ pub fn begin_payday(tx: &mut Tx) -> Result {
 pub fn pay_everyone(tx: &mut Tx, payday: Payday) -> Result {
     tx.sweep(payday, 1, |tx, _, mut purse: Purse| {
         purse.gold += 10;
+        Ok(tx.purse().update(&purse)?)
+    })?;
+    Ok(())
+}
+
+#[reducer]
+pub fn begin_wages(tx: &mut Tx, every: Duration, slice_rows: u16) -> Result {
+    Ok(tx.wages().upsert(&Wages {
+        id: 0,
+        due: tx.time(),
+        every,
+        cursor: Cursor::default(),
+        slice_rows,
+        paid: 0,
+    })?)
+}
+
+#[reducer(background)]
+pub fn pay_wages(tx: &mut Tx, wages: Wages) -> Result {
+    let slice_rows = wages.slice_rows.into();
+    tx.sweep(wages, slice_rows, |tx, wages, mut purse: Purse| {
+        (purse.gold, wages.paid) = (purse.gold + 10, wages.paid + 1);
         Ok(tx.purse().update(&purse)?)
     })?;
     Ok(())

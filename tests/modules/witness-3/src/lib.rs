@@ -28,7 +28,7 @@ pub struct SealedPurse {
     coins: u64,
 }
 
-#[migration]
+#[migration(consumes(seal))]
 pub fn melt_seal(old: SealedPurse) -> Purse {
     Purse {
         wax: old.seal + 2,

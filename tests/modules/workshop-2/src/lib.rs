@@ -52,7 +52,7 @@ pub struct OldPurse {
     silver: u32,
 }
 
-#[migration]
+#[migration(consumes(gold, silver))]
 pub fn add_up(old: OldPurse) -> Purse {
     let total = u64::from(old.gold) * 100 + u64::from(old.silver);
     Purse {
@@ -68,7 +68,7 @@ pub struct OldCraft {
     gold: u8,
 }
 
-#[migration]
+#[migration(consumes(gold))]
 pub fn count_nails(OldCraft { id, due, gold }: OldCraft) -> Craft {
     let nails = u32::from(gold) * 10;
     Craft { id, due, nails }

@@ -18,7 +18,7 @@ pub struct OldPurse {
     silver: u32,
 }
 
-#[migration]
+#[migration(consumes(gold, silver))]
 pub fn add_up(old: OldPurse) -> Purse {
     let (id, total) = (old.id, old.gold * 100 + u64::from(old.silver));
     Purse { id, total }

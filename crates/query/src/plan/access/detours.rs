@@ -166,7 +166,10 @@ impl Access {
             if !rest.predicate.accepts(row) {
                 return Ok(());
             }
-            while let Some(earlier) = rows.next_if(|it| compare(it, &row).is_lt()) {
+            // An index gives the order only among the rows of its region, which may fix a column of that order.
+            let is_in_order = || self.scans.iter().any(|scan| scan.region.accepts(row));
+            while let Some(earlier) = rows.next_if(|it| compare(it, &row).is_lt() && is_in_order())
+            {
                 visit(earlier, budget)?;
             }
             visit(row, budget)

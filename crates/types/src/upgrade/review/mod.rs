@@ -6,14 +6,18 @@
 //! schemas cannot always tell a slip from a rollback or a skipped version, so a publish may waive a
 //! declaration by name.
 
+mod inner;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::plan::{column_ancestors, find_function, is_stored, is_within, table_ancestors};
+use self::inner::is_inner;
+use super::plan::{
+    column_ancestors, find_function, has_function, is_stored, is_within, table_ancestors,
+};
 use super::{Declarations, Heritage};
-use crate::{Field, Reducer, Schema, Table, Trigger, Type};
+use crate::{Features, Field, Reducer, Revision, Schema, Table, Trigger, Type};
 
 /// How many of the differences between a function's argument and a table are put into words.
 const DIFFERENCES_SHOWN: usize = 8;
@@ -45,6 +49,7 @@ pub fn review(
     live: Version<'_>,
     next: Version<'_>,
     consents: &[String],
+    revision: Revision,
 ) -> Result<Vec<String>, String> {
     let ancestors = table_ancestors(live.schema, next.schema, &next.declarations.heritage);
     let kept = BTreeSet::from_iter(ancestors.iter().flatten().map(|id| usize::from(id.0)));
@@ -53,6 +58,7 @@ pub fn review(
     let mut review = Review {
         live,
         next,
+        features: Features::at(revision),
         consents: consents.iter().collect(),
         dropped: DroppedTables::new(dropped.map(|(_, table)| table)),
         unused: Vec::new(),
@@ -70,6 +76,7 @@ pub fn review(
 struct Review<'a> {
     live: Version<'a>,
     next: Version<'a>,
+    features: Features,
     consents: BTreeSet<&'a String>,
     dropped: DroppedTables<'a>,
     unused: Vec<String>,
@@ -91,7 +98,34 @@ impl Review<'_> {
                 judged.or_else(|problem| self.waive(&other.name, new, &problem))?;
             }
         }
-        heritage.map_or(Ok(()), |it| self.columns(it, function, old, new))
+        let function = self.unless_repeated(function, new)?;
+        let Some(heritage) = heritage else {
+            return Ok(());
+        };
+        self.columns(heritage, function, old, new)?;
+        self.inner_declarations(heritage, old.filter(|_| function.is_none()), new)
+    }
+
+    /// A table can come back to the columns that a function of the live module takes. The schemas do not say
+    /// whether its rows still show that function's work, so the publish must.
+    fn unless_repeated<'f>(
+        &mut self,
+        function: Option<&'f Reducer>,
+        table: &Table,
+    ) -> Result<Option<&'f Reducer>, String> {
+        let is_repeated =
+            |it: &&Reducer| self.features.migrations_run_once && has_function(self.live.schema, it);
+        let Some(Reducer { name, .. }) = function.filter(is_repeated) else {
+            return Ok(function);
+        };
+        if !self.consents.contains(&waiver(name)) {
+            return Err(format!(
+                "the live module has `{name}` too, so it may have converted these rows already. If so, remove \
+                 it or add --allow-unused {name}. If it must run now, give it a new name"
+            ));
+        }
+        self.note_waived(name, table);
+        Ok(None)
     }
 
     /// Lists a declaration that looks meant for this upgrade if the publish waives it, and otherwise fails.
@@ -102,11 +136,15 @@ impl Review<'_> {
                  that the declaration does nothing here, as in a rollback, add --allow-unused {name}"
             ));
         }
+        self.note_waived(name, table);
+        Ok(())
+    }
+
+    fn note_waived(&mut self, name: &str, table: &Table) {
         let table = &table.name;
         (self.unused).push(format!(
             "`{name}` is not used for `{table}`, as this publish allows"
         ));
-        Ok(())
     }
 
     fn former_table_name(
@@ -253,7 +291,8 @@ impl Review<'_> {
         };
 
         for renaming @ (column, was) in &heritage.renamed {
-            if ancestor(column).is_some_and(|it| it.name == *was && was != column) {
+            let is_used = ancestor(column).is_some_and(|it| it.name == *was && was != column);
+            if is_used || is_inner(column) {
                 continue;
             }
             // A function makes the whole row, so then no data rests on a former name.
@@ -275,6 +314,7 @@ impl Review<'_> {
         }
 
         let defaults = heritage.defaults.iter().map(|(column, _)| column.as_str());
+        let defaults = defaults.filter(|it| !is_inner(it));
         let (idle, reason) = match (old, function) {
             (None, _) => (defaults.collect(), "the table is new".to_owned()),
             (_, Some(it)) => (defaults.collect(), format!("`{}` makes the rows", it.name)),

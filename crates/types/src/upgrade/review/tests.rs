@@ -107,7 +107,7 @@ impl Module {
 
     fn then_with(&self, mut next: Self, consents: &[String]) -> Result<Vec<String>, String> {
         next.declarations.module = [1; 32];
-        review(self.version(), next.version(), consents)
+        review(self.version(), next.version(), consents, Revision::NEWEST)
     }
 
     fn plan(&self, next: &Self) -> Plan {
@@ -396,7 +396,7 @@ fn hooks_that_will_not_run_are_listed() {
     let module = with("refill", Trigger::Upgrade);
     assert_listed(module.then(module.clone()), &[]);
     assert_listed(
-        review(module.version(), module.version(), &[]),
+        review(module.version(), module.version(), &[], Revision::NEWEST),
         &["`refill` is not run"],
     );
 }
@@ -433,4 +433,86 @@ fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
     assert_eq!(breaks("id coin:A|B", purse("id coin:A|B|C")), (false, true));
     let narrowed = purse("id gold").function("narrow", "id gold:u64");
     assert!(breaks("id gold:u64", narrowed).0);
+}
+
+#[test]
+fn a_function_of_the_live_module_does_not_run_again_when_the_columns_come_back() {
+    let live = purse("id gold").function("in_cents", "id gold");
+    let next = |name| purse("id gold gems").function(name, "id gold");
+    let runs = |name| {
+        live.plan(&next(name))
+            .descents()
+            .any(|it| it.1.function.is_some())
+    };
+
+    assert_refused(live.then(next("in_cents")), &["--allow-unused in_cents"]);
+    assert_listed(
+        live.then_with(next("in_cents"), &[waiver("in_cents")]),
+        &["`in_cents` is not used"],
+    );
+    assert_eq!(["in_cents", "in_cents_again"].map(runs), [false, true]);
+}
+
+/// Its purses are numbered, and are timers that repeat, until `change` says otherwise.
+fn clockwork(change: impl FnOnce(&mut Schema)) -> Module {
+    let mut module = purse("id");
+    let table = &mut module.schema.tables[0];
+    let more = [("due", Type::Timestamp), ("gap", Type::Duration)];
+    (table.columns).extend(more.map(|(name, ty)| Field::new(name, ty)));
+    table.indexes.push(Index {
+        name: "due".into(),
+        columns: vec![1],
+        unique: false,
+    });
+    (table.kind, table.auto_increment) = (timers(Some(2)), Some(0));
+    let row = vec![Field::new("purse", Type::Struct(table.columns.clone()))];
+    let mut module = module.reducer("ring", Trigger::Timer, row, Type::UNIT);
+    change(&mut module.schema);
+    module
+}
+
+fn timers(every: Option<u16>) -> TableKind {
+    let (reducer, due) = (crate::ReducerId(0), crate::IndexId(1));
+    TableKind::Timers {
+        reducer,
+        due,
+        every,
+    }
+}
+
+#[test]
+fn a_counter_or_a_period_is_dropped_only_with_consent() {
+    let changes: [fn(&mut Schema); 2] = [
+        |it| it.tables[0].auto_increment = None,
+        |it| it.tables[0].kind = timers(None),
+    ];
+    for (change, lost) in changes
+        .into_iter()
+        .zip(["purse.id.auto", "purse.gap.every"])
+    {
+        let plan = clockwork(|_| {}).plan(&clockwork(change));
+
+        assert!(plan.check_consent(&[], Revision::NEWEST).is_err(), "{lost}");
+        assert_eq!(plan.check_consent(&[lost.into()], Revision::NEWEST), Ok(()));
+        assert_eq!(plan.check_consent(&[], Revision(6)), Ok(()));
+    }
+}
+
+#[test]
+fn a_plan_has_a_step_for_each_way_in_which_schemas_differ() {
+    let changes: [fn(&mut Schema); 4] = [
+        |it| it.tables[0].kind = TableKind::Rows,
+        |it| it.tables[0].kind = timers(None),
+        |it| it.tables[0].indexes[1].name = "soonest".into(),
+        |it| it.reducers[0].budget_us = Some(5),
+    ];
+    let count = |old: &Module, new: &Module| old.plan(new).steps(Revision::NEWEST).len();
+    let same = clockwork(|_| {});
+
+    assert_eq!(count(&same, &same), 0);
+    let others = changes.map(clockwork);
+    assert_eq!(
+        others.map(|it| (count(&same, &it), count(&it, &same))),
+        [(1, 1); 4]
+    );
 }

@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use reprise_sandbox::LoadError;
 use reprise_store::Functions;
+use reprise_types::Bytes;
 use reprise_types::failed_timers::{FailedTimer, TimerForm};
 use reprise_types::limits::MAX_ROW_BYTES;
 use reprise_types::upgrade::{Descent, Plan};
-use reprise_types::{Bytes, TableId};
 
 use super::kept::{TimerBatch, weigh};
 use super::{FailedTimers, HashedForm, form_of, is_timers};
-use crate::game::upgrade::has_stale_cursor;
+use crate::game::upgrade::Rekeying;
 use crate::limits::{FOLLOW_US, MAX_CONVERTED_TIMER_BYTES};
 
 const NO_TABLE: &str = "an upgrade left no table of timers for its row";
@@ -27,7 +27,7 @@ const TOO_COSTLY: &str = "an upgrade had no time or no room to convert its row";
 struct Converter<'a, 'f> {
     plan: &'a Plan,
     /// The old tables whose keys change.
-    rekeyed: &'a [TableId],
+    rekeying: &'a Rekeying,
     functions: &'a mut Functions<'f, LoadError>,
     /// How much more work the functions may do, in nominal microseconds.
     left_us: u64,
@@ -41,12 +41,12 @@ impl FailedTimers {
     pub(in crate::game) fn upgraded(
         &self,
         plan: &Plan,
-        rekeyed: &[TableId],
+        rekeying: &Rekeying,
         functions: &mut Functions<'_, LoadError>,
     ) -> Result<Self, LoadError> {
         let mut converter = Converter {
             plan,
-            rekeyed,
+            rekeying,
             functions,
             left_us: FOLLOW_US,
             converted: self.clone(),
@@ -79,7 +79,7 @@ impl Converter<'_, '_> {
             .filter(|it| is_timers(it.0));
         let is_unchanged =
             heir.is_some_and(|(new, _)| (&new.name, &new.columns) == (&form.table, &form.columns));
-        if is_unchanged && heir.is_some_and(|it| it.1.keeps_rows) && self.rekeyed.is_empty() {
+        if is_unchanged && heir.is_some_and(|it| it.1.keeps_rows) && self.rekeying.is_empty() {
             return Ok(());
         }
 
@@ -128,7 +128,7 @@ impl Converter<'_, '_> {
         new: &HashedForm,
     ) -> Result<Result<FailedTimer, &'static str>, LoadError> {
         let old = self.plan.old.table(descent.from);
-        if has_stale_cursor(&self.plan.old, self.rekeyed, old, &timer.row) {
+        if self.rekeying.misleads(&self.plan.old, old, &timer.row) {
             return Ok(Err(STALE_CURSOR));
         }
         if self.left_us == 0 {

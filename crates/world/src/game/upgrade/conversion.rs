@@ -7,6 +7,7 @@ use reprise_store::{Change, Frontier, Functions, Migration, Store, Tables};
 use reprise_types::upgrade::{Declarations, Plan, Version, review};
 use reprise_types::{Bytes, Features, Identity, Position, Revision, Timestamp};
 
+use super::Rekeying;
 use crate::game::FailedTimers;
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
@@ -49,6 +50,7 @@ impl Conversion {
                 },
                 module.version(),
                 consents,
+                revision,
             )?;
         }
         let schema = module.schema().clone();
@@ -75,12 +77,10 @@ impl Conversion {
     pub(super) fn convert_failed_timers(
         &mut self,
         timers: &FailedTimers,
+        rekeying: &Rekeying,
     ) -> Result<FailedTimers, LoadError> {
-        let (plan, rekeyed) = (
-            self.migration.plan(),
-            Vec::from_iter(self.migration.rekeyed()),
-        );
-        (self.converter).lend(|functions| timers.upgraded(plan, &rekeyed, functions))
+        let plan = self.migration.plan();
+        (self.converter).lend(|functions| timers.upgraded(plan, rekeying, functions))
     }
 
     /// Whether its functions run as those of one that began at `revision` would.
@@ -191,12 +191,15 @@ fn room(tables: &Tables, quota: Option<u64>) -> u64 {
 }
 
 /// The revision that migration functions run under, in a world that is at `revision`. A conversion
-/// begins again when this changes, so it rises only with what such a function can do.
+/// begins again when this changes, so it rises only with which functions run, and what they can do.
 fn for_functions(revision: Revision) -> Revision {
-    match Features::at(revision).large_migration_rows {
-        true => Features::SINCE.large_migration_rows,
-        false => Revision::FIRST,
-    }
+    let changes = [
+        Features::SINCE.large_migration_rows,
+        Features::SINCE.migrations_see_only_rows,
+        Features::SINCE.migrations_run_once,
+    ];
+    let reached = changes.into_iter().filter(|&it| it <= revision);
+    reached.max().unwrap_or(Revision::FIRST)
 }
 
 fn too_slow() -> LoadError {

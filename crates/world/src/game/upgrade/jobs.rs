@@ -4,12 +4,20 @@
 use reprise_store::Migration;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Blob, Data, Features, Schema, Table, TableId, TableKind, Type, cursor, probe, row,
+    Blob, Data, Features, Field, Revision, Schema, Table, TableId, TableKind, Type, cursor, probe,
+    row,
 };
 
 use crate::clock::Clock;
 use crate::game::Game;
 use crate::limits::{JOB_LOOK_INTERVAL, MAX_WAIT_FOR_JOBS};
+
+/// The keys that an upgrade changes.
+pub(in crate::game) struct Rekeying {
+    tables: Vec<TableId>,
+    /// Whether the live module marks each cursor that it writes.
+    are_cursors_marked: bool,
+}
 
 impl Game {
     /// The stage of an upgrade that cannot switch yet. It fails if there is no end in sight.
@@ -30,7 +38,7 @@ impl Game {
             Some(&Stage::Waiting { since, .. }) => since,
             _ => clock.time,
         };
-        let Some(job) = self.job_in_the_way(migration) else {
+        let Some(job) = self.job_in_the_way(migration, clock.revision) else {
             return Ok(None);
         };
         probe::reached("world: an upgrade waits for a job");
@@ -47,41 +55,90 @@ impl Game {
         }))
     }
 
-    fn job_in_the_way(&self, migration: &Migration) -> Option<&str> {
+    pub(super) fn rekeying(&self, migration: &Migration, revision: Revision) -> Rekeying {
+        Rekeying {
+            tables: migration.rekeyed().collect(),
+            are_cursors_marked: Features::at(revision).knows_cursors_by_mark
+                && self.declarations().is_some_and(|it| it.marks_cursors),
+        }
+    }
+
+    fn job_in_the_way(&self, migration: &Migration, revision: Revision) -> Option<&str> {
         let schema = self.tables().schema();
-        let rekeyed = Vec::from_iter(migration.rekeyed());
+        let rekeying = self.rekeying(migration, revision);
         let has_job = |&(id, table): &(TableId, &Table)| {
-            !rekeyed.is_empty()
+            !rekeying.is_empty()
                 && matches!(table.kind, TableKind::Timers { .. })
                 && table.columns.iter().any(|it| it.ty == Type::Bytes)
                 && migration.plan().heir_of(id).is_some()
-                && (self.tables().rows(id))
-                    .any(|row| has_stale_cursor(schema, &rekeyed, table, row))
+                && (self.tables().rows(id)).any(|row| rekeying.misleads(schema, table, row))
         };
         let (_, table) = (0..).map(TableId).zip(&schema.tables).find(has_job)?;
         Some(&table.name)
     }
 }
 
-/// Whether a row of a table of timers is a job that is part way through one of the `rekeyed` tables.
-pub(in crate::game) fn has_stale_cursor(
-    schema: &Schema,
-    rekeyed: &[TableId],
-    table: &Table,
-    row: &[u8],
-) -> bool {
-    let is_stale = |packed: &[u8]| {
-        let Blob(bytes) = Blob::from_packed(packed).expect("the row was checked");
-        match cursor::split(&bytes) {
-            // The table may have been renamed since the job's last slice.
-            Some((_, name)) => (str::from_utf8(name).ok())
-                .and_then(|name| schema.table_id(name))
-                .is_none_or(|table| rekeyed.contains(&table)),
-            // An earlier SDK wrote the key alone.
-            None => (rekeyed.iter()).any(|&id| cursor::is_key(schema.table(id), &bytes)),
+impl Rekeying {
+    pub(in crate::game) fn is_empty(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    /// Whether a row of a table of timers is a job that is part way through one of those tables.
+    pub(in crate::game) fn misleads(&self, schema: &Schema, table: &Table, row: &[u8]) -> bool {
+        let rekeyed = &self.tables;
+        let is_stale = |column: &Field, packed: &[u8]| {
+            let Blob(bytes) = Blob::from_packed(packed).expect("the row was checked");
+            match cursor::split(&bytes) {
+                // The table may have been renamed since the job's last slice.
+                Some((_, name)) => (str::from_utf8(name).ok())
+                    .and_then(|name| schema.table_id(name))
+                    .is_none_or(|table| rekeyed.contains(&table)),
+                // An earlier SDK wrote the key alone. Its job can outlast its module, if it has failed or is paused.
+                None if self.are_cursors_marked && column.name != "cursor" => false,
+                None => (rekeyed.iter()).any(|&id| cursor::is_key(schema.table(id), &bytes)),
+            }
+        };
+        let mut columns = table.columns.iter().zip(row::columns(&table.columns, row));
+        !rekeyed.is_empty()
+            && columns.any(|(column, packed)| column.ty == Type::Bytes && is_stale(column, packed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{Index, Visibility};
+
+    use super::*;
+
+    fn table(column: &str, ty: Type) -> Table {
+        Table {
+            name: "purse".into(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Private,
+            columns: vec![Field::new(column, ty)],
+            indexes: vec![Index {
+                name: "key".into(),
+                columns: vec![0],
+                unique: true,
+            }],
+            auto_increment: None,
         }
-    };
-    let mut columns = table.columns.iter().zip(row::columns(&table.columns, row));
-    !rekeyed.is_empty()
-        && columns.any(|(column, packed)| column.ty == Type::Bytes && is_stale(packed))
+    }
+
+    #[test]
+    fn the_cursor_of_an_earlier_sdk_is_known_by_its_shape_whatever_its_column_is_called() {
+        let (tables, reducers) = (vec![table("id", Type::U32)], Vec::new());
+        let (schema, row) = (Schema { tables, reducers }, Blob(vec![7; 4]).to_packed());
+        let misleads = |are_cursors_marked, column| {
+            let tables = vec![TableId(0)];
+            let rekeying = Rekeying {
+                tables,
+                are_cursors_marked,
+            };
+            rekeying.misleads(&schema, &table(column, Type::Bytes), &row)
+        };
+
+        assert!(misleads(false, "reached") && misleads(true, "cursor"));
+        assert!(!misleads(true, "colour"));
+    }
 }

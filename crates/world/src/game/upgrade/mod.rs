@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
-pub(super) use self::jobs::has_stale_cursor;
+pub(super) use self::jobs::Rekeying;
 use super::{Game, Relapses, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
@@ -358,7 +358,8 @@ impl Game {
         out: &mut Output,
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
-        let failed_timers = conversion.convert_failed_timers(&self.failed_timers)?;
+        let rekeying = self.rekeying(&conversion.migration, clock.revision);
+        let failed_timers = conversion.convert_failed_timers(&self.failed_timers, &rekeying)?;
         let (live, store) = conversion.finish(self.tables())?;
         let is_only_new_terms = Features::at(clock.revision).same_module_skips_upgrade_reducer
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);

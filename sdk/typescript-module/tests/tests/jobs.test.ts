@@ -1,0 +1,55 @@
+// Jobs that sweep more than once.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { seconds, t, table } from "@reprise/module";
+import { START, TestWorld } from "@reprise/module/testing";
+import { project } from "./project.js";
+
+const purses = table("purse", { columns: { id: t.u8, gold: t.u8 }, key: "id" });
+const paydays = table("payday", {
+  columns: { id: t.u8, due: t.timestamp, every: t.option(t.duration), cursor: t.bytes, paid: t.u8 },
+  key: "id",
+});
+
+/** A job pays five purses, and then runs `atEnd`. */
+const start = (every: string, sliceRows: number, atEnd = "") =>
+  TestWorld.start(
+    {},
+    project(`const purses = table("purse", { columns: { id: t.u8, gold: t.u8 }, key: "id" });
+      const columns = { id: t.u8, due: t.timestamp, every: t.option(t.duration), cursor: t.bytes, paid: t.u8 };
+      const paydays = table("payday", { columns, key: "id", due: "due", every: "every", cursor: "cursor" });
+      export const init = onInit((tx) => {
+        for (let id = 0; id < 5; id++) purses.insert({ id, gold: 0 });
+        paydays.insert({ id: 0, due: tx.time, every: ${every}, cursor: new Uint8Array(), paid: 0 });
+      });
+      export const pay = timer(paydays, (tx, job) => {
+        const hasEnded = paydays.sweep(job, purses, ${sliceRows}, (purse) => {
+          purses.update({ ...purse, gold: purse.gold + 1 });
+          job.paid++;
+        });
+        if (hasEnded) { ${atEnd} }
+      });`),
+  );
+
+const gold = async (world: TestWorld) => (await world.rows(purses)).map((it) => it.gold);
+
+for (const sliceRows of [1, 2, 5, 9]) {
+  test(`a repeating job visits every row in each period and does not drift, in slices of ${sliceRows}`, async () => {
+    const world = await start("1000000n", sliceRows);
+
+    await world.wait(seconds(2.5));
+
+    assert.deepEqual(await gold(world), [3, 3, 3, 3, 3]);
+    const [job] = await world.rows(paydays);
+    assert.deepEqual([job?.due, job?.cursor.length, job?.paid], [START + seconds(3), 0, 15]);
+  });
+}
+
+test("a job that has ended starts from the first row if it is set again", async () => {
+  const world = await start("null", 2, "if (job.paid === 5) paydays.insert(job);");
+
+  await world.wait(seconds(1));
+
+  assert.deepEqual([await gold(world), await world.rows(paydays)], [[2, 2, 2, 2, 2], []]);
+});
