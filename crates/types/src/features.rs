@@ -93,6 +93,8 @@ features! {
     offset_session_ids: 5,
     /// `end_sessions` also ends the sessions that the game has seen leave.
     ends_absent_sessions: 5,
+    /// A session that the game has ended is remembered for as long as one that was left, and its client is told so.
+    remembers_ended_sessions: 7,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
     /// A module's `connect` may take the player's account.

@@ -54,3 +54,6 @@ pub(crate) const REFUSED_BEFORE_MOVING: Duration = Duration::from_secs(3);
 pub(crate) const REFUSED_BEFORE_LOSING: Duration = Duration::from_secs(10);
 /// The wait before repeating a refused withdrawal or restoration, if the node names none.
 pub(crate) const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
+
+/// A fresh token that no node has judged for this long may have run out on the way.
+pub(crate) const TOKEN_FRESH: Duration = Duration::from_secs(3);

@@ -93,7 +93,7 @@ namespace Reprise
         }
 
         /// <summary>Adds live queries to the view. When this is done, their rows are in the cache.</summary>
-        public Task Subscribe(params Query[] queries) => ChangeView(queries, sql => true);
+        public Task Subscribe(params Query[] queries) => ChangeView(queries, sql => true, needsLost: true);
 
         public Task Unsubscribe(params Query[] queries)
         {
@@ -148,7 +148,7 @@ namespace Reprise
         }
 
         /// <summary>A result that cannot be read still settles its call.</summary>
-        private static Verdict<T> Unpack<T>(Invocation call, Verdict<byte[]> verdict, Func<Reader, T> read)
+        private Verdict<T> Unpack<T>(Invocation call, Verdict<byte[]> verdict, Func<Reader, T> read)
         {
             if (verdict.Error != null) return new Verdict<T>(verdict.Outcome, verdict.Error, verdict.Position);
             try
@@ -156,6 +156,12 @@ namespace Reprise
                 var reader = new Reader(call.TranslateResult(verdict.Value));
                 var value = read(reader);
                 if (reader.IsAtEnd) return new Verdict<T>(verdict.Outcome, null, verdict.Position, value);
+            }
+            catch (RepriseException overflow) when (overflow.Code == ErrorCode.OutdatedClient)
+            {
+                var reason = new RepriseException(overflow.Code, $"the call committed, but {overflow.Message}");
+                session.Close(reason);
+                return new Verdict<T>(Outcome.Unknown, reason);
             }
             catch (Exception)
             {
@@ -193,13 +199,14 @@ namespace Reprise
             callbacks.Rethrow();
         }
 
-        private Task ChangeView(Query[] add, Func<string, bool> keeps)
+        private Task ChangeView(Query[] add, Func<string, bool> keeps, bool needsLost = false)
         {
             var done = new TaskCompletionSource<Unit>();
             session.View.Change(new ViewChange
             {
                 Add = add.Select(query => query.ToString()).ToList(),
                 Keeps = keeps,
+                NeedsLost = needsLost,
                 Finish = error => callbacks.Finish(done, default(Unit), error),
             });
             session.SendRequests();

@@ -1,7 +1,8 @@
 // A connection to a world that lasts as long as a component.
 
 import type { Client, Options, RepriseError } from "@reprise/client";
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
+import { SignIn } from "./sign-in.js";
 
 export interface Connection<World> {
   /** It is missing until a node has welcomed the client, and stays the same through failovers. */
@@ -14,24 +15,31 @@ export interface Connection<World> {
 
 const CONNECTING: Connection<never> = { world: undefined, isConnected: false, error: undefined };
 
-/** Connects while the component is mounted, and again whenever the options' values change. */
+/** Connects while the component is mounted, and again whenever the options' values or their player change. */
 export function useWorld<World extends Client>(
   Kind: (new (options: Options) => World) & Pick<typeof Client, "connect">,
   options: Options,
 ): Connection<World> {
-  const key = JSON.stringify(options);
+  const [playerChanges, setPlayerChanges] = useState(0);
+  const key = JSON.stringify([options, Boolean(options.refreshToken), playerChanges]);
+  const currentSignIn = useRef<SignIn>(undefined);
   const [latest, setLatest] = useState<{ key: string; connection: Connection<World> }>();
 
   // The key stands for the options, which are usually a new object at each render.
   useEffect(() => {
     let isWanted = true;
     let world: World | undefined;
+    const signIn = new SignIn(options, () => setPlayerChanges((count) => count + 1));
+    currentSignIn.current = signIn;
     const show = (isConnected: boolean, error?: RepriseError): void => {
       if (isWanted) setLatest({ key, connection: { world, isConnected, error } });
     };
     const connect = async (): Promise<void> => {
       if (!isWanted) return;
-      world = await Kind.connect<World>(options);
+      world = await Kind.connect<World>({
+        ...options,
+        refreshToken: options.refreshToken && signIn.refresh,
+      });
       if (!isWanted) return world.close();
       world.onConnected(() => show(true));
       world.onDisconnected(() => show(false));
@@ -44,10 +52,12 @@ export function useWorld<World extends Client>(
       .catch((error: RepriseError) => show(false, error));
     return () => {
       isWanted = false;
+      signIn.end();
       world?.close();
       setLatest(undefined);
     };
   }, [Kind, key]);
+  useEffect(() => currentSignIn.current?.follow(options.refreshToken), [options.refreshToken]);
 
   return latest?.key === key ? latest.connection : CONNECTING;
 }

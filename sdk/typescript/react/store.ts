@@ -62,6 +62,7 @@ class QueryStore {
     let retry: ReturnType<typeof setTimeout> | undefined;
     const refused = (reason: RepriseError): void => {
       show(reason);
+      clearTimeout(retry);
       if (isWanted && reason.isTransient) retry = setTimeout(load, reason.retryAfterMs ?? RETRY_MS);
     };
     const load = (): Promise<void> => world.subscribe(sql).then(() => show(), refused);
@@ -70,12 +71,25 @@ class QueryStore {
       clearTimeout(retry);
     };
 
+    const updated = ({ missedEvents }: { missedEvents: boolean }): void => {
+      // Until its own request is answered, what it hears may be an earlier store's leaving.
+      if (this.snapshot.isLoading) return;
+      if (hasChanged) show();
+      // A lost query comes back in a reload, and may have no row to show for it.
+      else if (missedEvents && this.snapshot.error?.isTransient) void load();
+    };
+    const viewLost = (reason: RepriseError): void => {
+      show(reason);
+      // The client has forgotten every query, though only one may be at fault.
+      if (isWanted && !reason.isTransient) void load();
+    };
+
     const callbacks = [
       result.onInsert(touch),
       result.onUpdate(touch),
       result.onDelete(touch),
-      world.onUpdate(() => hasChanged && show()),
-      world.onViewLost(show),
+      world.onUpdate(updated),
+      world.onViewLost(viewLost),
       world.onQueryLost((lost, reason) => lost === sql && show(reason)),
       world.onClosed((reason) => reason && show(reason)),
       world.onClosed(stopAsking),

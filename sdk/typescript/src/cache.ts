@@ -10,7 +10,7 @@ import { Reader, Writer } from "./wire/bytes.js";
 import type { Narrower } from "./wire/evolution.js";
 import type { ColumnSource } from "./wire/messages.js";
 import { hashRows } from "./wire/rows-hash.js";
-import { readFields, type Schema, type TableSchema } from "./wire/schema.js";
+import { type Field, readFields, type Schema, type TableSchema, type Type } from "./wire/schema.js";
 import {
   type Fields,
   isSame,
@@ -279,11 +279,20 @@ function convert(
     const source = sources[place] ?? place;
     const value =
       typeof source === "number"
-        ? row[old.columns[source]?.name ?? ""]
+        ? carryValue(row, old.columns[source], type)
         : unpack(new Reader(source), type);
     setField(converted, name, value);
   });
   return converted;
+}
+
+/** The same bytes can unpack to another value, as they do once an enum has its first payload. */
+function carryValue(row: Fields, from: Field | undefined, type: Type): unknown {
+  if (!from) throw malformed("an upgrade keeps a column that its table lacks");
+  if (isSame(from.type, type)) return row[from.name];
+  const writer = new Writer();
+  pack(writer, from.type, row[from.name], from.name);
+  return unpack(new Reader(writer.finish()), type);
 }
 
 function keyText(key: Uint8Array): string {

@@ -98,7 +98,7 @@ export class Client {
 
   /** Adds live queries to the view. When this is done, their rows are in the cache. */
   subscribe(...queries: LiveQuery[]): Promise<void> {
-    return this.#changeView(queries, () => true);
+    return this.#changeView(queries, () => true, true);
   }
 
   unsubscribe(...queries: LiveQuery[]): Promise<void> {
@@ -111,9 +111,9 @@ export class Client {
     return this.#changeView(queries, () => false);
   }
 
-  #changeView(add: LiveQuery[], keeps: (sql: string) => boolean): Promise<void> {
+  #changeView(add: LiveQuery[], keeps: (sql: string) => boolean, needsLost = false): Promise<void> {
     this.#session.wake();
-    return this.#session.view.change(add.map(String), keeps);
+    return this.#session.view.change(add.map(String), keeps, needsLost);
   }
 
   /** Runs a query once. It sees every write that was acknowledged before, unless it is `local`. */
@@ -198,8 +198,15 @@ export class Client {
       this.#session.wake();
     });
     if (verdict.outcome !== "committed") return verdict;
-    const read = readResult(form.reducer, verdict.value, expected);
-    if (read) return { ...verdict, value: read.value };
+    try {
+      const read = readResult(form.reducer, verdict.value, expected);
+      if (read) return { ...verdict, value: read.value };
+    } catch (overflow) {
+      if (!(overflow instanceof RepriseError)) throw overflow;
+      const error = new RepriseError(overflow.code, `the call committed, but ${overflow.message}`);
+      this.#session.close(error);
+      return { outcome: "unknown", error };
+    }
     const error = new RepriseError("outdated_client", "its result is of another type");
     return { outcome: "unknown", error };
   }
@@ -260,6 +267,7 @@ export class Client {
   }
 }
 
+/** There is none if the bytes are of another type. It throws if a number does not fit the bindings. */
 function readResult(
   { name, returns }: ReducerSchema,
   packed: Uint8Array,
@@ -268,12 +276,14 @@ function readResult(
   const reader = new Reader(packed);
   const known = isUnit(returns) ? undefined : expected?.split(" -> ")[1];
   const narrow = known === undefined ? undefined : narrower(parse(known), returns, name);
+  let value: unknown;
   try {
-    const value = narrow ? narrow(unpack(reader, returns)) : unpack(reader, returns);
-    return reader.remaining > 0 ? undefined : { value: isUnit(returns) ? undefined : value };
+    value = unpack(reader, returns);
   } catch {
     return undefined;
   }
+  if (reader.remaining > 0) return undefined;
+  return { value: isUnit(returns) ? undefined : narrow ? narrow(value) : value };
 }
 
 function packArguments(reducer: ReducerSchema, values: unknown): Uint8Array | RepriseError {

@@ -58,3 +58,6 @@ export const REFUSED_BEFORE_MOVING_MS = 3000;
 export const REFUSED_BEFORE_LOSING_MS = 10_000;
 /** The wait before repeating a refused withdrawal or restoration, if the node names none. */
 export const REFUSAL_PAUSE_MS = 50;
+
+/** A fresh token that no node has judged for this long may have run out on the way. */
+export const TOKEN_FRESH_MS = 3000;

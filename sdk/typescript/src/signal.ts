@@ -7,9 +7,11 @@ export class Signal<Arguments extends unknown[]> {
   #callbacks: ((...values: Arguments) => void)[] = [];
 
   add(callback: (...values: Arguments) => void): Unsubscribe {
-    this.#callbacks = [...this.#callbacks, callback];
+    // One function may be added twice, and each is then removed by itself.
+    const own = (...values: Arguments) => callback(...values);
+    this.#callbacks = [...this.#callbacks, own];
     return () => {
-      this.#callbacks = this.#callbacks.filter((other) => other !== callback);
+      this.#callbacks = this.#callbacks.filter((other) => other !== own);
     };
   }
 

@@ -123,7 +123,10 @@ internal static class Player
                 return (await world.Query(labels)).Select(it => it.Text);
             case "results": return Results();
             case "count": return (await world.Sql(Counting)).Select(row => row["pieces"].ToString());
-            default: world.Dispose(); break;
+            default:
+                Bump(words.Length > 0 ? number(0) : 0, null);
+                world.Dispose();
+                break;
         }
         return new string[0];
     }

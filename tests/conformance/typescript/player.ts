@@ -283,6 +283,7 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
     case "count":
       return [(await world.sql("SELECT COUNT(*) AS pieces FROM piece")).rows[0]?.["pieces"]];
     default:
+      bump(first, Infinity);
       return world.close();
   }
 }

@@ -19,6 +19,8 @@ pub(super) struct Session {
     is_present: bool,
     /// Whether the game has ended it, and has yet to see the player leave.
     has_ended: bool,
+    /// Whether the game has ended it, under a revision that then keeps it to turn its client away.
+    is_revoked: bool,
     /// Without a connection, when the player leaves or, after that, when the session ends.
     deadline: Timestamp,
     settled: Sequence,
@@ -29,7 +31,7 @@ pub(super) struct Session {
 
 impl Session {
     fn is_open(&self) -> bool {
-        self.is_present && !self.has_ended
+        self.is_present && !self.has_ended && !self.is_revoked
     }
 }
 
@@ -58,7 +60,8 @@ impl Model {
         self.position = Position(first + (eras - 1) * UNKNOWN_POSITIONS);
         self.sessions.retain(|_, it| it.is_present);
         for session in self.sessions.values_mut() {
-            (session.has_ended, session.deadline) = (true, self.time);
+            (session.has_ended, session.is_revoked) = (true, false);
+            session.deadline = self.time;
             let origin = session.connection.take();
             (self.step.told).extend(origin.map(|it| (it, Told::Detached)));
         }
@@ -66,7 +69,12 @@ impl Model {
 
     pub(super) fn end_sessions(&mut self) {
         for (player, spared) in std::mem::take(&mut self.step.endings) {
-            if Features::at(self.revision).ends_absent_sessions {
+            let remembers = Features::at(self.revision).remembers_ended_sessions;
+            if remembers {
+                for (id, it) in &mut self.sessions {
+                    it.is_revoked |= it.identity == player && !it.is_present && Some(*id) != spared;
+                }
+            } else if Features::at(self.revision).ends_absent_sessions {
                 (self.sessions)
                     .retain(|id, it| it.identity != player || it.is_present || Some(*id) == spared);
             }
@@ -75,7 +83,8 @@ impl Model {
             let mut theirs: Vec<_> = theirs.map(|(_, it)| it).collect();
             theirs.sort_by_key(|it| it.nonce);
             for session in theirs {
-                (session.has_ended, session.deadline) = (true, self.time);
+                (session.has_ended, session.is_revoked) = (!remembers, remembers);
+                session.deadline = self.time;
                 if let Some(origin) = session.connection.take() {
                     self.step.told.push((origin, Told::Detached));
                     self.turned_away.insert(player);
@@ -151,6 +160,7 @@ impl Model {
             connection: Some(attach.origin),
             is_present: true,
             has_ended: false,
+            is_revoked: false,
             deadline: self.time,
             settled: Sequence(0),
             acknowledged: Sequence(0),
@@ -164,6 +174,10 @@ impl Model {
         let session = self.sessions.get_mut(&id).filter(|it| !it.has_ended);
         let session = session.ok_or(ErrorCode::SessionExpired)?;
         if session.identity != attach.identity {
+            return Err(ErrorCode::Forbidden);
+        }
+        if session.is_revoked {
+            self.turned_away.insert(attach.identity);
             return Err(ErrorCode::Forbidden);
         }
         if attach.attachment <= session.attachment {

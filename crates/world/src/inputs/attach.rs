@@ -97,6 +97,10 @@ impl World {
             let problem = "the session belongs to someone else";
             return Ok(Err(ErrorCode::Forbidden.because(problem)));
         }
+        if session.presence.is_revoked() {
+            let problem = "the game has ended this session";
+            return Ok(Err(ErrorCode::Forbidden.because(problem)));
+        }
         if attach.attachment <= session.attachment {
             return Ok(repeated(session, attach));
         }
@@ -114,7 +118,9 @@ impl World {
                 Ok(())
             }
             Presence::Awaited { .. } => Ok(()),
-            Presence::Ended { .. } => unreachable!("it was taken for gone"),
+            Presence::Ended { .. } | Presence::Revoking { .. } | Presence::Revoked { .. } => {
+                unreachable!("it was taken for gone")
+            }
             Presence::Absent { .. } => {
                 probe::reached("world: a player came back after leaving");
                 self.connect(id, attach, out)?
@@ -212,6 +218,7 @@ impl World {
     /// Carries out what the input's transactions ordered. The game hears of each leaving in a later
     /// tick, since ticks are what bound the work of many disconnects.
     pub(super) fn end_sessions(&mut self, out: &mut Output) {
+        let remembers = Features::at(self.revision()).remembers_ended_sessions;
         for (Ending { player, reason }, spared) in std::mem::take(&mut self.game.endings) {
             if Features::at(self.revision()).ends_absent_sessions {
                 let absent = self
@@ -220,7 +227,10 @@ impl World {
                     .filter(|&id| Some(id) != spared);
                 for id in absent.collect::<Vec<_>>() {
                     probe::reached("world: the game ended an absent session");
-                    self.sessions.take(id);
+                    let session = self.sessions.take(id);
+                    if let (true, Presence::Absent { until }) = (remembers, session.presence) {
+                        self.sessions.insert(session.revoked(until));
+                    }
                 }
             }
             let open = self
@@ -234,8 +244,10 @@ impl World {
                     let error = ErrorCode::Forbidden.because(&reason);
                     out.tell(origin, NoticeBody::Detached(error));
                 }
-                session.presence = Presence::Ended {
-                    at: self.clock.time,
+                let at = self.clock.time;
+                session.presence = match remembers {
+                    true => Presence::Revoking { at },
+                    false => Presence::Ended { at },
                 };
                 self.sessions.insert(session);
             }

@@ -136,7 +136,9 @@ impl World {
 
         let (caller, until) = ((session.identity, id), self.clock.receipt_expiry());
         let account = session.account();
-        if !session.presence.has_ended() {
+        if session.presence.is_revoked() {
+            self.sessions.insert(session.revoked(until));
+        } else if !session.presence.has_ended() {
             session.presence = Presence::Absent { until };
             self.sessions.insert(session);
         }

@@ -106,7 +106,7 @@ impl Sessions {
     pub(crate) fn left_by(&self, player: Identity) -> impl Iterator<Item = SessionId> {
         let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
         let sessions = theirs.filter_map(|(_, id)| self.get(*id));
-        (sessions.filter(|it| !it.presence.is_present())).map(|it| it.id)
+        (sessions.filter(|it| matches!(it.presence, Presence::Absent { .. }))).map(|it| it.id)
     }
 
     /// Each session that the game has seen arrive and not leave, in order.
@@ -139,10 +139,12 @@ impl Sessions {
                 let process = self.by_process.entry((origin.node, origin.boot));
                 process.or_default().insert(id)
             }
-            Presence::Awaited { until } | Presence::Ended { at: until } => {
-                self.by_departure.insert((until, id))
+            Presence::Awaited { until }
+            | Presence::Ended { at: until }
+            | Presence::Revoking { at: until } => self.by_departure.insert((until, id)),
+            Presence::Absent { until } | Presence::Revoked { until } => {
+                self.by_expiry.insert((until, id))
             }
-            Presence::Absent { until } => self.by_expiry.insert((until, id)),
         };
 
         let hash = session.hash();
@@ -170,10 +172,12 @@ impl Sessions {
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
             Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
-            Presence::Awaited { until } | Presence::Ended { at: until } => {
-                _ = self.by_departure.remove(&(until, id))
+            Presence::Awaited { until }
+            | Presence::Ended { at: until }
+            | Presence::Revoking { at: until } => _ = self.by_departure.remove(&(until, id)),
+            Presence::Absent { until } | Presence::Revoked { until } => {
+                _ = self.by_expiry.remove(&(until, id))
             }
-            Presence::Absent { until } => _ = self.by_expiry.remove(&(until, id)),
         }
         Arc::unwrap_or_clone(session)
     }

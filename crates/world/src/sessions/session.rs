@@ -41,7 +41,7 @@ impl KeptAccount {
     }
 }
 
-/// The stages of a session. An `Attach` leads from any but the last to the first, and time leads on
+/// The stages of a session. An `Attach` leads from any of the first three to the first, and time leads on
 /// from any but the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Presence {
@@ -51,18 +51,27 @@ pub(crate) enum Presence {
     Awaited { until: Timestamp },
     /// The game has seen the player leave. Only the receipts remain.
     Absent { until: Timestamp },
-    /// The game or a restore has ended it. It is kept only until the game has seen the player leave.
+    /// A restore or a loss has ended it, or under earlier revisions the game. It is kept only until the game has
+    /// seen the player leave.
     Ended { at: Timestamp },
+    /// The game has ended it, and has yet to see the player leave.
+    Revoking { at: Timestamp },
+    /// The game has ended it. It is kept so that a client which was offline is told not to open another.
+    Revoked { until: Timestamp },
 }
 
 impl Presence {
     /// Whether the game has been told of the player's arrival, and not yet of their leaving.
     pub(crate) fn is_present(self) -> bool {
-        !matches!(self, Self::Absent { .. })
+        !matches!(self, Self::Absent { .. } | Self::Revoked { .. })
     }
 
     pub(crate) fn has_ended(self) -> bool {
         matches!(self, Self::Ended { .. })
+    }
+
+    pub(crate) fn is_revoked(self) -> bool {
+        matches!(self, Self::Revoking { .. } | Self::Revoked { .. })
     }
 
     /// Whether its calls run.
@@ -73,12 +82,26 @@ impl Presence {
     pub(crate) fn connection(self) -> Option<Origin> {
         match self {
             Self::Attached(origin) => Some(origin),
-            Self::Awaited { .. } | Self::Absent { .. } | Self::Ended { .. } => None,
+            Self::Awaited { .. }
+            | Self::Absent { .. }
+            | Self::Ended { .. }
+            | Self::Revoking { .. }
+            | Self::Revoked { .. } => None,
         }
     }
 }
 
 impl Session {
+    /// All that is kept of it, once the game has ended it and has seen the player leave.
+    pub(crate) fn revoked(self, until: Timestamp) -> Self {
+        Self {
+            presence: Presence::Revoked { until },
+            receipts: Receipts::default(),
+            account: None,
+            ..self
+        }
+    }
+
     pub(crate) fn account(&self) -> Option<Bytes> {
         self.account.as_ref().map(|it| it.packed.clone())
     }
@@ -89,6 +112,8 @@ impl Session {
             Presence::Awaited { until } => (1, [until.0 as u64, 0, 0]),
             Presence::Absent { until } => (2, [until.0 as u64, 0, 0]),
             Presence::Ended { at } => (3, [at.0 as u64, 0, 0]),
+            Presence::Revoking { at } => (4, [at.0 as u64, 0, 0]),
+            Presence::Revoked { until } => (5, [until.0 as u64, 0, 0]),
         };
         let print = (Fingerprint::new().word(self.id.0).wide(self.identity.0))
             .word(self.nonce ^ self.account.as_ref().map_or(0, |it| it.hash))

@@ -238,16 +238,28 @@ fn two_overdue_timers_that_set_each_other_let_others_pass() {
 }
 
 #[test]
-fn ending_a_players_sessions_ends_one_that_the_game_has_seen_leave() {
-    let mut stage = payroll();
-    let session = stage.attached(open(2, 1));
-    stage.apply([detach(session, 1, false)]);
-    stage.wait(PRESENCE_GRACE + SECOND);
+fn a_client_that_was_offline_is_told_that_the_game_ended_its_session() {
+    let outages = [Duration::ZERO, PRESENCE_GRACE + SECOND];
+    let answers = [
+        (Revision(6), ErrorCode::SessionExpired),
+        (Revision::NEWEST, ErrorCode::Forbidden),
+    ];
+    for (outage, (revision, answer)) in outages
+        .into_iter()
+        .flat_map(|it| answers.map(|on| (it, on)))
+    {
+        let mut stage = payroll_at(revision);
+        let session = stage.attached(open(2, 1));
+        stage.apply([detach(session, 1, false)]);
+        stage.wait(outage);
 
-    value(stage.ask(invoke("dismiss", Identity(2))));
+        value(stage.ask(invoke("dismiss", Identity(2))));
 
-    assert_eq!(
-        stage.rejection(resume(2, session, 2)),
-        ErrorCode::SessionExpired
-    );
+        assert_eq!(stage.rejection(resume(2, session, 2)), answer);
+        stage.wait(SECOND * 60);
+        let twin = World::restore(runtime(), stage.world.freeze()).unwrap();
+        assert_eq!(twin.hashes(), stage.world.hashes());
+        assert_eq!(Stage::over(twin).rejection(resume(2, session, 3)), answer);
+        stage.attached(open(2, 2));
+    }
 }

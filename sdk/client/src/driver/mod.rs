@@ -14,7 +14,7 @@ use std::time::Duration;
 use reprise_tls::{Address, Trust};
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{Data, Error, ErrorCode, Position, Schema, json};
+use reprise_types::{Data, Error, ErrorCode, Position, Schema, Signature, json};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
@@ -216,7 +216,7 @@ fn pack_json(
     let unknown = || ErrorCode::UnknownReducer.because(format!("there is no reducer `{reducer}`"));
     let id = schema.reducer_id(&reducer).ok_or_else(unknown)?;
     let arguments = json::pack_arguments(schema.reducer(id), arguments)?;
-    Ok(Invocation { reducer, arguments })
+    Ok(Invocation { reducer, arguments }.signed(Signature::of(schema.reducer(id))))
 }
 
 /// Runs the game's code. A panic has been reported by its hook, and stops neither the client nor the

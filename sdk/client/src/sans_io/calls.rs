@@ -34,6 +34,8 @@ pub(super) struct Calls {
     changed: ChangedReducers,
     /// Each reducer's, in the newest schema that a node has sent.
     signatures: Option<BTreeMap<String, Signature>>,
+    /// Set once a call has committed with a result that the bindings cannot hold, which ends the client.
+    pub(super) overflow: Option<Error>,
 }
 
 #[derive(Debug)]
@@ -44,6 +46,8 @@ struct Call {
     signature: Option<Signature>,
     /// What translated its arguments, and so must translate its result, with the arguments as the game gave them.
     adapter: Option<(Arc<Adapter>, Bytes)>,
+    /// Whether it was signed while its reducer was not as the bindings know it, so that their types do not apply.
+    bypasses_bindings: bool,
     deadline: Option<Moment>,
     stage: Stage,
 }
@@ -64,6 +68,7 @@ impl Call {
     /// so its result must be the same under both.
     fn may_adapt_again(&self, adapter: &Adapter) -> bool {
         match self.stage {
+            _ if self.bypasses_bindings => false,
             Stage::Unsent => true,
             Stage::InDoubt => adapter.has_same_result(self.adapter.as_ref().map(|it| &*it.0)),
             Stage::Sent | Stage::Withdrawing(_) => false,
@@ -93,17 +98,19 @@ impl Calls {
         self.newest.0 += 1;
         let call = self.newest;
         let (name, signature) = invocation.target();
+        let bypasses_bindings = signature.is_some() && self.changed.contains_key(name);
         let signature = signature.or_else(|| self.signatures.as_ref()?.get(name).copied());
         invocation.reducer.truncate(name.len());
         let mut unsent = Call {
             invocation,
             signature,
             adapter: None,
+            bypasses_bindings,
             deadline,
             stage: Stage::Unsent,
         };
         let adapted = match self.changed.get(&*unsent.invocation.reducer) {
-            Some(Ok(adapter)) => unsent.adapt(adapter),
+            Some(Ok(adapter)) if !bypasses_bindings => unsent.adapt(adapter),
             _ => Ok(()),
         };
         if let Err(error) = adapted.and_then(|()| self.admit(&unsent)) {
@@ -136,6 +143,7 @@ impl Calls {
     fn misfit(&self, call: &Call) -> Option<Error> {
         let reducer = &*call.invocation.reducer;
         match self.changed.get(reducer) {
+            _ if call.bypasses_bindings => {}
             Some(Err(misfit)) => return Some(misfit.clone()),
             Some(Ok(_)) if call.adapter.is_none() => return Some(Signature::misfit(reducer)),
             _ => {}
@@ -192,14 +200,18 @@ impl Calls {
         firsts.into_iter().flatten().map(|(at, _)| *at).min()
     }
 
-    /// The next message for the current link: calls in order, as far as the window allows.
+    /// The next message for the current link.
     pub(super) fn next_message(&mut self, now: Moment) -> Option<ClientMessage> {
         while let Some(sequence) = pop_due(&mut self.withdrawals, now) {
             if self.unsettled.contains_key(&sequence) {
                 return Some(ClientMessage::Withdraw { sequence });
             }
         }
+        self.next_attempt()
+    }
 
+    /// The same, leaving out withdrawals that are due: calls in order, as far as the window allows.
+    pub(super) fn next_attempt(&mut self) -> Option<ClientMessage> {
         let acknowledged = Sequence(self.unsettled.first_key_value()?.0.0 - 1);
         let (&sequence, call) = (self.unsettled.range_mut(Sequence(self.sent.0 + 1)..)).next()?;
         if sequence.0 - acknowledged.0 > MAX_UNSETTLED_CALLS {
@@ -266,7 +278,10 @@ impl Calls {
                 Ok(value) => match call.adapter.as_ref().map(|it| it.0.result(&value)) {
                     None => Verdict::Committed { position, value },
                     Some(Some(value)) => Verdict::Committed { position, value },
-                    Some(None) => Verdict::Unknown(Signature::misfit(&call.invocation.reducer)),
+                    Some(None) => {
+                        let overflow = result_overflow(&call.invocation.reducer);
+                        Verdict::Unknown(self.overflow.insert(overflow).clone())
+                    }
                 },
                 Err(failure) => Verdict::Failed { position, failure },
             },
@@ -359,6 +374,12 @@ impl Calls {
 /// later calls went on. Sending it again would run it after them, so that is left to the game.
 fn lost_refusal() -> Error {
     ErrorCode::Unavailable.because("a node refused the call just before the connection broke")
+}
+
+fn result_overflow(reducer: &str) -> Error {
+    ErrorCode::OutdatedClient.because(format!(
+        "`{reducer}` committed, but this client cannot hold its result: run `reprise generate` again"
+    ))
 }
 
 fn pop_due(timers: &mut BTreeSet<(Moment, Sequence)>, now: Moment) -> Option<Sequence> {

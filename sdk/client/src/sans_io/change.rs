@@ -51,9 +51,12 @@ impl View {
     /// Works out what a change adds and removes.
     pub(super) fn plan(&self, request: RequestId, change: &ViewChange) -> Subscribe {
         let wanted = change.wanted();
-        let is_new = |&(place, sql): &(usize, &String)| {
-            !wanted[..place].contains(sql) && !self.texts().any(|it| it == sql)
+        // A lost query does not hold up a view that merely keeps it. One that is added must come with its rows.
+        let is_held = |sql| match change {
+            ViewChange::Replace(_) => self.texts().any(|it| it == sql),
+            ViewChange::Amend { .. } => self.queries.values().any(|it| it == sql),
         };
+        let is_new = |&(place, sql): &(usize, _)| !wanted[..place].contains(sql) && !is_held(sql);
         let added = wanted.iter().enumerate().filter(is_new);
         let removed = self.queries.iter().filter(|(_, sql)| change.ends(sql));
         Subscribe {

@@ -8,7 +8,7 @@ use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, probe, wire};
 
 use super::watch::Alarm;
 use super::{Core, asked_pause, new_claim};
-use crate::limits::WORLD_AWAITED;
+use crate::limits::{TOKEN_FRESH, WORLD_AWAITED};
 use crate::{Event, LinkId, Output};
 
 #[derive(Debug)]
@@ -154,6 +154,9 @@ impl Core {
             let message = format!("the node broke the protocol: {problem}");
             self.end(Some(ErrorCode::Malformed.because(message)));
         } else if let Err(overflow) = self.check_numbers() {
+            self.outbox.retract_update(&overflow);
+            self.end(Some(overflow));
+        } else if let Some(overflow) = self.calls.overflow.take() {
             self.end(Some(overflow));
         }
         self.calls.release(&mut self.view, &mut self.outbox);
@@ -238,7 +241,7 @@ impl Core {
         self.claim = Claim::Resume(welcome.session);
         (self.identity, self.shut_out_since) = (Some(welcome.identity), None);
         self.last_round_began = None;
-        self.has_refreshed_token = false;
+        self.token_stale_at = Some(now);
         self.config.token = welcome.token.or(self.config.token.take());
         self.nodes.welcomed(&link.url, &welcome.nodes);
         if self.config.discover {
@@ -293,7 +296,7 @@ impl Core {
                 self.leave(error.clone(), false, now);
                 self.believe(error, false, now);
             }
-            ErrorCode::Unauthenticated if self.refresh_token() => self.leave(error, false, now),
+            ErrorCode::Unauthenticated if self.refresh_token(now) => self.leave(error, false, now),
             // One node's calendar may be wrong, and so take every pass for expired.
             ErrorCode::Unauthenticated => {
                 let is_seconded = self
@@ -308,9 +311,10 @@ impl Core {
         }
     }
 
-    /// Returns whether the game has given another token. It is asked once between two welcomes.
-    fn refresh_token(&mut self) -> bool {
-        let may_ask = !std::mem::replace(&mut self.has_refreshed_token, true);
+    /// Returns whether the game has given another token. It is not asked if the last was refused while fresh.
+    fn refresh_token(&mut self, now: Moment) -> bool {
+        let may_ask = self.token_stale_at.is_some_and(|at| at <= now);
+        self.token_stale_at = may_ask.then(|| now + TOKEN_FRESH);
         let fresh = self
             .config
             .refresh_token

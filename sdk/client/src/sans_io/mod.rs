@@ -55,8 +55,8 @@ pub struct Core {
     watch: Watch,
     claim: Claim,
     identity: Option<Identity>,
-    /// Whether the game has been asked for a token since the last welcome.
-    has_refreshed_token: bool,
+    /// When a refusal begins to call for another token. None does once a fresh token has been refused.
+    token_stale_at: Option<Moment>,
     /// When a node first denied the world or the token, if none has welcomed the client since.
     shut_out_since: Option<Moment>,
     /// When it was first ready to believe them.
@@ -89,7 +89,7 @@ impl Core {
             watch: Watch::new(config.patience, now),
             claim: new_claim(&mut random),
             identity: None,
-            has_refreshed_token: false,
+            token_stale_at: Some(now),
             shut_out_since: None,
             last_round_began: None,
             schema: Arc::default(),
@@ -147,6 +147,10 @@ impl Core {
     /// Ends the session. Calls that were sent and are not yet settled become unknown.
     pub fn close(&mut self) {
         if let Some(link) = self.link_in(Phase::Welcomed) {
+            // Calls that the game has just made have not been polled for.
+            while let Some(call) = self.calls.next_attempt() {
+                self.outbox.send(link, &call);
+            }
             self.outbox.send(link, &ClientMessage::Goodbye);
         }
         self.end(None);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::protocol::ClientMessage;
-use reprise_types::wire;
+use reprise_types::{Error, wire};
 
 use crate::{Event, LinkId, Output};
 
@@ -20,6 +20,16 @@ impl Outbox {
 
     pub(super) fn tell(&mut self, event: Event) {
         self.push(Output::Event(event));
+    }
+
+    /// Takes back the news of an update that the game cannot be shown whole.
+    pub(super) fn retract_update(&mut self, reason: &Error) {
+        self.outputs.retain_mut(|output| {
+            if let Output::Event(Event::ViewChanged { result, .. }) = output {
+                *result = Err(reason.clone());
+            }
+            !matches!(output, Output::Event(Event::Updated { .. }))
+        });
     }
 
     /// Adds a message to the frame that is waiting, or starts one.

@@ -440,7 +440,9 @@ impl View {
 
     fn finish_change(&mut self, result: Result<Position, Error>, outbox: &mut Outbox) {
         if let Some((request, change)) = self.changes.pop_front() {
-            (self.spoilt.waiting).retain(|sql| result.is_err() || !change.ends(sql));
+            let is_back = |sql: &String| self.queries.values().any(|it| it == sql);
+            (self.spoilt.waiting)
+                .retain(|sql| result.is_err() || !(change.ends(sql) || is_back(sql)));
             outbox.tell(Event::ViewChanged { request, result });
         }
     }

@@ -5,13 +5,14 @@
 //! without waiting for the task, and sees them all at one position.
 
 mod call;
+mod lock;
 mod query;
 mod table;
 
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Deref;
-use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 pub use reprise_macros::Data;
@@ -20,6 +21,8 @@ use reprise_types::Error;
 use crate::driver::call_back;
 use crate::{Cache, Client, Config, Event, Expected, RowChange};
 pub use call::{Argument, Call, CallError, Caller};
+pub use lock::TablesGuard;
+use lock::TablesLock;
 pub use query::{Column, Condition, Literal, Query};
 use table::{Follower, Layout};
 pub use table::{Row, Table, Update, key};
@@ -47,7 +50,7 @@ pub struct World<Tables: Bindings> {
     /// Each method runs a reducer once, after this client's earlier calls.
     pub reducers: Tables::Reducers,
     client: Client,
-    tables: Arc<RwLock<Tables>>,
+    tables: Arc<TablesLock<Tables>>,
     /// On their way to the client's task.
     new_callbacks: Arc<Mutex<Vec<Callback<Tables>>>>,
 }
@@ -68,8 +71,9 @@ impl<Tables: Bindings> World<Tables> {
     }
 
     /// The rows in the view. Updates wait until the guard is dropped, so hold it across no `await`.
-    pub fn tables(&self) -> RwLockReadGuard<'_, Tables> {
-        self.tables.read().unwrap_or_else(PoisonError::into_inner)
+    /// It may be called again while a guard is held.
+    pub fn tables(&self) -> TablesGuard<'_, Tables> {
+        self.tables.read()
     }
 
     /// The reducers, with calls that stop trying after this long.
@@ -121,10 +125,10 @@ impl<Tables: Bindings> World<Tables> {
                 return;
             }
             let mut update = follower.start(cache);
-            (tables.write().unwrap_or_else(PoisonError::into_inner)).follow(&mut update);
+            tables.write().follow(&mut update);
 
             callbacks.append(&mut new.lock().unwrap_or_else(PoisonError::into_inner));
-            let tables = tables.read().unwrap_or_else(PoisonError::into_inner);
+            let tables = tables.read();
             for change in update.finish() {
                 (callbacks.iter_mut()).for_each(|it| call_back(|| it(&*change, &tables)));
             }

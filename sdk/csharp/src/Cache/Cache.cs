@@ -196,6 +196,8 @@ namespace Reprise
 
         private void Write(Source source, Slice key, Slice[] row)
         {
+            // A number that does not fit must throw now, before any of its update is shown.
+            if (row != null && source.Layout?.Translations.Count > 0) source.Layout.Project(row);
             if (row == null) source.Rows.Remove(key);
             else source.Rows[key] = row;
             Touch(source.Mirror, source, key, row != null);

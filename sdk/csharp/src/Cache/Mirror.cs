@@ -40,8 +40,9 @@ namespace Reprise
         /// <summary>Each is built when it is first used, and kept up from then on.</summary>
         private readonly Dictionary<string, RowIndex<TRow>> indexes = new Dictionary<string, RowIndex<TRow>>();
 
-        public int Count => entries.Count;
-        public IEnumerable<TRow> Rows => entries.Values.Select(entry => entry.Row);
+        public int Count { get; private set; }
+        /// <summary>An update that fails leaves entries that were never shown, and so have no row.</summary>
+        public IEnumerable<TRow> Rows => entries.Values.Select(entry => entry.Row).Where(row => row != null);
 
         public RowIndex<TRow> Index(string name, Func<Writer, TRow, Writer> writeKey)
         {
@@ -76,6 +77,7 @@ namespace Reprise
             entry.Packed = packed;
             entry.Read = Read;
             entry.Row = holder == null ? null : Read(new Reader(packed));
+            Count += (entry.Row == null ? 0 : 1) - (before == null ? 0 : 1);
             foreach (var index in indexes.Values) index.Replace(before, entry.Row);
             Changed(before, entry.Row);
         }

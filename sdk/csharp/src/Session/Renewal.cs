@@ -9,25 +9,28 @@ namespace Reprise
     {
         /// <summary>How long to wait before asking again, if the game could not give one.</summary>
         private const double RetryMs = 1500;
+        /// <summary>A fresh token that no node has judged for this long may have run out on the way.</summary>
+        private const double FreshMs = 3000;
 
         private readonly Func<Task<string>> refresh;
         private Task<string> awaited;
         private double askedAt;
-        /// <summary>The game is asked once between two welcomes, so that a player who is shut out is told so.</summary>
-        private bool mayAsk = true;
+        /// <summary>When a refusal begins to call for another token.</summary>
+        private double staleAt;
 
         public Renewal(Func<Task<string>> refresh) { this.refresh = refresh; }
 
         /// <summary>While this holds, there is no token that is worth connecting with.</summary>
         public bool IsAwaited => awaited != null;
 
-        public void Welcomed() => mayAsk = true;
+        public void Welcomed() => staleAt = 0;
 
-        /// <summary>Returns whether the game has been asked.</summary>
+        /// <summary>Returns whether the game has been asked. It is not if the token was refused while fresh.</summary>
         public bool Begin(double now)
         {
-            if (refresh == null || !mayAsk) return false;
-            mayAsk = false;
+            var isStale = now >= staleAt;
+            staleAt = double.PositiveInfinity;
+            if (refresh == null || !isStale) return false;
             awaited = Ask(now);
             return true;
         }
@@ -43,6 +46,7 @@ namespace Reprise
             }
             var token = awaited.Result;
             awaited = null;
+            staleAt = now + FreshMs;
             return string.IsNullOrEmpty(token) ? null : token;
         }
 

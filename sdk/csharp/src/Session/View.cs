@@ -16,6 +16,8 @@ namespace Reprise
         public List<string> Add;
         /// <summary>Which of the others stay.</summary>
         public Func<string, bool> Keeps;
+        /// <summary>Whether it fails unless those of Add that have been lost can be loaded again at once.</summary>
+        public bool NeedsLost;
         /// <summary>Takes null, or why the view is as it was.</summary>
         public Action<RepriseException> Finish;
     }
@@ -228,7 +230,8 @@ namespace Reprise
             var subscribe = new Subscribe { Request = ++requests };
             var unwanted = queries.Where(it => !change.Add.Contains(it.Value) && !change.Keeps(it.Value));
             subscribe.Remove.AddRange(unwanted.Select(it => it.Key));
-            subscribe.Add.AddRange(Numbered(change.Add.Except(queries.Values.Concat(Spoilt.Waiting))));
+            var added = change.Add.Except(queries.Values);
+            subscribe.Add.AddRange(Numbered(change.NeedsLost ? added : added.Except(Spoilt.Waiting)));
             return subscribe;
         }
 
@@ -290,7 +293,7 @@ namespace Reprise
         private void FinishChange(RepriseException error)
         {
             var change = changes.Dequeue();
-            if (error == null) Spoilt.Waiting.RemoveAll(sql => !change.Add.Contains(sql) && !change.Keeps(sql));
+            if (error == null) Spoilt.Waiting.RemoveAll(sql => change.Add.Contains(sql) ? change.NeedsLost : !change.Keeps(sql));
             change.Finish(error);
         }
 

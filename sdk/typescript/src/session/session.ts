@@ -98,7 +98,11 @@ export class Session {
   /** Ends the session. Calls that were sent and are not yet settled become unknown. */
   close(reason?: RepriseError): void {
     if (this.#ended) return;
-    if (this.#link?.phase === "welcomed") this.#link.send([encode.goodbye()]);
+    if (this.#link?.phase === "welcomed") {
+      // Calls that the game has just made have not had their turn.
+      const calls = reason ? [] : this.calls.messages(performance.now());
+      this.#link.send([...calls, encode.goodbye()]);
+    }
     this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
     this.#renewal.isAwaited = false;
     this.#dropLink();
@@ -278,7 +282,7 @@ export class Session {
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
     this.#shutOutSince = this.#lastRoundBegan = undefined;
-    this.#renewal.mayAsk = true;
+    this.#renewal.welcomed();
     this.token = welcome.token ?? this.token;
     this.schema = welcome.schema;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
@@ -295,7 +299,7 @@ export class Session {
     } else if (error.code === "unknown_world") {
       // One node may not have heard of a world that the others serve.
       this.#believe(error, false, now);
-    } else if (error.code === "unauthenticated" && refreshToken && this.#renewal.mayAsk) {
+    } else if (error.code === "unauthenticated" && refreshToken && this.#renewal.refused()) {
       void this.#renewal.ask(refreshToken, (token) => {
         this.token = token || this.token;
         this.wake();

@@ -26,6 +26,8 @@ interface Change {
   add: string[];
   /** Which of the others stay. */
   keeps(sql: string): boolean;
+  /** Whether it fails unless those of `add` that have been lost can be loaded again at once. */
+  needsLost: boolean;
   resolve(): void;
   reject(error: unknown): void;
 }
@@ -83,13 +85,13 @@ export class View {
     this.#cache = cache;
   }
 
-  change(add: string[], keeps: Change["keeps"]): Promise<void> {
+  change(add: string[], keeps: Change["keeps"], needsLost: boolean): Promise<void> {
     return new Promise((resolve, reject) => {
       add.forEach(checkSql);
       if (this.#changes.length >= MAX_QUEUED_REQUESTS) {
         throw new RepriseError("overloaded", "this client has too many changes of view waiting");
       }
-      this.#changes.push({ add, keeps, resolve, reject });
+      this.#changes.push({ add, keeps, needsLost, resolve, reject });
     });
   }
 
@@ -243,7 +245,8 @@ export class View {
 
   /** Works out what a change adds and removes. Low numbers take less room in every delta. */
   #plan(change: Change): Subscribe {
-    const wanted = new Set(change.add.filter((sql) => !this.spoilt.waiting.includes(sql)));
+    const wanted = new Set(change.add);
+    if (!change.needsLost) for (const sql of this.spoilt.waiting) wanted.delete(sql);
     const subscribe: Subscribe = { request: ++this.#requests, add: [], remove: [] };
     for (const [query, sql] of this.#queries) {
       if (!wanted.delete(sql) && !change.keeps(sql)) subscribe.remove.push(query);
@@ -305,7 +308,8 @@ export class View {
 
   #changeMade(): void {
     const change = this.#changes.shift();
-    const stays = (sql: string) => !change || change.add.includes(sql) || change.keeps(sql);
+    const stays = (sql: string) =>
+      !change || (change.add.includes(sql) ? !change.needsLost : change.keeps(sql));
     this.spoilt.waiting = this.spoilt.waiting.filter(stays);
     change?.resolve();
   }

@@ -124,3 +124,22 @@ fn a_typescript_module_names_its_types_and_refusals_too() {
     assert_says(&text, "impl DoorError");
     assert_says(&text, "Short(Debt)");
 }
+
+#[test]
+fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
+    let folder = tempfile::tempdir().unwrap();
+    for name in ["cache", "hooks"] {
+        let bundle = folder.path().join(format!("{name}.cjs"));
+        run(Command::new(repository("node_modules/.bin/esbuild"))
+            .arg(repository(&format!("sdk/typescript/tests/{name}.test.js")))
+            .args(["--bundle", "--platform=node"])
+            .arg(format!("--outfile={}", bundle.display())));
+
+        let ended = Command::new("node").arg(bundle).output().unwrap();
+        assert!(
+            ended.status.success(),
+            "{}",
+            String::from_utf8_lossy(&ended.stdout)
+        );
+    }
+}

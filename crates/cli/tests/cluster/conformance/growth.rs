@@ -12,7 +12,7 @@ use crate::commands::reprise;
 use crate::rig::{Socket, Stage, assert_says, output};
 use crate::signatures::reply;
 
-fn grow(stage: &Stage) {
+pub(super) fn grow(stage: &Stage) {
     let grown = bundled_module("gamut-grown").unwrap();
     stage.publish(stage.world(), &grown).unwrap();
 }

@@ -66,3 +66,13 @@ fn the_result_of_a_query_of_whole_rows_has_that_querys_rows_alone() {
         player.expect("rows zone:2", "ok");
     }
 }
+
+#[test]
+fn calls_that_are_made_just_before_closing_are_sent_before_the_goodbye() {
+    super::scripted_node::ScriptedNode::tell(&[], |node, player| {
+        player.tell("close 2");
+
+        assert_eq!([node.hear_call(), node.hear_call()], [(1, 0), (2, 0)]);
+        assert_eq!(node.hear(), reprise_types::protocol::ClientMessage::Goodbye);
+    });
+}

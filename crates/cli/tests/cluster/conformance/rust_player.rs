@@ -207,7 +207,10 @@ impl Player {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
                 return Ok(vec![u64::from_packed(&found.rows[0]).unwrap().to_string()]);
             }
-            _ => world.close().await,
+            _ => {
+                self.bump(words.first().map_or(0, |_| number(0)), None);
+                world.close().await;
+            }
         }
         Ok(Vec::new())
     }

@@ -106,6 +106,33 @@ fn a_spoilt_query_holds_up_no_change_of_view_and_can_be_given_up() {
 }
 
 #[test]
+fn subscribing_to_a_spoilt_query_brings_its_rows_or_is_refused() {
+    ScriptedNode::tell_at_once(&VIEW, |node, player| {
+        let retry = spoil(node, player, false);
+        refuse(node, &retry, Some(retry.add[0].0));
+
+        // The call shows that the subscription has been answered. Retries may come on either side of that.
+        player.tell("subscribe rich:0");
+        player.tell("bump 1");
+        while let ClientMessage::Subscribe(asked) = node.hear() {
+            refuse(node, &asked, Some(asked.add[0].0));
+        }
+        assert_eq!(player.answer(), "error query_too_costly");
+        assert_eq!(player.answer(), "ok");
+
+        player.tell("subscribe rich:0");
+        player.tell("bump 1");
+        while let ClientMessage::Subscribe(asked) = node.hear() {
+            let row = piece(3, 2, 40);
+            let rows = Vec::from_iter(asked.add.iter().map(|_| (1, Put(&row))));
+            node.swap(&asked, 21, false, node.delta(&rows));
+        }
+        assert_eq!([player.answer(), player.answer()], ["ok"; 2]);
+        player.expect("pieces", "ok 1/1/5 3/2/40");
+    });
+}
+
+#[test]
 fn a_spoilt_query_that_no_longer_makes_sense_is_lost_for_good() {
     ScriptedNode::tell_at_once(&VIEW, |node, player| {
         let retry = spoil(node, player, false);

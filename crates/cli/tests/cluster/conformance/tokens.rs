@@ -1,10 +1,15 @@
 //! A client whose token is refused asks its game for another, and one whose game stalls still connects.
 
+use std::time::Duration;
+
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
+use reprise_types::ErrorCode;
+use reprise_types::protocol::ServerMessage;
 use serde_json::json;
 
 use super::player::Player;
+use super::scripted_node::ScriptedNode;
 use crate::rig::{Player as Guest, Stage, assert_says, wait_until};
 
 #[test]
@@ -81,4 +86,25 @@ fn a_game_that_stalls_while_it_loads_a_scene_still_connects() {
     player.tell(&format!("connect {} gamut - hasty", stage.urls[0]));
 
     assert_says(player.answer(), "ok ");
+}
+
+#[test]
+fn a_token_that_has_grown_old_in_an_outage_is_replaced_again() {
+    let refusal = ServerMessage::Closing(ErrorCode::Unauthenticated.because("it has expired"));
+    for mut player in Player::all() {
+        player.ask("spare key");
+        ScriptedNode::tell_to(player, &[], |node, player| {
+            for outage in [Duration::ZERO, Duration::from_secs(4)] {
+                node.greet();
+                std::thread::sleep(outage);
+                node.say(&refusal);
+                node.await_hang_up();
+            }
+
+            node.welcome(11);
+
+            player.wait_for(1, "connected");
+            assert_eq!(player.reported("closed"), [""; 0]);
+        });
+    }
 }

@@ -1,0 +1,58 @@
+//! A client that is sent a number which its bindings cannot hold closes, and shows nothing that came with it.
+
+use std::sync::Arc;
+
+use reprise_types::protocol::ClientMessage;
+use reprise_types::protocol::delta::Operation::Put;
+use reprise_types::{Answer, Data, Outcome, Position, Type};
+
+use super::scripted_node::ScriptedNode;
+
+#[test]
+fn no_part_of_an_update_is_shown_if_one_of_its_numbers_does_not_fit() {
+    let piece =
+        |tag: u32, zone: u64| (format!("é\0{tag}"), Some(-7_i16), tag, zone, 5_i64).to_packed();
+    ScriptedNode::tell(&[("rich:0", "piece")], |node, player| {
+        let schema = Arc::make_mut(&mut node.schema);
+        let table = schema.tables.iter_mut().find(|it| it.name == "piece");
+        table.unwrap().columns[3].ty = Type::U64;
+        node.welcome(11);
+        let asked = node.hear_subscribe();
+        node.swap(&asked, 11, false, node.delta(&[(0, Put(&piece(1, 1)))]));
+        player.comes_to_hold("1/1/5");
+
+        let rows = [piece(1, 2), piece(3, 1 << 32), piece(5, 2)];
+        node.update(12, node.delta(&rows.each_ref().map(|it| (0, Put(it)))));
+
+        assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
+        player.expect("pieces", "ok 1/1/5");
+        assert_eq!(player.reported("update"), [""; 0]);
+        assert_eq!(player.reported("insert"), ["1/1/5"]);
+    });
+}
+
+#[test]
+fn a_result_that_does_not_fit_closes_the_client() {
+    ScriptedNode::tell(&[], |node, player| {
+        let schema = Arc::make_mut(&mut node.schema);
+        let store = schema.reducers.iter_mut().find(|it| it.name == "store");
+        let Type::Struct(sample) = &mut store.unwrap().returns else {
+            panic!("`store` returns a sample");
+        };
+        sample[0].ty = Type::U64;
+        node.welcome(11);
+        player.wait_for(1, "connected");
+
+        player.tell("invent");
+        let ClientMessage::Call { invocation, .. } = node.hear() else {
+            panic!("`invent` makes a call");
+        };
+        let after_both_ids = &invocation.arguments[8..];
+        let result = Ok([&(1_u64 << 32).to_packed(), after_both_ids].concat().into());
+        let position = Position(12);
+        node.reply(1, Answer::Ran(Outcome { position, result }));
+
+        assert_eq!(player.answer(), "error unknown outdated_client");
+        assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
+    });
+}

@@ -1,0 +1,158 @@
+// The React hooks, over a client whose answers come in the order that each test chooses.
+
+import assert from "node:assert/strict";
+import { afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { act, createElement } from "react";
+import { createRoot } from "react-dom/client";
+import { useWorld } from "../react/connection.ts";
+import { snapshotOf, watch } from "../react/store.ts";
+import { Signal } from "../src/signal.ts";
+
+// React's `act` opens a channel for each render and never closes it, which would keep Node running.
+const channels = [];
+globalThis.MessageChannel = class extends MessageChannel {
+  constructor() {
+    super();
+    channels.push(this);
+  }
+};
+afterEach(() => {
+  for (const channel of channels) channel.port1.close();
+});
+
+const SIGNALS = ["Connected", "Disconnected", "Closed", "Update", "ViewLost", "QueryLost"];
+
+class FakeWorld {
+  rows = [];
+  /** How to answer each `subscribe` that is waiting. */
+  requests = [];
+  touched = new Signal();
+
+  /** Its world admits no guests. */
+  static async connect(options) {
+    const token = options.token ?? (await options.refreshToken());
+    return Object.assign(new FakeWorld(), { options, token });
+  }
+
+  constructor() {
+    for (const name of SIGNALS) {
+      this[name] = new Signal();
+      this[`on${name}`] = (callback) => this[name].add(callback);
+    }
+  }
+
+  result() {
+    const on = (callback) => this.touched.add(callback);
+    return {
+      onInsert: on,
+      onUpdate: on,
+      onDelete: on,
+      [Symbol.iterator]: () => this.rows.values(),
+    };
+  }
+
+  subscribe = () => new Promise((resolve) => this.requests.push(resolve));
+  async unsubscribe() {}
+  close() {}
+
+  move(rows, missedEvents = false) {
+    if (rows.length + this.rows.length > 0) this.touched.emit();
+    this.rows = rows;
+    this.Update.emit({ missedEvents });
+  }
+
+  async answer(rows) {
+    this.requests.shift()();
+    this.move(rows);
+    await sleep(0);
+  }
+}
+
+/** Returns a function that renders `useWorld` with some options, and gives its world. */
+function mount() {
+  Object.assign(globalThis, {
+    window: { HTMLIFrameElement: class {} },
+    IS_REACT_ACT_ENVIRONMENT: true,
+  });
+  const ownerDocument = { nodeType: 9, addEventListener() {} };
+  const root = createRoot({ nodeType: 1, tagName: "DIV", ownerDocument, addEventListener() {} });
+  let world;
+  function Page(options) {
+    ({ world } = useWorld(FakeWorld, options));
+    return null;
+  }
+  return async (options) => {
+    await act(async () => root.render(createElement(Page, options)));
+    return world;
+  };
+}
+
+let signed = 0;
+const jwt = (sub) => `head.${btoa(JSON.stringify({ sub, number: signed++ }))}.${sub}`;
+
+test("a client asks the newest `refreshToken`", async () => {
+  const render = mount();
+  const world = await render({ token: "first", refreshToken: () => "old" });
+
+  assert.equal(await render({ token: "first", refreshToken: () => "new" }), world);
+  assert.equal(await world.options.refreshToken(), "new");
+});
+
+test("a page that signs in by `refreshToken` alone connects again for another player", async () => {
+  const render = mount();
+  await render({ refreshToken: () => jwt("ann") });
+
+  assert.match((await render({ refreshToken: () => jwt("bob") })).token, /bob$/);
+});
+
+test("it keeps its connection if a new function speaks for the same player", async () => {
+  const render = mount();
+  const world = await render({ refreshToken: () => jwt("ann") });
+
+  assert.equal(await render({ refreshToken: () => jwt("ann") }), world);
+});
+
+test("a query that is shown again is loading while its former rows leave", async () => {
+  const world = new FakeWorld();
+  world.rows = ["ore"];
+  watch(world, "items", () => {});
+
+  world.move([]);
+
+  assert.equal(snapshotOf(world, "items").isLoading, true);
+  await world.answer(["ore"]);
+  assert.deepEqual(snapshotOf(world, "items"), {
+    rows: ["ore"],
+    isLoading: false,
+    error: undefined,
+  });
+});
+
+test("a query is asked for again when the client has forgotten its view", async () => {
+  const world = new FakeWorld();
+  watch(world, "items", () => {});
+  await world.answer(["ore"]);
+
+  world.move([], true);
+  world.ViewLost.emit({ isTransient: false });
+  await world.answer(["ore"]);
+
+  assert.deepEqual(snapshotOf(world, "items"), {
+    rows: ["ore"],
+    isLoading: false,
+    error: undefined,
+  });
+});
+
+test("a lost query's error is cleared when it comes back with no rows", async () => {
+  const world = new FakeWorld();
+  watch(world, "chat", () => {});
+  await world.answer([]);
+  world.QueryLost.emit("chat", { isTransient: true });
+
+  world.move([], true);
+  await world.answer([]);
+
+  assert.equal(snapshotOf(world, "chat").error, undefined);
+});
