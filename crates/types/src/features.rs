@@ -116,6 +116,10 @@ features! {
     imports_grow_with_memory: 6,
     /// An administrator may insert, update and delete rows by SQL.
     sql_writes: 6,
+    /// An import's row may say which optional columns it lacks, and is refused if it would erase one.
+    imports_tell_missing_from_null: 7,
+    /// The rows of an import may trade the values of a unique column.
+    imports_trade_unique_values: 7,
 
     // Timers.
 
@@ -165,6 +169,13 @@ features! {
     /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.
     knows_cursors_by_mark: 7,
 
+    // Messages and deletions.
+
+    /// The world itself decides whether a parcel that its primary took for a stranger's is to be refused.
+    world_judges_strangers: 7,
+    /// A node tells a primary whether a deletion is forced.
+    forced_ends: 7,
+
     // The directory.
 
     /// The directory notes each copy that it takes from a world, until the primary has vouched for it.
@@ -185,6 +196,17 @@ features! {
     tokens_name_reducers: 6,
     /// A world may be a template, and matches be made from it.
     matches: 6,
+
+    // The archive.
+
+    /// The archive records each world's cluster, settings and end, and each node's heartbeat.
+    archives_facts: 7,
+    /// A world that takes the place of a match becomes that match.
+    restores_matches: 7,
+    // Nodes and seats.
+
+    /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.
+    notes_outlast_restarts: 7,
 
     // World time and the state audit.
 

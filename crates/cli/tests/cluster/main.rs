@@ -20,6 +20,7 @@ mod configuration;
 mod conformance;
 mod console;
 mod containers;
+mod copied_folders;
 mod damage;
 mod deleted;
 #[cfg(debug_assertions)]
@@ -27,6 +28,7 @@ mod divergence;
 mod durability;
 mod failed_timers;
 mod failover;
+mod feeds;
 mod flame_graphs;
 mod fleet;
 mod folders;
@@ -56,6 +58,7 @@ mod packages;
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;
+mod prepared;
 mod presence;
 mod projects;
 mod proxies;
@@ -64,7 +67,10 @@ mod read_copies;
 mod reboots;
 mod rejoining;
 mod repairs;
+mod restore_plans;
 mod restored_machines;
+#[cfg(debug_assertions)]
+mod restored_settings;
 mod revisions;
 #[cfg(debug_assertions)]
 mod rewinds;

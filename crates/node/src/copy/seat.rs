@@ -3,10 +3,12 @@
 
 use reprise_actor::metrics::MemoryUse;
 use reprise_actor::{DirectorySnapshot, Tuning};
+use reprise_archive::Lull;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
-use reprise_types::{LogIndex, Moment, NodeId, Position};
+use reprise_types::settings::WorldSettings;
+use reprise_types::{LogIndex, Moment, NodeId, Position, Timestamp};
 
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
@@ -89,8 +91,24 @@ impl WorldCopy {
         self.used_bytes() >= HEAVY_BYTES || self.scale.is_busy()
     }
 
-    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
-        self.archiver.on_access(is_closed)
+    pub(crate) fn on_settings(&mut self, stamp: (u64, Position), settings: WorldSettings) -> bool {
+        self.archiver.on_settings(stamp, settings)
+    }
+
+    /// The archive seems to have lost its files.
+    pub(crate) fn doubt_archive(&mut self) {
+        self.archiver.doubt();
+        self.sleep.want_upkeep();
+    }
+
+    /// What it can tell the archive of how long its world has been idle.
+    pub(crate) fn lulls(&mut self, time: Timestamp) -> [Option<Lull>; 2] {
+        let configuration = self.configuration();
+        if !self.service.takes_clients() || configuration.is_joint() {
+            return [None; 2];
+        }
+        let quorum = configuration.nodes().count() as u8 / 2 + 1;
+        self.archiver.lulls(self.group.log(), quorum, time)
     }
 
     pub(crate) fn declared_memory_bytes(&self) -> u64 {
@@ -113,7 +131,7 @@ impl WorldCopy {
         let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
-        !self.may_be_unfilled()
+        !self.may_be_shut_match()
             && self.group.commit() > LogIndex(0)
             && !(is_founding && configuration.lives().any(is_stale))
     }
@@ -223,12 +241,15 @@ impl WorldCopy {
         }
     }
 
-    /// Whether the world has a majority only for as long as both of two voters keep their lives.
-    pub(crate) fn has_absent_voter(&self, peers: &Peers) -> bool {
+    /// Whether the world has a majority only for as long as both of two voters keep their lives, and no one has
+    /// asked the third to stop.
+    pub(crate) fn has_failed_voter(&self, peers: &Peers) -> bool {
         let voters = self.configuration().nodes();
         self.configuration().names(self.group.life().node)
             && voters.clone().count() > LEAST_SEATS
-            && voters.clone().any(|it| !peers.is_up(it))
+            && voters
+                .clone()
+                .any(|it| !peers.is_up(it) && !peers.was_stopped(it))
     }
 
     /// Whether the world would do as well without this copy.
@@ -242,6 +263,9 @@ impl WorldCopy {
 
 /// Whether the primary should give up a seat. Without one that no one fills, either of the other two voters can
 /// reboot and need no operator. But the world then needs both, so they must be sound, and agree.
+///
+/// A voter whose machine still answers keeps its seat far longer, since it can come back and make a majority with
+/// either of them. `journal/decisions/absent-voters.md` shows that no rule gives both.
 pub(super) fn is_gone(
     seat: VoterId,
     group: &Group,
@@ -256,7 +280,10 @@ pub(super) fn is_gone(
     }
     let timeout = context.tuning().drop_absent_after;
     let slot = (context.world.0 % u64::from(ABSENCE_SLOTS)) as u32;
-    let due = since + timeout + timeout / 2 * slot / ABSENCE_SLOTS;
+    let latest = since + context.tuning().drop_stopped_after;
+    let silent_since = context.host.peers.silent_since(seat.node);
+    let given_up_at = silent_since.unwrap_or(latest).max(since + timeout);
+    let due = given_up_at + timeout / 2 * slot / ABSENCE_SLOTS;
     if !context.has_come(due) {
         return false;
     }

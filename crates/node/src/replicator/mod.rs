@@ -9,6 +9,7 @@ mod calendar;
 mod confinement;
 mod disk_room;
 mod fleet;
+mod heartbeat;
 mod links;
 mod notes;
 mod waking;
@@ -20,6 +21,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
+use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
@@ -36,7 +38,7 @@ use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 use crate::peers::calendar::VettedCalendar;
 pub use crate::peers::message::leadership_claimed;
-use crate::peers::message::{FleetRevision, Health};
+use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
 use crate::replicator::fleet::controller::FleetController;
@@ -53,6 +55,8 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     founding: Bootstrap,
+    /// The last life of the first founder that was seen to have no founding.
+    unfounded_first: Option<VoterId>,
     copies: BTreeMap<WorldId, Box<WorldCopy>>,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
@@ -64,7 +68,9 @@ pub struct Replicator {
     partners: Partners,
     creations: Creations,
     controller: FleetController,
-    /// What the shell was last told to dial.
+    /// Where each peer that has a link may be.
+    addresses: Vec<(NodeId, String)>,
+    /// Those of them that the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
     /// Addresses from peers or from the file, for as long as the directory snapshot may not have them.
     told_addresses: BTreeMap<NodeId, String>,
@@ -75,6 +81,7 @@ pub struct Replicator {
     calls: Calls,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
+    heartbeat: heartbeat::HeartbeatSender,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -106,6 +113,11 @@ impl Actor for Replicator {
                 self.receive_from_reader(it, &bytes, now, effects)
             }
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
+            ReplicatorEvent::Knocked { peer, is_answered } => {
+                if self.host.peers.on_knocked(peer, is_answered, now.steady) {
+                    self.wake_all();
+                }
+            }
             ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
             ReplicatorEvent::DiskFull => {
                 self.host.writes.on_full();
@@ -113,6 +125,7 @@ impl Actor for Replicator {
             }
             ReplicatorEvent::HandOver => {
                 self.host.is_leaving = true;
+                self.announce_stop(effects);
                 self.wake_all();
             }
             ReplicatorEvent::Panicked {
@@ -132,6 +145,7 @@ impl Actor for Replicator {
         if self.notes.has_ended() {
             return;
         }
+        self.host.freezes.on_poll(now.steady);
         self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
@@ -145,6 +159,7 @@ impl Actor for Replicator {
             self.routine.push(world);
         }
         self.announce_rival(effects);
+        self.send_heartbeat(now, effects);
         self.take_turns(now, effects);
         if !self.host.has_rival {
             self.keep_fleet(now, effects);
@@ -165,6 +180,7 @@ impl Actor for Replicator {
             self.fleet_revision = votes_in_directory
                 .then(|| fleet_revision(&self.host))
                 .flatten();
+            self.host.peers.knock(&self.addresses, now.steady, effects);
         }
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
@@ -197,13 +213,17 @@ impl Actor for Replicator {
         self.host.peers.ping(health, now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
+        self.review_exit(effects);
         self.review_retirement(effects);
+        let deadline = self.deadline();
+        self.host.freezes.expect_poll(deadline, now.steady);
     }
 
     fn deadline(&self) -> Option<Moment> {
         [
             self.alarms.next(),
             self.turns_due_at,
+            self.heartbeat.due_at,
             self.host.peers.deadline(),
             self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
@@ -234,14 +254,16 @@ impl Replicator {
             partners: Partners::default(),
             creations: Creations::default(),
             controller: FleetController::default(),
+            addresses: Vec::new(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),
             address_file: AddressFile::default(),
             lacks_addresses: false,
             fleet_revision: None,
             calls: Calls::default(),
-            notes: Notes::new(recovered.predecessor),
+            notes: Notes::new(&recovered),
             disk_room: Default::default(),
+            heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
                 directory: process.empty_directory(),
@@ -253,6 +275,7 @@ impl Replicator {
                 activity: Default::default(),
                 random,
                 is_leaving: false,
+                saw_founding: false,
                 has_rival: false,
                 fullness: Default::default(),
                 declared_lost: Vec::new(),
@@ -271,10 +294,13 @@ impl Replicator {
                 deletions: Deletions::default(),
                 abandonments: Abandonments::default(),
                 receivers: BTreeMap::new(),
+                directory_reads: Default::default(),
+                freezes: Default::default(),
             },
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),
+            unfounded_first: None,
             active: BTreeSet::new(),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
@@ -311,10 +337,18 @@ impl Replicator {
                 self.await_start(world, ticket, now, effects);
             }
             ToReplicator::End { ticket, is_order } => {
-                self.ask_for_end((world, ticket), is_order, None, now, effects);
+                self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
+            }
+            ToReplicator::ForceEnd(ticket) => {
+                self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
             }
             ToReplicator::EndIfIdle(ticket, position) => {
-                self.ask_for_end((world, ticket), true, Some(position), now, effects);
+                self.ask_for_end(
+                    (world, ticket),
+                    || Message::EndIfIdle(position),
+                    now,
+                    effects,
+                );
             }
             ToReplicator::Abandon {
                 ticket,
