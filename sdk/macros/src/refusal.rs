@@ -10,10 +10,10 @@ use crate::{data, internal, plain_name};
 pub(crate) fn derive(item: &ItemEnum) -> TokenStream {
     let (internal, ty, name) = (internal(), &item.ident, plain_name(&item.ident));
     let arms = item.variants.iter().map(|it| {
-        let (variant, pattern, message) = (&it.ident, data::pattern(&it.fields), message(it));
-        quote! { #ty::#variant #pattern => Self::from(#message) }
+        let (variant, pattern, error) = (&it.ident, data::pattern(&it.fields), error(&name, it));
+        quote! { #ty::#variant #pattern => #error }
     });
-    let names = item.variants.iter().map(|it| plain_name(&it.ident));
+    let names = Vec::from_iter(item.variants.iter().map(|it| plain_name(&it.ident)));
     let types = item.variants.iter().map(|it| data::ty(&it.fields));
     quote! {
         const _: () = {
@@ -26,16 +26,17 @@ pub(crate) fn derive(item: &ItemEnum) -> TokenStream {
             }
             __types::inventory::submit!(__types::Declaration::Errors(
                 #name,
+                &[#(#names),*],
                 || ::std::vec![#(__types::Field::new(#names, #types)),*],
             ));
         };
     }
 }
 
-fn message(Variant { ident, fields, .. }: &Variant) -> TokenStream {
+fn error(family: &str, Variant { ident, fields, .. }: &Variant) -> TokenStream {
     let name = plain_name(ident);
     if fields.is_empty() {
-        return quote! { #name };
+        return quote! { __types::refusal(#family, #name, ::std::option::Option::None) };
     }
     let label = |it: &syn::Field| {
         it.ident
@@ -47,6 +48,7 @@ fn message(Variant { ident, fields, .. }: &Variant) -> TokenStream {
     quote! {{
         let out = &mut ::std::vec::Vec::new();
         #pack
-        __types::write_refusal(#name, &::std::format!(#format, #(#values),*), out)
+        let __shown = ::std::format!(#format, #(#values),*);
+        __types::refusal(#family, #name, ::std::option::Option::Some((&__shown[..], &out[..])))
     }}
 }

@@ -110,8 +110,8 @@ pub struct ReducerDeclaration {
 pub enum Declaration {
     Table(&'static TableDeclaration),
     Reducer(&'static ReducerDeclaration),
-    /// The name of an enum of errors, and what gives its variants.
-    Errors(&'static str, fn() -> Vec<Field>),
+    /// The name of an enum of errors, those of its variants, and what gives the variants with their types.
+    Errors(&'static str, &'static [&'static str], fn() -> Vec<Field>),
     /// Computes a static.
     Precomputed(fn()),
 }

@@ -30,6 +30,7 @@ mod host;
 mod index;
 mod key;
 mod outside;
+mod refusal;
 mod resources;
 mod rows;
 mod sweep;
@@ -67,11 +68,11 @@ pub mod prelude {
 pub mod internal {
     pub use inventory;
     pub use reprise_types::resources::{MEMORY_MIB, PREPARE_MS};
-    pub use reprise_types::type_names::write_refusal;
     pub use reprise_types::{
         Data, Field, KeyPart, Malformed, Reader, Trigger, Type, describe_once,
     };
 
     pub use crate::Error;
     pub use crate::declarations::*;
+    pub use crate::refusal::refusal;
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_builder::bundled_module;
-use reprise_types::input::{Action, Input, Invocation, Packing};
+use reprise_types::input::{Action, Claim, Input, Invocation, Packing};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::upgrade::Stage as Progress;
 use reprise_types::{
@@ -260,6 +260,6 @@ fn a_client_that_was_offline_is_told_that_the_game_ended_its_session() {
         let twin = World::restore(runtime(), stage.world.freeze()).unwrap();
         assert_eq!(twin.hashes(), stage.world.hashes());
         assert_eq!(Stage::over(twin).rejection(resume(2, session, 3)), answer);
-        stage.attached(open(2, 2));
+        stage.attached(attach(2, Claim::Open { nonce: 6 }, 1));
     }
 }

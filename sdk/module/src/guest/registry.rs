@@ -49,7 +49,7 @@ impl Registry {
         let declared = inventory::iter::<Declaration>
             .into_iter()
             .filter_map(|it| match *it {
-                Declaration::Errors(name, variants) => Some((name.into(), variants())),
+                Declaration::Errors(name, _, variants) => Some((name.into(), variants())),
                 _ => None,
             });
         declared.collect()
