@@ -45,6 +45,8 @@ export function tables(pulse, world) {
     if (!query) return grid.say("Choose a table, or write a query.");
     history.replaceState(null, "", `#/${world}/tables?${new URLSearchParams(query)}`);
     if (!client) return;
+    if (/^\s*(insert|update|delete)\b/i.test(query.once ?? query.watch))
+      return grid.say(make("a", { href: `#/${world}/change` }, "To write, use the change tab."));
     if (!isRetry) grid.say("Asking…");
     try {
       if ("watch" in query) return await watch(client, query.watch, grid, signal);

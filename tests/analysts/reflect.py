@@ -1,5 +1,6 @@
 """Reads `tests/modules/gamut` through SQLAlchemy and pandas. Usage: reflect.py URL"""
 
+import contextlib
 import datetime
 import sys
 import warnings
@@ -39,3 +40,10 @@ with engine.connect() as connection, connection.begin_nested():
 assert pandas.read_sql_table("label", engine, schema="public").to_dict("records") == [{"tag": 1, "text": "first"}]
 frame = pandas.read_sql("SELECT zone, SUM(worth) AS worth FROM piece WHERE worth > %s GROUP BY zone", engine, params=(10,))
 assert frame.to_dict("records") == [{"zone": 1, "worth": 50}]
+
+# Only psycopg sends a list of rows before one Sync. The others make a transaction of each row, as with PostgreSQL.
+if engine.driver == "psycopg":
+    with engine.connect().execution_options(isolation_level="AUTOCOMMIT") as connection:
+        with contextlib.suppress(sqlalchemy.exc.DataError):
+            connection.execute(label.insert(), [{"tag": 2, "text": "new"}, {"tag": 1, "text": "taken"}])
+        assert connection.execute(sqlalchemy.select(label.c.tag)).all() == [(1,)]

@@ -52,6 +52,7 @@ await page.getByText("may or may not have run").waitFor({ state: "detached" });
 await follow("tables");
 await paste("Query", "SELECT COUNT(*) AS n FROM account -- the rich\nWHERE balance > 3");
 await shows(".grid", /^n\s*1$/);
+await ask("count the players");
 
 // This is how the directory lists a world once a dead voter has lost its seat.
 await page.route("**/v1/worlds", async (route) => {

@@ -223,6 +223,8 @@ pub struct ImportOptions {
     pub may_empty: bool,
     /// Whether a row is written even if it has changed since it was exported.
     pub may_overwrite: bool,
+    /// Whether it is a later piece of a file whose first piece found the table empty.
+    pub was_empty: bool,
     /// The only columns to write, if not all.
     pub columns: Option<Vec<String>>,
 }

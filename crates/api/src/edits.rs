@@ -81,7 +81,7 @@ impl<'a> EditReader<'a> {
             let refuse =
                 |problem| ErrorCode::BadArguments.because(format!("row {number}: {problem}"));
             let mut edit = self
-                .edit(row)
+                .edit(row, features)
                 .map_err(|it| refuse(format!("`{STAMP_FIELD}`: {it}")))?;
             let columns = left_out
                 .iter()
@@ -100,7 +100,7 @@ impl<'a> EditReader<'a> {
         })
     }
 
-    fn edit(&self, row: &[u8]) -> Result<Edit, Malformed> {
+    fn edit(&self, row: &[u8], features: Features) -> Result<Edit, Malformed> {
         let mut columns = row::columns(&self.fields, row);
         let mut values = Vec::with_capacity(row.len());
         for (place, value) in columns.by_ref().take(self.fields.len() - 1).enumerate() {
@@ -118,6 +118,11 @@ impl<'a> EditReader<'a> {
             Some((Provenance::Same, version)) => Expected::Exported(version),
             _ if self.is_ambiguous => Expected::NoRow,
             Some((Provenance::Unknown, version)) => Expected::Exported(version),
+            Some((Provenance::Other, version))
+                if self.options.was_empty && features.imports_fill_piecemeal =>
+            {
+                Expected::Filling(version)
+            }
             Some((Provenance::Other, version)) => Expected::Inherited(version),
             None => Expected::Anything,
         };

@@ -97,5 +97,6 @@ pub fn revoked() -> Error {
 
 /// The error for a write with a token that may only read.
 pub fn only_reads() -> Error {
-    ErrorCode::Forbidden.because("this token may only read")
+    ErrorCode::Forbidden
+        .because("this token may only read; issue one with `--write` to change anything")
 }

@@ -463,7 +463,11 @@ impl Gateway {
             } = *player;
             self.count_closed(unsent);
             (self.process.addresses).note_departure(world, principal, self.now);
-            self.routes.get(world).traffic.left.add(1);
+            self.routes
+                .get(world)
+                .traffic
+                .left
+                .add((!principal.is_administrator()).into());
             calls.release_all(self.routes.get(world));
             self.stop_watching(world, pace.lane, ticket, view.feeds());
             // It follows the session's calls through the scheduler, so as not to cut them off.

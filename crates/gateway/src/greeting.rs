@@ -232,7 +232,12 @@ impl Gateway {
         if let Some(unversioned) = &mut connection.unversioned {
             unversioned.on_welcome(claim, former);
         }
-        self.routes.get(world).traffic.arrived.add(1);
+        let principal = Principal::new(identity, greeting.address);
+        self.routes
+            .get(world)
+            .traffic
+            .arrived
+            .add((!principal.is_administrator()).into());
         let catalog = self.routes.get(world).catalog.as_ref();
 
         let welcome = ServerMessage::Welcome(Box::new(Welcome {
@@ -250,7 +255,6 @@ impl Gateway {
             connection.outbox.say(&ServerMessage::TakesHashes);
         }
         connection.outbox.say_at(position, &welcome);
-        let principal = Principal::new(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,

@@ -13,7 +13,7 @@ const LATENCY: Family = Family(
 );
 const PLAYERS: Family = Family(
     "reprise_world_players",
-    "The players who are connected to this node.",
+    "The players who are connected to this node. Administrators are not counted.",
 );
 const REFUSALS: Family = Family(
     "reprise_world_refusals_total",

@@ -1,6 +1,5 @@
 //! What follows from the cluster's secret: the key that signs tokens, and the secrets of a confined reader.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -57,7 +56,7 @@ impl NodeSecrets {
     /// Reads either the cluster's [`Secrets`] or a reader's.
     pub fn read(path: &Path) -> Result<Self> {
         let read = || {
-            let json: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
+            let json = crate::settings::read_json(path)?;
             anyhow::Ok(match json.get("reader") {
                 Some(_) => Self::of_reader(serde_json::from_value(json)?),
                 None => Self::whole(serde_json::from_value(json)?),

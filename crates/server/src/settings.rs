@@ -146,7 +146,7 @@ impl Secrets {
 
     /// Reads what [`create`](Self::create) wrote.
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+        let read = || anyhow::Ok(serde_json::from_value(read_json(path)?)?);
         read().with_context(|| format!("cannot read the secrets in {}", path.display()))
     }
 
@@ -154,6 +154,13 @@ impl Secrets {
     pub fn cluster(&self) -> ClusterId {
         ClusterId(u64::from_be_bytes(self.cluster))
     }
+}
+
+/// An editor may have put a byte order mark before it.
+pub(crate) fn read_json(path: &Path) -> Result<serde_json::Value> {
+    Ok(fs::read_to_string(path)?
+        .trim_start_matches('\u{feff}')
+        .parse()?)
 }
 
 pub(crate) fn replace_privately(path: &Path, secrets: &impl Serialize) -> Result<()> {

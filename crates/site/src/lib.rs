@@ -81,6 +81,7 @@ struct Page {
 
 impl Page {
     fn answer(&self, path: &str) -> Response<Full<Bytes>> {
+        let path = percent_encoding::percent_decode_str(path).decode_utf8_lossy();
         let path = path.trim_matches('/');
         let mut file = self.folder.join(path);
         if file.is_dir() {
@@ -88,6 +89,8 @@ impl Page {
         }
         let body = match path {
             WORLD_PATH => Some(self.world.clone().into()),
+            // On Windows these could lead out of the folder.
+            _ if path.contains(['\\', ':']) => None,
             _ if path.split('/').any(|step| step.starts_with('.')) => None,
             _ => fs::read(&file).ok(),
         };
@@ -130,7 +133,7 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let web = home.path().join("web");
         fs::create_dir(&web).unwrap();
-        for file in ["web/index.html", "web/.env", "outside"] {
+        for file in ["web/index.html", "web/größe 1.txt", "web/.env", "outside"] {
             fs::write(home.path().join(file), file).unwrap();
         }
         let url = (Site::listen(0).unwrap()).serve(web, &["http://a".into()], "meadow");
@@ -140,7 +143,8 @@ mod tests {
         assert!(page.contains("content-type: text/html") && page.contains("no-store"));
         assert!(page.ends_with("web/index.html"));
         assert!(get(&url, "/world.json").ends_with(r#"{"nodes":["http://a"],"world":"meadow"}"#));
-        for path in ["/.env", "/../outside", "/missing.js"] {
+        assert!(get(&url, "/gr%C3%B6%C3%9Fe%201.txt").ends_with("web/größe 1.txt"));
+        for path in ["/.env", "/../outside", "/%2e%2e%2Foutside", "/missing.js"] {
             assert!(get(&url, path).starts_with("HTTP/1.1 404"), "{path}");
         }
     }

@@ -84,7 +84,7 @@ impl Authority {
     pub fn open(folder: CertificateFolder) -> Result<Self> {
         let path = folder.key(AUTHORITY);
         let key = if folder.authority().exists() {
-            let read = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(&path)?)?);
+            let read = || anyhow::Ok(KeyPair::from_pem(&crate::read_pem(&path)?)?);
             read()
                 .with_context(|| format!("cannot read the authority's key, {}", path.display()))?
         } else {

@@ -26,10 +26,15 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
+/// An editor may have put a byte order mark before it, or before each of the files that it was joined from.
+fn read_pem(path: &Path) -> std::io::Result<String> {
+    Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', ""))
+}
+
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let read = || {
         let certificates: Vec<_> =
-            CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+            CertificateDer::pem_slice_iter(read_pem(path)?.as_bytes()).collect::<Result<_, _>>()?;
         ensure!(!certificates.is_empty(), "it holds none in PEM form");
         Ok(certificates)
     };

@@ -16,7 +16,7 @@ use rustls::{
 };
 use x509_cert::der::Decode;
 
-use crate::{provider, read_certificates};
+use crate::{provider, read_certificates, read_pem};
 
 /// Every node's certificate bears this name, and a node asks for it whatever address it dialled:
 /// that may be a proxy's. Which node has answered is settled inside the connection.
@@ -43,8 +43,8 @@ impl Certified {
         let (certificate_file, key_file) = (certificate.display(), key.display());
         let parsed = x509_cert::Certificate::from_der(&chain[0])
             .map_err(|error| anyhow!("cannot understand {certificate_file}: {error}"))?;
-        let key = PrivateKeyDer::from_pem_file(key)
-            .with_context(|| format!("cannot read the key in {key_file}"))?;
+        let read_key = || anyhow::Ok(PrivateKeyDer::from_pem_slice(read_pem(key)?.as_bytes())?);
+        let key = read_key().with_context(|| format!("cannot read the key in {key_file}"))?;
         let certified = CertifiedKey::from_der(chain, key, &provider())
             .with_context(|| format!("{key_file} is not the key of {certificate_file}"))?;
         Ok(Self {

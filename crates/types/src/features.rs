@@ -116,6 +116,8 @@ features! {
     imports_tell_missing_from_null: 7,
     /// The rows of an import may trade the values of a unique column.
     imports_trade_unique_values: 7,
+    /// Another world's rows may go on filling a table that was empty before an earlier piece of their file.
+    imports_fill_piecemeal: 7,
 
     // Timers.
 

@@ -72,6 +72,8 @@ pub enum Expected {
     Inherited(Version),
     /// As the inner one, but no value in these columns. The row lacked them, so its nulls there say nothing.
     Lacking(ColumnSet, Box<Self>),
+    /// As `Inherited` in an empty table, which this was before an earlier piece of the file.
+    Filling(Version),
 }
 
 /// What an import of edits did to its table. It is the import's result, packed in the order of [`Counts::ty`].

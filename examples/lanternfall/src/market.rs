@@ -75,6 +75,9 @@ pub fn accept(tx: &mut Tx, offer: u64) -> Result<u64> {
     whereabouts(tx)?;
     let offer = tx.offer().get(offer).ok_or("no such offer")?;
     ensure!(offer.seller != tx.caller(), "your own offer");
+    // The buyer sees only the listing, and an administrator may have changed either row.
+    let listed = tx.listing().get(offer.id).map(|it| it.price);
+    ensure!(listed == Some(offer.price), "the price has changed");
 
     let (mut buyer, mut seller) = (Purse::of(tx, tx.caller()), Purse::of(tx, offer.seller));
     ensure!(buyer.gold >= offer.price, "not enough gold");

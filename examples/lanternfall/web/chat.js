@@ -5,7 +5,7 @@ import { complain, element, field, make } from "./page.js";
 const LINES = 50;
 const BUBBLE_MS = 3500;
 /** The demo's simulated players. Hundreds of them would push what people say out of the log at once. */
-const WANDERER = /^wanderer\d+$/;
+export const WANDERER = /^wanderer\d+$/;
 
 export class Chat {
   /** @type {Map<bigint, { text: string, isMurmur: boolean }>} */

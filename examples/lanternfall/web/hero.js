@@ -58,6 +58,10 @@ export class Hero {
     world.tables.location.onDelete(({ id }) => {
       if (id === this.id && world.isLive) this.enter(this.name, id).catch(complain);
     });
+    // An administrator may move the hero too.
+    world.tables.location.onUpdate(({ id }) => {
+      if (id === this.id && this.#unansweredSteps === 0) this.#returnToWorld();
+    });
   }
 
   /**
@@ -119,8 +123,8 @@ export class Hero {
     const settled = await verdict;
     this.#unansweredSteps--;
     this.replyMs = performance.now() - sentAt;
-    if (settled.outcome === "committed") return;
-    complain(settled.error);
+    if (settled.outcome !== "committed") complain(settled.error);
+    else if (this.#unansweredSteps > 0) return;
     this.#returnToWorld();
   }
 

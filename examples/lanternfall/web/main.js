@@ -3,7 +3,7 @@
 // Once the player is in, nothing here retries, reconnects or reloads. When a node fails, the client does all of that.
 
 import { RepriseError, World } from "./bindings/world.js";
-import { Chat } from "./chat.js";
+import { Chat, WANDERER } from "./chat.js";
 import { takeControls } from "./controls.js";
 import { Hero } from "./hero.js";
 import { showLink } from "./link.js";
@@ -61,6 +61,7 @@ function askName() {
 async function enter(hero, name) {
   for (; ; name = await askName()) {
     try {
+      if (WANDERER.test(name)) throw new Error("That name is a wanderer’s. Try another.");
       return await hero.enter(name, BigInt(saved.getItem("id") ?? 0));
     } catch (error) {
       if (!(error instanceof Error)) throw error;

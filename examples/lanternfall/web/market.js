@@ -4,7 +4,7 @@
 import { complain, element, make } from "./page.js";
 
 /** @typedef {import("./bindings/world.js").World} World */
-/** @typedef {{ element: HTMLElement, offer: bigint, goneAt?: number }} Row */
+/** @typedef {{ element: HTMLElement, offer: bigint, price: bigint, goneAt?: number }} Row */
 
 /** The most rows for offers that have no stall. All those that have one are shown. */
 const NAMELESS_ROWS = 2;
@@ -19,10 +19,12 @@ export function showMarket(world) {
   const rows = [];
 
   function refresh() {
-    for (const row of rows) if (!row.goneAt && !listing.get(row.offer)) markGone(row);
+    // An offer at another price is a new one, so that no button changes its price under a finger.
+    for (const row of rows)
+      if (!row.goneAt && listing.get(row.offer)?.price !== row.price) markGone(row);
 
     const isNew = (/** @type {bigint} */ id) =>
-      !offer.get(id) && !rows.some((it) => it.offer === id);
+      !offer.get(id) && !rows.some((it) => it.offer === id && !it.goneAt);
     // The older a wanderer's offer is, the less likely another is to take it.
     const waiting = [...listing].filter((it) => isNew(it.id)).sort((a, b) => Number(a.id - b.id));
     const nameless = rows.filter((it) => !stall.get(it.offer) && !isFree(it)).length;
@@ -47,7 +49,11 @@ function makeRow({ tables, reducers }, { id, brightness, price }) {
   const seller = tables.stall.get(id)?.seller ?? "A wanderer";
   const button = make("button", `Buy for ${price}`);
   button.addEventListener("click", () => reducers.accept({ offer: id }).catch(complain));
-  return { element: make("li", make("span", `${seller}: no. ${brightness}`), button), offer: id };
+  return {
+    element: make("li", make("span", `${seller}: no. ${brightness}`), button),
+    offer: id,
+    price,
+  };
 }
 
 /**

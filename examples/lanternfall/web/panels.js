@@ -13,11 +13,11 @@ const BURNING_MS = 4000;
  * @param {import("./hero.js").Hero} hero
  */
 export function showPanels(world, hero) {
-  const { purse, vitals, location } = world.tables;
-  element("who").textContent = hero.name;
+  const { purse, vitals, location, avatar } = world.tables;
 
   function refresh() {
     const [own, here] = [purse.get(world.identity), location.get(hero.id)];
+    element("who").textContent = avatar.get(hero.id)?.name ?? hero.name;
     element("gold").textContent = String(own?.gold ?? 0);
     element("ore").textContent = String(own?.ore ?? 0);
     element("place").textContent = here ? `${here.x}, ${here.y}` : "";
@@ -29,7 +29,7 @@ export function showPanels(world, hero) {
   world.onUpdate(refresh);
 
   purse.onUpdate(({ gold }, before) => {
-    if (gold > before.gold) toast(`sold, for ${gold - before.gold} gold after the fee`);
+    if (gold > before.gold) toast(`you have received ${gold - before.gold} gold`);
   });
   tellOfBurning(world);
   offerSheets();
@@ -41,18 +41,38 @@ export function showPanels(world, hero) {
  */
 function packEntries({ tables, reducers }) {
   const items = [...tables.item].map(({ id, brightness, engraving }) => ({
-    key: `item ${id}`,
+    key: `item ${id} ${brightness} ${engraving}`,
     text: `${engraving}’s no. ${brightness}`,
     verb: "Sell",
-    act: () => reducers.open_stall({ item: id, price: BigInt(Math.trunc(+field("price").value)) }),
+    act: async () => reducers.open_stall({ item: id, price: takePrice() }),
   }));
   const offers = [...tables.offer].map(({ id, price }) => ({
-    key: `offer ${id}`,
+    key: `offer ${id} ${price}`,
     text: `On offer at ${price}`,
     verb: "Withdraw",
     act: () => reducers.cancel({ offer: id }),
   }));
   return [...items, ...offers];
+}
+
+/**
+ * Quick taps count up too, but each of those is meant.
+ *
+ * @param {MouseEvent} event
+ * @returns {boolean}
+ */
+const isSecondClick = (event) => event.detail > 1 && matchMedia("(hover: hover)").matches;
+
+/**
+ * Gives the keys back to the game.
+ *
+ * @returns {bigint}
+ */
+function takePrice() {
+  const price = field("price");
+  if (!Number.isInteger(price.valueAsNumber)) throw new Error("ask a whole number of gold");
+  price.blur();
+  return BigInt(price.valueAsNumber);
 }
 
 /**
@@ -96,7 +116,8 @@ function showList(id, entries) {
   }
   for (const { key, text, verb, act } of missing.values()) {
     const button = make("button", verb);
-    button.addEventListener("click", () => act().catch(complain));
+    // The first click of a double one may have slid another row under the pointer.
+    button.addEventListener("click", (event) => isSecondClick(event) || act().catch(complain));
     const row = make("li", make("span", text), button);
     row.dataset["key"] = key;
     list.append(row);

@@ -83,6 +83,7 @@ namespace Reprise
             if (value is float || value is double) return Literal(Convert.ToDouble(value));
             if (value.GetType().IsPrimitive) return Convert.ToString(value, CultureInfo.InvariantCulture);
             // Text, an identity, or the name of a variant.
+            if (value is Enum) value = VariantAttribute.NameOf((Enum)value);
             return $"'{value.ToString().Replace("'", "''")}'";
         }
 
@@ -91,6 +92,25 @@ namespace Reprise
             if (double.IsNaN(value)) return "'NaN'";
             if (double.IsInfinity(value)) return value > 0 ? "'inf'" : "'-inf'";
             return value.ToString("G17", CultureInfo.InvariantCulture);
+        }
+    }
+
+    /// <summary>The world's name for a variant that C# has to spell in another way.</summary>
+    [AttributeUsage(AttributeTargets.Field)]
+    public sealed class VariantAttribute : Attribute
+    {
+        private readonly string name;
+
+        /// <summary>Bindings give this.</summary>
+        public VariantAttribute(string name)
+        {
+            this.name = name;
+        }
+
+        internal static string NameOf(Enum value)
+        {
+            var marks = value.GetType().GetField(value.ToString())?.GetCustomAttributes(typeof(VariantAttribute), false);
+            return marks?.Length == 1 ? ((VariantAttribute)marks[0]).name : value.ToString();
         }
     }
 }

@@ -89,6 +89,8 @@ pub(crate) struct Request {
     is_repeatable: bool,
     /// For each attempt.
     timeout: Duration,
+    /// How long it goes on being retried once an attempt's outcome is unknown.
+    settling_timeout: Duration,
 }
 
 impl Request {
@@ -108,6 +110,7 @@ impl Request {
             nonce: None,
             is_repeatable: false,
             timeout: ANSWER_TIMEOUT,
+            settling_timeout: TIMEOUT,
         }
     }
 
@@ -137,6 +140,11 @@ impl Request {
 
     pub(crate) fn within(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    pub(crate) fn settled_within(mut self, timeout: Duration) -> Self {
+        self.settling_timeout = timeout;
+        self
     }
 
     /// Its body may be a module, which the node must compile before it answers.
@@ -361,7 +369,10 @@ impl Cluster {
             LAST_SERVED.set(None);
             // The time that a paused node has cost is not held against the others.
             if was_lost.get() && began.elapsed() < ANSWER_TIMEOUT {
-                give_up_at = Instant::now() + TIMEOUT;
+                give_up_at = give_up_at.max(Instant::now() + TIMEOUT);
+            }
+            if refusal.is_in_doubt() {
+                give_up_at = give_up_at.max(began + request.settling_timeout);
             }
             let has_time = Instant::now() < give_up_at;
             let may_repeat = match refusal.status {

@@ -42,7 +42,8 @@ pub(super) fn csv_rows(
     let mut records = Records::new(Cursor::new(start).chain(text), separator);
     let names = loop {
         let cells = records
-            .next()?
+            .next()
+            .context("the file is read as CSV, since it does not begin with `{` or `[`")?
             .context("the file has no header that names the table's columns")?;
         let mut filled = cells.iter().filter(|it| !it.trim().is_empty());
         let is_title = filled.clone().count() == 1 && filled.all(|it| find(&columns, it).is_none());

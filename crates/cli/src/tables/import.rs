@@ -3,10 +3,12 @@
 
 use std::path::PathBuf;
 use std::sync::mpsc;
+use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
+use reprise_world::edit::STAMP_FIELD;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
@@ -22,6 +24,9 @@ use crate::worlds::Worlds;
 const NOTHING: &str = "nothing was imported";
 /// How many parts may be read before their turn to be sent.
 const PARTS_AHEAD: usize = 4;
+/// How long a step whose outcome is unknown is repeated under its key. A world answers nothing while it writes a large
+/// import, and after a failover the new primary may have to write it again.
+const SETTLING_TIMEOUT: Duration = Duration::from_mins(5);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -139,15 +144,25 @@ impl Import {
 impl Upload<'_> {
     fn run(&self, sources: &[Source], output: Output, is_one_of_many: bool) -> Result<()> {
         let mut parts = self.open(&sources[0])?;
+        let fills = self.options.piecemeal
+            && !self.options.overwrite
+            && self.is_empty(&sources[0]).context(NOTHING)?;
         let mut rows = 0;
         let (mut position, mut counts) = (Json::Null, Some(Counts::default()));
         while position.is_null() || parts.has_more() {
             let first = parts.next_part().with_context(|| imported(rows))?;
+            let has_stamps = || String::from_utf8_lossy(&first.text).contains(STAMP_FIELD);
+            // Another world's rows may fill an empty table, but only the first piece finds it so.
+            let step = if fills && rows > 0 && has_stamps() {
+                "?was_empty=true&"
+            } else {
+                "?"
+            };
             let transaction =
                 match self.options.piecemeal || (sources.len() == 1 && !parts.has_more()) {
                     true => Transaction {
                         rows: first.lines.len() as u64,
-                        answer: self.send_part(&sources[0], "?", first),
+                        answer: self.send_part(&sources[0], step, first),
                     },
                     false => self.send_in_parts(sources, first, &mut parts)?,
                 };
@@ -182,6 +197,12 @@ impl Upload<'_> {
                 format!("imported {rows} into {tables} at position {position}{counts}")
             })
         })
+    }
+
+    fn is_empty(&self, source: &Source) -> Result<bool> {
+        let count = format!("SELECT COUNT(*) FROM \"{}\"", source.table);
+        let answer = self.target.send(Request::post("sql", count).repeatable())?;
+        Ok(answer["rows"][0]["count"] == 0)
     }
 
     fn open(&self, source: &Source) -> Result<Parts> {
@@ -281,7 +302,8 @@ impl Upload<'_> {
             (!options.columns.is_empty())
                 .then(|| format!("&columns={}", options.columns.join(","))),
         );
-        self.target.send_once(Request::post(path, body))
+        self.target
+            .send_once(Request::post(path, body).settled_within(SETTLING_TIMEOUT))
     }
 }
 

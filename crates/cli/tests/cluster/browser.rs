@@ -58,3 +58,16 @@ fn two_people_go_on_playing_in_their_browsers_when_the_primary_is_killed() {
     let expected = json!({"players": 2, "ore_gathered": 3, "items_crafted": 1, "gold_burned": 1});
     assert_eq!(totals[0], expected);
 }
+
+#[test]
+fn the_page_shows_what_an_administrator_changes_and_a_buyer_pays_what_is_shown() {
+    let stage = lanternfall();
+    let url = stage.serve_page("lanternfall", &stage.urls, stage.world());
+
+    browse("lanternfall-mended.js", &[&url.unwrap()], |sql| {
+        let answer = stage.post(0, "sql", &stage.token, sql.as_bytes());
+        answer.success().unwrap();
+    });
+
+    assert_eq!(stage.rows("SELECT * FROM offer"), json!([]));
+}

@@ -113,8 +113,12 @@ fn a_change_runs_as_it_was_pasted_and_once_however_often_it_is_sent() {
     stage.run("open", json!({"first": 1, "count": 3, "balance": 0}));
     let (url, token) = (stage.urls[0].clone(), stage.token.clone());
 
-    browse("console-changes.js", &[&url, &token], |_| {
-        stage.kill(2).unwrap();
+    browse("console-changes.js", &[&url, &token], |wish| match wish {
+        "count the players" => assert_eq!(
+            [0, 1, 2].map(|it| stage.players(it, "bank").unwrap()),
+            [0; 3]
+        ),
+        _ => stage.kill(2).unwrap(),
     });
 
     assert_eq!(

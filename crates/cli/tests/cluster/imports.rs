@@ -6,7 +6,7 @@ use std::process::Stdio;
 use serde_json::json;
 
 use crate::backups::with_folder;
-use crate::rig::{NODES, Operator, Stage, assert_says};
+use crate::rig::{NODES, Operator, Stage, assert_says, output};
 
 const ROWS: u64 = 90_000;
 
@@ -73,4 +73,27 @@ fn an_import_that_its_nodes_have_no_memory_for_is_refused_whole_and_can_go_in_pi
     writeln!(file, "{{\"id\": 1}}").unwrap();
     let refusal = operator.reads(&piecemeal).unwrap_err();
     assert_says(refusal, "rows were imported: line ");
+}
+
+#[test]
+fn another_worlds_export_fills_an_empty_table_piecemeal_and_overwrites_nothing() {
+    let stage = Stage::start("bank", &["bank", "source"], &[]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let reprise = |words: &str| output(stage.command().args(words.split('|')));
+    let import = |world: &str| {
+        reprise(&format!(
+            "import|account|{}|--piecemeal|--world={world}",
+            file.path().display()
+        ))
+    };
+    let some = String::from_iter(accounts().split_inclusive('\n').take(30_000));
+    std::fs::write(&file, some).unwrap();
+    import("source").unwrap();
+    std::fs::write(&file, reprise("export|account|--world=source").unwrap()).unwrap();
+
+    assert_says(import("bank").unwrap(), "30000 added");
+
+    reprise("sql|DELETE FROM account WHERE id = 29999|--world=bank").unwrap();
+    assert_says(import("bank").unwrap_err(), "row_changed");
+    stage.settle();
 }

@@ -199,3 +199,28 @@ fn a_node_that_pauses_with_a_query_in_hand_is_found_out_and_another_is_asked() {
     // Without asking, the command would have had to wait out its whole time-out.
     assert_says(heard.try_recv().unwrap(), "GET /v1/alive ");
 }
+
+#[test]
+fn an_import_in_doubt_outwaits_a_long_failover() {
+    let sent_at = Arc::new(std::sync::OnceLock::new());
+    let node = pretend(move |line| {
+        if line.starts_with("GET") {
+            return (200, STATUS_AND_SCHEMA);
+        }
+        match sent_at
+            .get_or_init(std::time::Instant::now)
+            .elapsed()
+            .as_secs()
+        {
+            0 => UNKNOWN,
+            1..12 => (503, r#"{"error":{"code":"unavailable","message":"no"}}"#),
+            _ => (200, r#"{"position":7}"#),
+        }
+    });
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    writeln!(file, "{{}}").unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command.args(["import", "--world=bank", "--url", &node, "account"]);
+
+    assert_says(output(command.arg(file.path())).unwrap(), "at position 7");
+}

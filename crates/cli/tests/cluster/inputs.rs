@@ -479,3 +479,18 @@ fn imported_rows_may_trade_unique_values_but_not_share_one() {
     assert_eq!(tags, json!([{"tag": 2}, {"tag": 3}, {"tag": 1}]));
     stage.settle();
 }
+
+#[test]
+fn a_node_reads_secrets_and_certificates_that_begin_with_a_byte_order_mark() {
+    let mut stage = Stage::secure("bank");
+    stage.kill(0).unwrap();
+    for file in ["secrets.json", "tls/a.pem", "tls/a.key"] {
+        let path = stage.data(0).with_file_name(file);
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("\u{feff}{text}")).unwrap();
+    }
+
+    stage.restart(0).unwrap();
+
+    stage.wait_to_serve(0);
+}

@@ -34,7 +34,7 @@ impl Ratio {
         if literal.is_awaited() {
             return Some(Self::constant(1, 1));
         }
-        let numeral = numeral(literal)?;
+        let numeral = numeral(literal).filter(|_| !stands_for_several(literal))?;
         let mut denominators = std::iter::successors(Some(1_i128), |it| {
             it.checked_mul(10).filter(|_| !is_rounded(literal))
         });
@@ -95,6 +95,11 @@ impl Ratio {
         use std::cmp::Ordering::{Equal, Greater, Less};
 
         let numeral = numeral(literal).filter(|_| self.denominator == 1 || !is_rounded(literal))?;
+        if stands_for_several(literal)
+            && matches!(comparison, Comparison::Equal | Comparison::NotEqual)
+        {
+            return None;
+        }
         let floor = Floor::of(numeral, self.denominator)?;
         let at_floor = if floor.is_exact { Equal } else { Less };
         let operation =
@@ -155,4 +160,11 @@ fn numeral(literal: &Literal) -> Option<&str> {
 /// Whether any fraction in its digits is only near to its value.
 fn is_rounded(literal: &Literal) -> bool {
     literal.sql_type().is_some_and(SqlType::is_float)
+}
+
+/// Whether it is a float so large that it may be some other integer, rounded.
+fn stands_for_several(literal: &Literal) -> bool {
+    let float = literal.text().and_then(|it| it.parse::<f64>().ok());
+    is_rounded(literal)
+        && float.is_some_and(|it| it.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64)
 }

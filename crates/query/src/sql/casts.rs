@@ -113,8 +113,10 @@ fn convert(text: &str, from: SqlType, to: SqlType) -> Option<String> {
     use SqlType::{Bool, Bytea, Date, Float4, Float8, Numeric, Text, Timestamptz};
 
     let word = text.trim();
+    let has_no_exponent = |it: f64| it == 0.0 || (1e-4..1e15).contains(&it.abs());
     match (from, to) {
         (Date, Text) => write_time(Timestamp(text.parse().ok()?)),
+        (Float8, Text) if text.parse().is_ok_and(has_no_exponent) => Some(text.to_owned()),
         // PostgreSQL would write these in another way.
         (_, Text) if from.is_float() || from.is_time() => None,
         (Numeric, Text) if text.contains(char::is_alphabetic) => None,

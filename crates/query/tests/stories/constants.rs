@@ -110,6 +110,7 @@ fn integers_and_decimals_are_compared_without_rounding() {
         assert_eq!(ask(&game, &count), Ok(json!(rows)), "{condition}");
     }
     assert!(deleted(&game, "id = rating * 2 * 76561198243149168").is_err());
+    assert!(deleted(&game, "id = 76561198243149169::float8").is_err());
     let grouped = "SELECT gold * 0.5 + 1 FROM t GROUP BY gold * 0.5 HAVING gold * 0.5 + 1 > 115";
     assert_eq!(ask(&game, grouped), Ok(json!(116.0)));
 }

@@ -61,8 +61,10 @@ impl<'a> CheckedEdit<'a> {
         current: Option<&[u8]>,
         was_empty: bool,
     ) -> Result<Vec<u8>, Error> {
-        let Expected::Inherited(_) = self.edit.expected else {
-            return self.merge(current, true);
+        let was_empty = match self.edit.expected {
+            Expected::Inherited(_) => was_empty,
+            Expected::Filling(_) => current.is_none(),
+            _ => return self.merge(current, true),
         };
         self.merge(current, !was_empty)
             .map_err(|error| match error.code {
@@ -113,7 +115,9 @@ impl<'a> CheckedEdit<'a> {
 
     fn version(&self) -> Option<&Version> {
         match &self.edit.expected {
-            Expected::Exported(version) | Expected::Inherited(version) => Some(version),
+            Expected::Exported(version)
+            | Expected::Inherited(version)
+            | Expected::Filling(version) => Some(version),
             Expected::Anything | Expected::NoRow | Expected::Lacking(..) => None,
         }
     }

@@ -77,6 +77,8 @@ export const accept = reducer({
     whereabouts(tx);
     const offer = offers.get(args.offer) ?? fail("no such offer");
     ensure(offer.seller !== tx.caller, "your own offer");
+    // The buyer sees only the listing, and an administrator may have changed either row.
+    ensure(listings.get(offer.id)?.price === offer.price, "the price has changed");
 
     const buyer = purseOf(tx.caller);
     const seller = purseOf(offer.seller);

@@ -257,6 +257,7 @@ async fn import(
         is_whole: flag(http, "replace")?,
         may_empty: flag(http, "allow_empty")?,
         may_overwrite: flag(http, "overwrite")?,
+        was_empty: flag(http, "was_empty")?,
         columns: list(http, "columns")?,
     };
     Ok(RequestKind::Import {
