@@ -30,7 +30,9 @@ pub(crate) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
 
 /// Only a step that has written rows has counts.
 pub(crate) fn import(answered: &Answer) -> Result<Json, Error> {
-    let mut json = answer(answered, &Counts::ty())?;
+    let is_bare =
+        matches!(answered, Answer::Ran(it) if it.result.as_ref().is_ok_and(|it| it.is_empty()));
+    let mut json = answer(answered, &if is_bare { Type::UNIT } else { Counts::ty() })?;
     if !json["value"].is_null() {
         json["counts"] = json["value"].take();
     }

@@ -26,7 +26,8 @@ pub use live::{
 pub use once::Query;
 pub use plan::MissingIndex;
 pub use sql::{
-    Argument, Execution, Lexeme, LexemeKind, SqlType, is_write, lex, read_time, write_time,
+    Argument, Execution, Lexeme, LexemeKind, SqlType, is_write, lex, needs_time_zone, read_time,
+    write_time,
 };
 
 use reprise_types::{Error, ErrorCode};

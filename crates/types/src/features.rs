@@ -118,6 +118,8 @@ features! {
     imports_trade_unique_values: 7,
     /// Another world's rows may go on filling a table that was empty before an earlier piece of their file.
     imports_fill_piecemeal: 7,
+    /// An import is refused if a row that no stamp vouches for might undo a change, or be renumbered by mistake.
+    imports_check_added_rows: 7,
 
     // Timers.
 

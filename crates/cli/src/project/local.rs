@@ -17,6 +17,8 @@ use crate::output::{list, plain};
 const DATA_FOLDER: &str = ".reprise/cluster";
 /// The environment that reaches the project's world. It is there only while `reprise dev` runs.
 const VARIABLES_FILE: &str = ".reprise/dev.json";
+/// Its entry for the project's folder. A copy of the project has the file too, and must not use it.
+const PROJECT_ENTRY: &str = "project";
 
 /// The nodes run until this is dropped. Their data stays for the next time.
 pub(super) struct LocalCluster {
@@ -53,6 +55,7 @@ impl LocalCluster {
             ("REPRISE_URL", urls.join(",")),
             ("REPRISE_TOKEN", token.clone()),
             ("REPRISE_WORLD", world.clone()),
+            (PROJECT_ENTRY, project.canonicalize()?.display().to_string()),
         ]);
         let mut options = fs::OpenOptions::new();
         options.write(true).create(true).truncate(true).mode(0o600);
@@ -125,6 +128,17 @@ fn read_variables(path: &Path, user: u32) -> Option<BTreeMap<String, String>> {
     file.metadata().is_ok_and(is_own).then_some(())?;
 
     let mut variables: BTreeMap<String, String> = serde_json::from_reader(file).ok()?;
+    let project = path
+        .ancestors()
+        .nth(2)?
+        .canonicalize()
+        .ok()?
+        .display()
+        .to_string();
+    variables
+        .get(PROJECT_ENTRY)
+        .is_none_or(|it| *it == project)
+        .then_some(())?;
     variables
         .retain(|name, _| ["REPRISE_URL", "REPRISE_TOKEN", "REPRISE_WORLD"].contains(&&**name));
     Some(variables)

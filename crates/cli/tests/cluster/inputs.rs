@@ -494,3 +494,59 @@ fn a_node_reads_secrets_and_certificates_that_begin_with_a_byte_order_mark() {
 
     stage.wait_to_serve(0);
 }
+
+#[test]
+fn a_line_that_is_added_to_an_export_overwrites_no_row_that_was_made_meanwhile() {
+    let stage = bank();
+    let file = pipe(&stage, "export account --format csv", "").unwrap() + "4,99,\n";
+    stage.run("open", json!({"first": 4, "count": 1, "balance": 7}));
+
+    for command in ["import account", "import account --replace"] {
+        assert_says(
+            pipe(&stage, command, &file).unwrap_err(),
+            "line 5, row 4: it has been added",
+        );
+    }
+    pipe(&stage, "import account", file.replace("\n4,", "\n5,")).unwrap();
+    assert_eq!(balances(&stage), [10, 10, 10, 7, 99]);
+}
+
+#[test]
+fn a_stamp_of_another_key_adds_a_row_only_while_none_can_have_been_deleted() {
+    let stage = bank();
+    let file = pipe(&stage, "export account --format csv", "").unwrap();
+    let import_as = |id: u8| {
+        pipe(
+            &stage,
+            "import account",
+            file.replace("\n3,", &format!("\n{id},")),
+        )
+    };
+
+    assert_says(import_as(8).unwrap(), "1 added");
+    assert_says(import_as(9).unwrap_err(), "may have been deleted");
+}
+
+#[test]
+fn a_sheet_that_counts_from_zero_is_not_renumbered() {
+    let stage = Stage::with("mischief");
+
+    let refusal = pipe(&stage, "import note", "id,text\n0,plank\n10,sword");
+    assert_says(refusal.unwrap_err(), "line 2, row 1: a key of 0");
+    assert_says(
+        pipe(&stage, "import note", "id,text\n0,plank\n0,sword").unwrap(),
+        "2 added",
+    );
+}
+
+#[test]
+fn a_part_of_an_import_omits_nothing_from_its_answer() {
+    let stage = bank();
+    let part = stage.post(
+        0,
+        "import/account/part?id=1&after=0",
+        &stage.token,
+        br#"{"id": 9, "balance": 1}"#,
+    );
+    assert_eq!(part.success().unwrap().get("omitted"), None);
+}

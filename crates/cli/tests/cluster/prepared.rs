@@ -311,3 +311,53 @@ fn an_argument_keeps_the_type_that_it_was_sent_as() {
     );
     assert!(run("a_u8 = a_u8 + $1", Type::NUMERIC, 0, b"5.00").is_some());
 }
+
+#[test]
+fn a_cast_that_would_follow_the_sessions_time_zone_is_refused() {
+    let (_stage, mut link) = bank();
+    link.send(&[&query("SET TIME ZONE 'Asia/Tokyo'")]);
+    let delete = |time: &str| format!("DELETE FROM account WHERE balance > {time}");
+
+    for time in [
+        "'2027-01-31 12:00:00'::timestamptz",
+        "'2027-01-31 23:00Z'::timestamptz::date",
+    ] {
+        assert_says(link.send(&[&query(&delete(time))]).error, "Asia/Tokyo");
+    }
+    assert_eq!(
+        link.send(&[&query(&delete("'2027-01-31 12:00+09'::timestamptz"))])
+            .tags,
+        ["DELETE 0"]
+    );
+    let instant = [
+        parse(&delete("$1"), &[Type::TIMESTAMPTZ]),
+        execute_as(1, &[[0; 8]]),
+    ]
+    .concat();
+    assert_eq!(link.send(&[&instant, SYNC]).tags, ["DELETE 0"]);
+}
+
+#[test]
+fn a_refusal_turns_its_commit_into_a_rollback_and_does_not_outlast_a_reset() {
+    let (_stage, mut link) = bank();
+
+    for (script, last) in [
+        ("BEGIN; DELETE FROM account; COMMIT", "ROLLBACK"),
+        (
+            "BEGIN; SAVEPOINT a; DELETE FROM account; ROLLBACK TO a; COMMIT",
+            "COMMIT",
+        ),
+        ("SELECT * FROM nowhere; BEGIN; COMMIT", "COMMIT"),
+        (
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; DISCARD ALL; DELETE FROM account",
+            "DELETE 2",
+        ),
+    ] {
+        let tags = Vec::from_iter(
+            script
+                .split(';')
+                .flat_map(|it| link.send(&[&query(it)]).tags),
+        );
+        assert_eq!(tags.last().unwrap(), last, "{script}");
+    }
+}

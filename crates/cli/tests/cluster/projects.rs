@@ -96,3 +96,18 @@ fn a_projects_file_cannot_choose_an_archive() {
 
     assert_says(listed.unwrap_err(), "--archive");
 }
+
+#[test]
+fn a_copy_of_a_running_project_does_not_reach_the_originals_world() {
+    let (copy, original) = (TempDir::new().unwrap(), crate::rig::Stage::with("bank"));
+    fs::create_dir(copy.path().join(".reprise")).unwrap();
+    let copied = json!({
+        "REPRISE_URL": original.urls[0], "REPRISE_TOKEN": original.token, "REPRISE_WORLD": "bank", "project": "/games/first",
+    });
+    fs::write(copy.path().join(".reprise/dev.json"), copied.to_string()).unwrap();
+
+    let mut sql = Command::new(REPRISE);
+    let said = output(sql.args(["sql", "DELETE FROM account"]).current_dir(&copy));
+
+    assert_says(said.unwrap_err(), "--url");
+}

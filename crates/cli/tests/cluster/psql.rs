@@ -362,6 +362,7 @@ fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
             "READ COMMITTED",
         ),
         ("", "SET client_encoding='LATIN1'", "always UTF8"),
+        ("", "SELECT maybe NOTNULL FROM sample", "`NOTNULL`"),
         ("client_encoding=LATIN1", "SELECT 1", "always UTF8"),
         (
             "options=--default-transaction-isolation=serializable",
@@ -418,4 +419,23 @@ fn psql_lists_and_describes_tables() {
     assert_says(ask("\\l").unwrap(), "bank,reprise,UTF8");
     assert_eq!([ask("\\dv").unwrap(), ask("\\df").unwrap()], ["", ""]);
     assert_says(ask("\\d acount").unwrap_err(), "Did not find");
+}
+
+#[test]
+fn a_banned_players_open_cursor_stops_giving_rows() {
+    let stage = Stage::with("mischief");
+    let player = put_samples(&stage);
+    let mut client = connect(&stage, &player.token);
+    let mut transaction = client.transaction().unwrap();
+    let portal = insist(|| transaction.bind("SELECT id FROM sample", &[])).unwrap();
+
+    stage.run("ban", json!({"who": player.identity.to_string()}));
+    // A cursor is trusted for one second after each check.
+    std::thread::sleep(Duration::from_millis(1100));
+
+    let refusal = transaction.query_portal(&portal, 1).unwrap_err();
+    let refusal = refusal.as_db_error().unwrap();
+    if *refusal.code() != SqlState::CANNOT_CONNECT_NOW {
+        assert_says(refusal.message(), "you are banned");
+    }
 }

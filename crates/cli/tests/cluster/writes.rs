@@ -181,3 +181,16 @@ fn an_update_to_zero_gives_no_row_a_new_number() {
     let ids = stage.rows("SELECT id FROM note ORDER BY text");
     assert_eq!(ids, json!([{"id": 1}, {"id": 2}]));
 }
+
+#[test]
+fn a_default_does_not_change_how_an_f32_compares() {
+    let stage = Stage::with("mischief");
+    crate::psql::put_samples(&stage);
+
+    for (test, count) in [("> 0.1", 0), ("IN (0.1)", 1), ("< 0.1", 4)] {
+        let rows = stage.rows(&format!(
+            "SELECT COUNT(*) FROM sample WHERE COALESCE(an_f32, 0) {test}"
+        ));
+        assert_eq!(rows[0]["count"], count, "{test}");
+    }
+}

@@ -68,7 +68,15 @@ impl Binder<'_> {
             return Ok(term);
         }
         let guard = unrounded(&left, &right).or_else(|| unrounded(&right, &left));
-        let [left, right] = self.alike(left, right)?;
+        let [left, right] = match (left, right) {
+            (Bound::Narrow(_, left), right @ Bound::Literal(_)) => {
+                self.alike(Bound::Term(left), right)
+            }
+            (left @ Bound::Literal(_), Bound::Narrow(_, right)) => {
+                self.alike(left, Bound::Term(right))
+            }
+            (left, right) => self.alike(left, right),
+        }?;
         let test = |it: Comparison| left.then(Some(right), it.operation(), Type::Bool);
         Ok(match (comparison, &guard) {
             (Comparison::Equal, Some(_)) => {

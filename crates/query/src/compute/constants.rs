@@ -12,7 +12,9 @@ impl Binder<'_> {
     /// A constant means what it does in an ordinary query when it is compared with `other`, and else what it looks like.
     pub(super) fn settle(&self, bound: Bound, other: Option<&Field>) -> Result<Term, Error> {
         let literal = match bound {
-            Bound::Term(term) | Bound::Decimal(term, _) => return Ok(term),
+            Bound::Term(term) | Bound::Decimal(term, _) | Bound::Narrow(term, _) => {
+                return Ok(term);
+            }
             Bound::Literal(literal) => literal,
         };
         let own = Field::new("value", own_type(&literal));
@@ -65,6 +67,21 @@ impl Binder<'_> {
         }
         let [left, right] = self.operands(left, right)?.map(Bound::Term);
         self.alike(left, right)
+    }
+
+    /// `COALESCE` of an `f32` and a constant that stands for one, which must compare as the `f32` alone does.
+    pub(super) fn narrow_alternatives(&self, left: &Bound, right: &Bound) -> Option<Term> {
+        let (Bound::Term(term), Bound::Literal(literal)) = (left, right) else {
+            return None;
+        };
+        let ty = Some(without_option(&term.field.ty)).filter(|it| **it == Type::F32)?;
+        let float = compared_float(literal, literal.text()?, ty)
+            .filter(|&it| f64::from(it as f32) == it)?;
+        let default = Term::constant(Operation::Float(float.to_bits()), Type::F32);
+        Some(
+            term.clone()
+                .then(Some(default), Operation::Coalesce, Type::F32),
+        )
     }
 
     /// Whether its argument has yet to come. If so, the type that it meets is noted.

@@ -38,6 +38,8 @@ enum Bound {
     Term(Term),
     /// A float that comes only of integers and decimal constants, with its exact value.
     Decimal(Term, Ratio),
+    /// An `f32` with a default, as a result shows it, and then as a constant is compared with it.
+    Narrow(Term, Term),
 }
 
 pub(crate) struct Binder<'a> {
@@ -56,7 +58,9 @@ impl Bound {
     fn is_fractional(&self) -> bool {
         match self {
             Self::Literal(literal) => is_float(&constants::own_type(literal)),
-            Self::Term(term) | Self::Decimal(term, _) => is_float(&term.field.ty),
+            Self::Term(term) | Self::Decimal(term, _) | Self::Narrow(term, _) => {
+                is_float(&term.field.ty)
+            }
         }
     }
 
@@ -65,6 +69,7 @@ impl Bound {
             Self::Literal(literal) => Ratio::of_constant(literal),
             Self::Term(term) => Ratio::of_integer(term),
             Self::Decimal(_, ratio) => Some(ratio.clone()),
+            Self::Narrow(..) => None,
         }
     }
 
@@ -138,7 +143,7 @@ impl<'a> Binder<'a> {
         let mut stack = Vec::new();
         for piece in formula {
             let mut pop = || stack.pop().expect("operands come before their operator");
-            let mut ratio = None;
+            let (mut ratio, mut narrow) = (None, None);
             let term = match piece {
                 Piece::Literal(literal) => {
                     stack.push(Bound::Literal(literal.clone()));
@@ -166,12 +171,15 @@ impl<'a> Binder<'a> {
                     let (right, left) = (pop(), pop());
                     ratio = (left.ratios(&right))
                         .and_then(|it| it.0.combine(Operation::Coalesce, it.1));
+                    narrow = self.narrow_alternatives(&left, &right);
                     coalesce(self.alternatives(left, right)?)
                 }
             };
             self.scope.spend(term.field.footprint())?;
-            stack.push(match ratio {
-                Some(ratio) if !self.keys.contains(&term.steps) => Bound::Decimal(term, ratio),
+            stack.push(match (ratio, narrow) {
+                _ if self.keys.contains(&term.steps) => Bound::Term(term),
+                (Some(ratio), _) => Bound::Decimal(term, ratio),
+                (_, Some(narrow)) => Bound::Narrow(term, narrow),
                 _ => Bound::Term(term),
             });
         }

@@ -5,10 +5,24 @@ use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
 use super::time::{WrittenTime, write_time};
-use super::{Cursor, Given, Literal, SqlType, whole_multiple};
+use super::{Argument, Arguments, Cursor, Given, Literal, SqlType, whole_multiple};
 use crate::bad_query;
 
 const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+/// Whether some SQL has a cast whose value in PostgreSQL depends on the session's time zone. Here that is always UTC.
+pub fn needs_time_zone(sql: &str, arguments: &[Argument]) -> bool {
+    let scanned = Cursor::parse_all(sql, Arguments::Given(arguments), |cursor| {
+        while cursor.peek() != &Token::EOF {
+            if cursor.take_literal()?.is_none() {
+                cursor.parser.advance_token();
+            }
+        }
+        Ok(cursor.needs_zone)
+    });
+    // The planner refuses the same mistake.
+    scanned.unwrap_or(false)
+}
 
 impl Cursor<'_> {
     /// Reads the type that follows `::`, and converts the constant to it.
@@ -18,7 +32,7 @@ impl Cursor<'_> {
             let described = &mut self.parameters[place];
             *described = Some(described.map_or(ty, |it| it.shared_with(ty)));
         }
-        let cast = literal.clone().cast_to(ty)?;
+        let cast = self.convert(literal.clone(), ty)?;
         match fits(cast.text(), ty, &sizes) {
             true => Ok(cast),
             false => Err(bad_query(format!(
@@ -26,6 +40,20 @@ impl Cursor<'_> {
                 ty.name()
             ))),
         }
+    }
+
+    pub(super) fn convert(&mut self, literal: Literal, to: SqlType) -> Result<Literal, Error> {
+        let lacks_offset =
+            |text: &str| WrittenTime::read(text.trim()).is_some_and(|it| !it.has_offset);
+        self.needs_zone |= match (literal.sql_type(), to) {
+            (Some(SqlType::Timestamptz), SqlType::Date | SqlType::Timestamp)
+            | (Some(SqlType::Date | SqlType::Timestamp), SqlType::Timestamptz) => true,
+            (_, SqlType::Timestamptz) => {
+                literal.is_text() && literal.text().is_some_and(lacks_offset)
+            }
+            _ => false,
+        };
+        literal.cast_to(to)
     }
 
     /// Also gives the numbers in brackets after its name.

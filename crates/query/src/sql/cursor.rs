@@ -23,6 +23,8 @@ pub(super) struct Cursor<'a> {
     /// How many brackets, `NOT`s and subqueries it is inside.
     pub(super) depth: usize,
     pub(super) is_rule: bool,
+    /// Whether PostgreSQL would have needed the session's time zone for a cast so far.
+    pub(super) needs_zone: bool,
     arguments: Arguments<'a>,
     /// How long the query would be so far with its arguments written out.
     length: usize,
@@ -46,6 +48,7 @@ impl<'a> Cursor<'a> {
             subqueries: 0,
             depth: 0,
             is_rule: false,
+            needs_zone: false,
             arguments,
             length: sql.len(),
         };
@@ -181,7 +184,7 @@ impl<'a> Cursor<'a> {
         let parameter = Literal::Given(Given { place, ty, text });
         declared
             .into_iter()
-            .try_fold(parameter, Literal::cast_to)
+            .try_fold(parameter, |it, ty| self.convert(it, ty))
             .map(Some)
     }
 

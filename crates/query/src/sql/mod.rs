@@ -25,6 +25,7 @@ use reprise_types::write::Operation;
 
 pub(crate) use arguments::Arguments;
 pub use arguments::{Argument, Execution, SqlType};
+pub use casts::needs_time_zone;
 use cursor::Cursor;
 pub(crate) use decimal::{Floor, whole_multiple};
 pub(crate) use formula::{Aggregate, Formula, Function, Piece};

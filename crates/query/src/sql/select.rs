@@ -123,7 +123,16 @@ impl Cursor<'_> {
             self.require(&Token::Mul)?;
             return Ok(Item::Everything { table });
         }
-        let (term, alias) = (self.term()?, self.alias()?);
+        let term = self.term()?;
+        // PostgreSQL has these operators after a value, where any other word is its name.
+        let next = self.peek().to_string();
+        if ["ISNULL", "NOTNULL"]
+            .iter()
+            .any(|it| next.eq_ignore_ascii_case(it))
+        {
+            return Err(self.expected("AS, a comma or FROM"));
+        }
+        let alias = self.alias()?;
         Ok(Item::One { term, alias })
     }
 

@@ -9,6 +9,7 @@ pub(super) struct WrittenTime {
     /// To the nearest microsecond. With no offset, the text is in UTC.
     pub(super) instant: Timestamp,
     pub(super) has_time_of_day: bool,
+    pub(super) has_offset: bool,
     pub(super) is_in_utc: bool,
 }
 
@@ -23,13 +24,15 @@ impl WrittenTime {
                 NaiveTime::parse_and_remainder(rest.strip_prefix([' ', 'T'])?, format).ok()
             })?,
         };
-        let (mut parsed, zone) = (Parsed::new(), if zone.is_empty() { "Z" } else { zone });
+        let (mut parsed, has_offset) = (Parsed::new(), !zone.is_empty());
+        let zone = if has_offset { zone } else { "Z" };
         parse(&mut parsed, zone, StrftimeItems::new("%#z")).ok()?;
         let offset = parsed.to_fixed_offset().ok()?;
         let instant = date.and_time(time).and_local_timezone(offset).single()?;
         Some(Self {
             instant: Timestamp(instant.round_subsecs(6).timestamp_micros()),
             has_time_of_day: !rest.is_empty(),
+            has_offset,
             is_in_utc: offset.local_minus_utc() == 0,
         })
     }

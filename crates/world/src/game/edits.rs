@@ -61,12 +61,10 @@ impl<'a> CheckedEdit<'a> {
         current: Option<&[u8]>,
         was_empty: bool,
     ) -> Result<Vec<u8>, Error> {
-        let was_empty = match self.edit.expected {
-            Expected::Inherited(_) => was_empty,
-            Expected::Filling(_) => current.is_none(),
-            _ => return self.merge(current, true),
+        let (Expected::Inherited(_) | Expected::Filling(_)) = self.edit.expected else {
+            return self.merge(current, true);
         };
-        self.merge(current, !was_empty)
+        self.merge(current, !self.fills(current.is_none(), was_empty))
             .map_err(|error| match error.code {
                 ErrorCode::RowChanged => error.code.because(format!(
                     "it comes from another world, as from a fork or from before a restore, and {}",
@@ -74,6 +72,15 @@ impl<'a> CheckedEdit<'a> {
                 )),
                 _ => error,
             })
+    }
+
+    /// Whether it is another world's row for an empty table, so that its stamp does not count.
+    pub(super) fn fills(&self, is_new: bool, was_empty: bool) -> bool {
+        match self.edit.expected {
+            Expected::Inherited(_) => was_empty,
+            Expected::Filling(_) => is_new,
+            _ => false,
+        }
     }
 
     fn merge(&self, current: Option<&[u8]>, heeds_stamp: bool) -> Result<Vec<u8>, Error> {
@@ -200,6 +207,6 @@ pub(super) fn check_deletions(
     }
 }
 
-fn conflict(problem: &str) -> Error {
+pub(super) fn conflict(problem: &str) -> Error {
     ErrorCode::RowChanged.because(format!("{problem}; {ON_CONFLICTS}"))
 }

@@ -11,11 +11,12 @@ use reprise_types::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::added_rows::AddedRows;
 use super::edits::{CheckedEdit, check_deletions};
 use super::{Game, Rules, never_runs, unpublished};
 use crate::Output;
 use crate::clock::Clock;
-use crate::edit::{Counts, has_edits_for};
+use crate::edit::{Counts, has_edits_for, hash_table};
 use crate::limits::{
     MAX_DESCRIBED_BYTES, MAX_REPLACED_BYTES, MAX_REPLACED_ROWS, REPLACED_ROWS_PER_ROW,
 };
@@ -129,13 +130,14 @@ impl Game {
             table,
             most_replaced,
             replaced_bytes: 0,
+            added: AddedRows::default(),
             postponed: Features::at(revision)
                 .imports_trade_unique_values
                 .then(Vec::new),
             counts,
         };
         match has_edits {
-            true => writer.write_edits(import),
+            true => writer.write_edits(import, revision),
             false => writer.write_rows(import),
         }
     }
@@ -150,6 +152,7 @@ struct Writer<'a> {
     /// Whether the table had no rows when the import began.
     was_empty: bool,
     replaced_bytes: u64,
+    added: AddedRows,
     /// The rows that are to be tried again at the end, after their numbers, if the revision allows that.
     postponed: Option<Vec<(u64, Vec<u8>)>>,
     counts: &'a mut Counts,
@@ -171,7 +174,7 @@ impl Writer<'_> {
         Ok(Bytes::new())
     }
 
-    fn write_edits(&mut self, import: &Import) -> Result<Bytes, Error> {
+    fn write_edits(&mut self, import: &Import, revision: Revision) -> Result<Bytes, Error> {
         if import.is_whole {
             self.delete_unedited(&import.rows)?;
         }
@@ -185,6 +188,9 @@ impl Writer<'_> {
         written?;
         for (number, row) in self.postponed.take().into_iter().flatten() {
             self.upsert(number, &row)?;
+        }
+        if Features::at(revision).imports_check_added_rows {
+            self.added.check(|| self.former_hash())?;
         }
 
         let Counts {
@@ -209,6 +215,9 @@ impl Writer<'_> {
         let row = edit
             .apply_to(current, self.was_empty)
             .map_err(in_row(number))?;
+        let (exported, is_new) = (edit.exported_table(), current.is_none());
+        self.added.has_stamps |= exported.is_some();
+        self.added.has_own_numbers |= exported.is_none() && !is_new;
         match current {
             Some(current) if current == row => {
                 self.counts.unchanged += 1;
@@ -225,8 +234,28 @@ impl Writer<'_> {
             .zip(self.store.pending()[earlier_changes..].last())
         {
             last.0 = xxh3_128(&change.key);
+            if change.key[..] != key[..] {
+                self.added.numbered.get_or_insert(number);
+                return Ok(());
+            }
+        }
+        match (exported, is_new) {
+            (None, true) => self.added.has_own_numbers = true,
+            (None, false) => _ = self.added.overwriting.get_or_insert(number),
+            (Some(table), true) if !edit.fills(is_new, self.was_empty) => {
+                self.added.rekeyed.entry(table).or_insert(number);
+            }
+            (Some(_), _) => {}
         }
         Ok(())
+    }
+
+    /// That of the table before this transaction. It is a sum over the rows, so their changes can be taken back.
+    fn former_hash(&self) -> u64 {
+        let changes = || self.store.pending().iter().filter(|it| it.table == self.id);
+        hash_table(self.store.tables().rows(self.id))
+            .wrapping_add(hash_table(changes().filter_map(|it| it.before.as_deref())))
+            .wrapping_sub(hash_table(changes().filter_map(|it| it.after.as_deref())))
     }
 
     fn delete_unedited(&mut self, edits: &[Bytes]) -> Result<(), Error> {

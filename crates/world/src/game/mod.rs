@@ -1,6 +1,7 @@
 //! The half of a world that the game can see: its tables, and the rules that change them one
 //! transaction at a time.
 
+mod added_rows;
 mod admission;
 mod edits;
 mod failed_timers;

@@ -421,3 +421,23 @@ fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_account
     });
     assert_eq!(ann.run::<String>("role", &()), "moderator");
 }
+
+#[test]
+fn a_jwt_that_is_no_longer_good_stops_reading_by_postgres_protocol_too() {
+    let [old, new] = ["old", "new"].map(|it| Key::new(it, Algorithm::ES256));
+    let studio = Studio::open(&old);
+    let stage = studio.stage(&["mischief"], &[]);
+    let mut open = crate::psql::connect(&stage, &old.sign(&studio.url, json!({})));
+
+    *studio.keys.lock().unwrap() = vec![new.listed()];
+    let fresh = new.sign(&studio.url, json!({}));
+    wait_until("the new key", || {
+        stage.post(1, "call/context", &fresh, b"").status == 200
+    });
+
+    let refusal = open.simple_query("SELECT * FROM tally").unwrap_err();
+    assert_eq!(
+        refusal.code(),
+        Some(&postgres::error::SqlState::INVALID_PASSWORD)
+    );
+}

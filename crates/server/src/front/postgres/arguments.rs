@@ -86,7 +86,11 @@ fn read_binary(bytes: &[u8], pg_type: u32) -> Option<String> {
         DATE => time(
             i64::from(i32::from_be_bytes(bytes.try_into().ok()?)).checked_mul(86_400_000_000)?,
         )?,
-        TIMESTAMP | TIMESTAMPTZ => time(i64::from_be_bytes(bytes.try_into().ok()?))?,
+        TIMESTAMP => time(i64::from_be_bytes(bytes.try_into().ok()?))?,
+        TIMESTAMPTZ => match read_binary(bytes, TIMESTAMP)? {
+            time if time.contains(':') => time + "Z",
+            date => date + " 00:00Z",
+        },
         NUMERIC => numeric::decode(bytes).and_then(|(text, scale)| decimal(&text, Some(scale)))?,
         _ => return None,
     })

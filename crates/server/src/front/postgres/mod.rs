@@ -150,6 +150,7 @@ async fn sign_in<'a>(
         visit,
         world,
         bearer: bearer.clone(),
+        password,
         token,
         nonce: None,
     };

@@ -44,6 +44,8 @@ pub(super) struct Session<'a> {
     /// The statements that have been prepared since its first write. If it fails, the client takes them for skipped.
     prepared_in_batch: BTreeSet<Name>,
     is_in_transaction: bool,
+    /// Whether a statement of that has been refused, and not rolled back to a savepoint. `COMMIT` then says `ROLLBACK`.
+    has_failed: bool,
     /// A script goes on after its `BEGIN` is refused, and still counts on its `ROLLBACK`.
     has_refused_begin: bool,
     /// After an error, the rest of a client's messages are passed over until it sends `Sync`.
@@ -101,6 +103,7 @@ impl<'a> Session<'a> {
             batch: Batch::default(),
             prepared_in_batch: BTreeSet::new(),
             is_in_transaction: false,
+            has_failed: false,
             has_refused_begin: false,
             is_skipping: false,
         }
@@ -152,6 +155,7 @@ impl<'a> Session<'a> {
             Failure::Broken(error) => return Err(error),
         }
         self.is_skipping = true;
+        self.has_failed = self.is_in_transaction || self.has_refused_begin;
         Ok(())
     }
 
@@ -447,10 +451,12 @@ impl<'a> Session<'a> {
     fn carry_out(&mut self, statement: &Statement) -> Result<Option<&'static str>, Error> {
         Ok(Some(match *statement {
             Statement::Begin => {
+                self.has_failed &= self.is_in_transaction;
                 self.is_in_transaction = true;
                 "BEGIN"
             }
             Statement::End { commits, chains } => {
+                let commits = !std::mem::take(&mut self.has_failed) && commits;
                 self.is_in_transaction &= chains;
                 self.has_refused_begin &= chains;
                 self.settings.end_transaction(commits);
@@ -470,7 +476,9 @@ impl<'a> Session<'a> {
             Statement::Savepoint(ref name) => self.settings.save(name).map(|()| "SAVEPOINT")?,
             Statement::Release(ref name) => self.settings.release(name).map(|_| "RELEASE")?,
             Statement::RollBackTo(ref name) => {
-                self.settings.roll_back_to(name).map(|()| "ROLLBACK")?
+                self.settings.roll_back_to(name)?;
+                self.has_failed = false;
+                "ROLLBACK"
             }
             Statement::Reset(ref setting) => {
                 self.settings.set(setting, false)?;
@@ -486,6 +494,7 @@ impl<'a> Session<'a> {
             }
             Statement::DiscardAll => {
                 self.has_refused_begin = false;
+                self.has_failed &= self.is_in_transaction;
                 self.statements.clear();
                 self.settings.reset_all();
                 "DISCARD ALL"

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use reprise_query::{Argument, needs_time_zone};
 use reprise_types::{Error, ErrorCode};
 
 use crate::limits::{MAX_POSTGRES_SAVEPOINTS, MAX_POSTGRES_SETTING_BYTES, MAX_POSTGRES_SETTINGS};
@@ -39,7 +40,7 @@ const DEFAULTS: [(&str, &str); 10] = [
     ("server_version_num", "150000"),
 ];
 
-/// These have no bearing on any answer. Times are numbers here, so no zone, style or locale applies to them,
+/// These have no bearing on any answer. Times are shown as numbers, a cast that needs the zone is refused,
 /// and every write is durable. A name with a dot is the application's own.
 const HARMLESS: [&str; 19] = [
     "application_name",
@@ -62,6 +63,7 @@ const HARMLESS: [&str; 19] = [
     "xmloption",
     "ssl_renegotiation_limit",
 ];
+const UTC: [&str; 8] = ["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "0", "+0", "+00:00"];
 const HARMLESS_STARTS: [&str; 6] = ["lc_", "log_", "tcp_", "enable_", "jit", "max_parallel_"];
 const HARMLESS_ENDS: [&str; 3] = ["_timeout", "_cost", "_collapse_limit"];
 
@@ -248,6 +250,19 @@ impl Settings {
             false => self.on_commit.clone_from(&self.on_rollback),
         }
         self.current.clone_from(&self.on_commit);
+    }
+
+    /// Times are read in UTC. Drivers name a zone unasked, so another is refused only where it would matter.
+    pub(super) fn check_zone(&self, sql: &str, arguments: &[Argument]) -> Result<(), Error> {
+        let zone = self.show("timezone")?;
+        let is_utc = UTC.iter().any(|it| zone.eq_ignore_ascii_case(it));
+        if !is_utc && needs_time_zone(sql, arguments) {
+            return Err(ErrorCode::BadQuery.because(format!(
+                "a cast cannot follow the time zone `{zone}`; write the time as a timestamptz with its offset, or SET TIME \
+                 ZONE 'UTC'"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn show(&self, name: &str) -> Result<&str, Error> {

@@ -64,6 +64,8 @@ pub(super) struct Reader<'a> {
     pub(super) visit: &'a Visit,
     pub(super) world: String,
     pub(super) bearer: Bearer,
+    /// What the client signed in with, and what a gateway takes for that. They differ for a JWT.
+    pub(super) password: String,
     pub(super) token: String,
     /// Of the world that had the name when an administrator signed in. Writes go to no other.
     pub(super) nonce: Option<WorldNonce>,
@@ -89,8 +91,11 @@ impl Statement {
 }
 
 impl Reader<'_> {
-    /// Fails if the token has been revoked, or may have been.
+    /// Fails if the token has been revoked, or may have been, or if a player may no longer read.
     pub(super) async fn check(&self) -> Result<(), Error> {
+        if !self.bearer.identity.is_owner() {
+            return self.ask(RequestKind::Schema).await.map(drop);
+        }
         (self
             .front
             .permit(&self.bearer, &self.token, (&self.world, None), Need::Look))
@@ -133,6 +138,9 @@ impl Reader<'_> {
         arguments: Vec<Argument>,
         settings: &Settings,
     ) -> Result<Found, Error> {
+        if let Statement::Query(sql) | Statement::Write(Writes { sql, .. }) = statement {
+            settings.check_zone(sql, &arguments)?;
+        }
         let kind = match statement {
             Statement::Query(sql) => RequestKind::Sql {
                 sql: sql.clone(),
@@ -206,7 +214,12 @@ impl Reader<'_> {
     }
 
     pub(super) async fn ask(&self, kind: RequestKind) -> Result<Answer, Error> {
-        let (world, token) = (self.world.clone(), Some(self.token.clone()));
+        // As over HTTP, a JWT is judged at each request, since the pass that it earns would outlast it.
+        let token = match self.token == self.password {
+            true => self.token.clone(),
+            false => self.front.identify(Ok(&self.password), self.visit)?.1,
+        };
+        let (world, token) = (self.world.clone(), Some(token));
         let is_write = matches!(kind, RequestKind::Write { .. });
         let request = Request {
             nonce: self.nonce.filter(|_| is_write),
