@@ -193,6 +193,10 @@ features! {
     archives_facts: 7,
     /// A world that takes the place of a match becomes that match.
     restores_matches: 7,
+    // Nodes and seats.
+
+    /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.
+    notes_outlast_restarts: 7,
 
     // World time and the state audit.
 
