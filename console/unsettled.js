@@ -49,6 +49,6 @@ export class Unsettled {
  */
 function datedKey() {
   const time = Date.now().toString(16).padStart(12, "0");
-  const digit = () => (crypto.getRandomValues(new Uint8Array(1))[0] % 16).toString(16);
+  const digit = () => (Number(crypto.getRandomValues(new Uint8Array(1))[0]) % 16).toString(16);
   return `${time.slice(0, 8)}-${time.slice(8)}-${"7xxx-8xxx-xxxxxxxxxxxx".replace(/x/g, digit)}`;
 }
