@@ -139,7 +139,9 @@ impl World {
         // What a template's player sends as they leave is sent by the template, and not again by each match.
         let outside =
             (session.presence == super::restore::INHERITED).then(|| self.game.outside.clone());
-        if !session.presence.has_ended() {
+        if session.presence.is_revoked() {
+            self.sessions.insert(session.revoked(until));
+        } else if !session.presence.has_ended() {
             session.presence = Presence::Absent { until };
             self.sessions.insert(session);
         }
