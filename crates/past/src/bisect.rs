@@ -5,7 +5,7 @@
 //! is tested after every transaction that could change it. A costly one is tested now and then, and
 //! the writes in between are kept, to be halved in their turn without running anything again.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use reprise_query::{Budget, Catalog, Query};
 use reprise_store::{Store, Tables};
 use reprise_types::{Bytes, Identity, Position, Type, json};
@@ -13,7 +13,7 @@ use serde_json::Value as Json;
 
 use crate::limits::{EXAMPLE_ROWS, MAX_UNTESTED, ROWS_PER_TRANSACTION};
 use crate::replay_cursor::ReplayCursor;
-use crate::{HistoryEvent, Origin, Past, Span};
+use crate::{HistoryEvent, Origin, Past, Point, Span, has_other_names};
 
 /// What to look for.
 #[derive(Clone, Debug)]
@@ -29,7 +29,7 @@ pub struct Condition {
 /// What came of a search.
 #[derive(Debug)]
 pub struct Bisection {
-    /// Where it began.
+    /// Where it began, or where the world first had the query's names if it had others before.
     pub from: Position,
     /// What it found.
     pub finding: Finding,
@@ -56,6 +56,7 @@ pub enum Finding {
 
 struct Search<'a> {
     condition: &'a Condition,
+    from: Position,
     /// The first answer, if a change is sought.
     baseline: Option<Vec<Bytes>>,
     /// Why the query makes no sense, until it has for some schema.
@@ -74,24 +75,32 @@ impl Past {
     pub fn bisect(&self, span: Span, condition: &Condition) -> Result<Bisection> {
         let mut search = Search::new(condition);
         let origins = self.origins(span)?;
-        let mut cursor = self.play(&origins[0], span.to)?;
-        span.from.map_or(Ok(()), |from| cursor.skip(from))?;
+        let mut cursor = self.play_span(&origins[0], span)?;
+        let (mut start, mut clean) = (cursor.world.position(), cursor.world.tables().clone());
+        if let Some(from) = span
+            .from
+            .filter(|it| matches!(it, Point::Position(it) if *it > start))
+        {
+            let mut halted = self.play(&origins[0], from)?;
+            halted.skip(from)?;
+            (start, clean) = (halted.world.position(), halted.world.tables().clone());
+        }
 
-        let from = cursor.world.position();
-        let finding = match search.test_afresh(cursor.world.tables())? {
+        search.from = start;
+        let finding = match search.test_afresh(&clean)? {
             Some(_) => Finding::Always,
             None => {
                 if let Some(origin) = self.last_clean(&origins[1..], &mut search)? {
                     cursor = self.play(origin, span.to)?;
-                    search.is_exhaustive = false;
+                    (clean, search.is_exhaustive) = (cursor.world.tables().clone(), false);
                 }
-                search.follow(&mut cursor, span)?
+                search.follow(&mut cursor, clean, span)?
             }
         };
         self.conclude(cursor, span.to)?;
         search.check_sense()?;
         Ok(Bisection {
-            from,
+            from: search.from,
             finding,
             tests: search.tests,
             is_exhaustive: search.is_exhaustive,
@@ -127,6 +136,7 @@ impl<'a> Search<'a> {
     fn new(condition: &'a Condition) -> Self {
         Self {
             condition,
+            from: Position(0),
             baseline: None,
             complaint: None,
             tests: 0,
@@ -135,15 +145,20 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Replays from a state in which the condition is false.
-    fn follow(&mut self, cursor: &mut ReplayCursor<'_>, span: Span) -> Result<Finding> {
-        let mut clean = cursor.world.tables().clone();
+    /// Replays from a state in which the condition is false. The cursor may stand a little before that.
+    fn follow(
+        &mut self,
+        cursor: &mut ReplayCursor<'_>,
+        mut clean: Tables,
+        span: Span,
+    ) -> Result<Finding> {
         let (mut query, mut untested) = (self.plan(&clean), Vec::new());
         loop {
             let step = cursor.step(span.to)?;
             let is_last = step.is_none();
             let (mut history_events, published) =
                 step.map_or((Vec::new(), false), |it| (it.history_events, it.published));
+            history_events.retain(|it| it.position > self.from);
             let publish = history_events.pop_if(|_| published);
             if !published && let Some(query) = &query {
                 untested.extend(
@@ -161,9 +176,25 @@ impl<'a> Search<'a> {
                 untested.clear();
             }
             if let Some(history_event) = publish.map(Box::new) {
-                clean = cursor.world.tables().clone();
-                query = self.plan(&clean);
-                if let Some(answer) = self.test_afresh(&clean)? {
+                let before = std::mem::replace(&mut clean, cursor.world.tables().clone());
+                let made_sense = std::mem::replace(&mut query, self.plan(&clean)).is_some();
+                let held = self.test_afresh(&clean)?;
+                let (position, old, new) =
+                    (history_event.position, before.schema(), clean.schema());
+                match (made_sense, query.is_some()) {
+                    (true, false) if has_other_names(new, old) => bail!(
+                        "it was not seen to hold before position {position}, from where the world has other names; \
+                         search for those with `--from {position}`"
+                    ),
+                    (false, true) if has_other_names(old, new) && held.is_some() => bail!(
+                        "it already held at position {position}, before which the world had other names; search \
+                         for those with `--to {}`",
+                        position.0 - 1
+                    ),
+                    (false, true) if has_other_names(old, new) => self.from = position,
+                    _ => {}
+                }
+                if let Some(answer) = held {
                     return Ok(Finding::Culprit {
                         history_event,
                         answer,

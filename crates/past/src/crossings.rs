@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use reprise_types::input::{Action, Input};
-use reprise_types::outside::{Order, Outcome, OutsideInput, Payload, TypedValue};
+use reprise_types::outside::{Order, Outcome, OutsideInput, Payload, Request, Target, TypedValue};
 use reprise_types::{LogIndex, json};
 use reprise_world::World;
 use reprise_world::outside::{Outgoing, Outside};
@@ -107,6 +107,21 @@ fn webhook_in(input: &Input) -> Option<(&str, &Payload)> {
         Action::Outside(Order::Deliver(reducer, _, payload)) => Some((reducer, payload)),
         _ => None,
     }
+}
+
+/// A message or an HTTP call, as `{"peer", "what", "value", "then"}`.
+pub(crate) fn request_json(request: &Request) -> Json {
+    let Request {
+        target,
+        then,
+        value,
+    } = request;
+    let mut json = json!({"peer": target.destination(), "what": target.to_string(), "value": shown(value), "then": then});
+    if let Target::Http(call) = target {
+        let body = &call.body[..call.body.len().min(MAX_CROSSING_TEXT_BYTES)];
+        json["body"] = String::from_utf8_lossy(body).into();
+    }
+    json
 }
 
 fn shown(value: &TypedValue) -> Option<Json> {

@@ -56,7 +56,10 @@ struct EventFilter<'a> {
     row: Option<BoundPattern>,
     /// Why the filter names nothing that the world had, until some schema proves otherwise.
     complaint: Option<anyhow::Error>,
-    has_made_sense: bool,
+    /// A schema under which it has made sense.
+    fitting: Option<Arc<Schema>>,
+    /// Those that lack the names of its row, each with the last write that so went untested.
+    unfitting: Vec<(Arc<Schema>, Position)>,
 }
 
 impl Past {
@@ -167,7 +170,7 @@ impl Past {
                     before.is_some_and(|it| it.admits(history_event.position, history_event.time));
                 let is_within =
                     !is_early && span.to.admits(history_event.position, history_event.time);
-                if event_filter.passes(&history_event)
+                if event_filter.passes(&history_event, is_within)
                     && is_within
                     && visit(history_event)?.is_break()
                 {
@@ -195,16 +198,29 @@ impl<'a> EventFilter<'a> {
             schema: Arc::default(),
             row: None,
             complaint: None,
-            has_made_sense: false,
+            fitting: None,
+            unfitting: Vec::new(),
         }
     }
 
-    fn passes(&mut self, history_event: &HistoryEvent) -> bool {
+    /// One that is not wanted only shows which names the world had.
+    fn passes(&mut self, history_event: &HistoryEvent, is_wanted: bool) -> bool {
         if !Arc::ptr_eq(&self.schema, &history_event.schema) {
             self.schema = history_event.schema.clone();
             self.row = None;
             self.complaint = self.bind().err();
-            self.has_made_sense |= self.complaint.is_none();
+            if self.complaint.is_none() {
+                self.fitting = Some(self.schema.clone());
+            }
+        }
+        if is_wanted
+            && self.filter.row.is_some()
+            && self.row.is_none()
+            && !history_event.changes.is_empty()
+        {
+            self.unfitting.pop_if(|it| Arc::ptr_eq(&it.0, &self.schema));
+            self.unfitting
+                .push((self.schema.clone(), history_event.position));
         }
         let filter = self.filter;
         filter
@@ -234,9 +250,22 @@ impl<'a> EventFilter<'a> {
         }
     }
 
-    /// A misspelt name must not look like a past in which nothing happened.
+    /// A name that is misspelt, or has been changed, must not look like a past in which nothing happened.
     fn finish(self) -> Result<()> {
-        (self.complaint.filter(|_| !self.has_made_sense)).map_or(Ok(()), Err)
+        let Some(fitting) = &self.fitting else {
+            return self.complaint.map_or(Ok(()), Err);
+        };
+        match self
+            .unfitting
+            .iter()
+            .find(|it| crate::has_other_names(&it.0, fitting))
+        {
+            Some((_, position)) => Err(anyhow!(
+                "the world had other names at position {position}, so the writes there cannot be matched; search \
+                 either side of the publish apart, with --from and --to"
+            )),
+            None => Ok(()),
+        }
     }
 }
 

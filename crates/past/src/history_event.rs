@@ -6,6 +6,7 @@ use anyhow::Result;
 use reprise_sandbox::Finished;
 use reprise_store::Change;
 use reprise_types::input::{Action, Batch, Input, Restoration};
+use reprise_types::outside::Request;
 use reprise_types::{
     Answer, Bytes, Field, Identity, LogLine, Position, Reducer, ReducerId, Schema, Table,
     Timestamp, Trigger, Type, json, row,
@@ -28,6 +29,7 @@ pub struct HistoryEvent {
     pub(crate) finished: Finished,
     pub(crate) changes: Vec<Change>,
     pub(crate) events: Vec<Event>,
+    pub(crate) requests: Vec<Arc<Request>>,
     pub(crate) logs: Vec<LogLine>,
     pub(crate) omitted: Omitted,
 }
@@ -61,6 +63,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
             finished: it.finished,
             changes: it.changes,
             events: it.events,
+            requests: it.requests,
             logs: it.logs,
             omitted: Omitted::default(),
         });
@@ -86,6 +89,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
             finished: Finished { result, work_us },
             changes: output.changes,
             events: Vec::new(),
+            requests: Vec::new(),
             logs: Vec::from_iter(statements),
             omitted: Omitted::default(),
         });

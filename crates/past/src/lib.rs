@@ -26,7 +26,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use reprise_sandbox::Runtime;
 use reprise_snapshot::{Load, ShardJob, ShardRead, SnapshotError};
-use reprise_types::{Position, Timestamp};
+use reprise_types::{Position, Schema, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
@@ -100,6 +100,11 @@ impl Past {
                 Unrecorded::Earlier(earliest.position)
             );
         }
+        let is_backwards = match (span.from, span.to) {
+            (Some(Point::Position(from)), Point::Position(to)) => from > to,
+            (from, to) => to.time().is_some() && from.and_then(Point::time) > to.time(),
+        };
+        ensure!(!is_backwards, "--from is after --to");
         origins.retain(|origin| is_before(origin, span.to));
         let first = span
             .from
@@ -114,6 +119,20 @@ impl Past {
         }
         let stretches = self.recording.stretches(origin.index)?;
         Ok(ReplayCursor::new(world, origin.index, stretches))
+    }
+
+    /// A replay that stands where a span begins. An input cannot be taken up half way, so if the span begins within
+    /// one, it stands before that.
+    fn play_span(&self, origin: &Origin, span: Span) -> Result<ReplayCursor<'_>> {
+        let mut cursor = self.play(origin, span.to)?;
+        span.from.map_or(Ok(()), |from| cursor.skip(from))?;
+        if matches!(span.from, Some(Point::Position(from)) if cursor.world.position() > from) {
+            let start = Point::Position(cursor.input_start());
+            drop(cursor);
+            cursor = self.play(origin, span.to)?;
+            cursor.skip(start)?;
+        }
+        Ok(cursor)
     }
 
     /// The world at an origin, with nothing replayed.
@@ -168,6 +187,17 @@ impl Point {
             Self::End => Self::End,
         }
     }
+}
+
+/// Whether a schema has a table or a column that another lacks. If not, what only the other has is no more than
+/// missing from it, and cannot be there under another name.
+fn has_other_names(schema: &Schema, other: &Schema) -> bool {
+    schema.tables.iter().any(|table| {
+        let twin = other.table_id(&table.name).map(|id| other.table(id));
+        twin.is_none_or(|twin| {
+            (table.columns.iter()).any(|it| twin.column_place(&it.name).is_none())
+        })
+    })
 }
 
 impl Span {

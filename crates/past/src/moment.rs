@@ -120,7 +120,7 @@ impl Past {
         // Rounds that are already behind it are judged now, in case it cannot go on.
         cursor.judge_by(&outlook.testimony)?;
         before_running_on()?;
-        let confirm = || match outlook.has_verdict() && cursor.may_be_within_tick(to) {
+        let confirm = || match outlook.has_verdict() && cursor.may_be_within_input(to) {
             true => (self.confirm(cursor, outlook, &self.origin_before(to)?, to)).map(drop),
             false => cursor.confirm(outlook, |_| Ok(())).map(drop),
         };
@@ -136,8 +136,8 @@ impl Past {
         origin: &Origin,
         point: Point,
     ) -> Result<(Option<Position>, Option<World>)> {
-        // A tick that is stopped half way cannot be finished, so checking it takes a replay of its own.
-        if cursor.may_be_within_tick(point) {
+        // An input that is stopped half way cannot be finished, so checking it takes a replay of its own.
+        if cursor.may_be_within_input(point) {
             drop(cursor);
             let mut cursor = self.play(origin, Point::End)?;
             cursor.seek(point)?;

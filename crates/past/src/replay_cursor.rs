@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use reprise_types::input::{Attestation, Batch, Check, Input};
+use reprise_types::input::{Action, Attestation, Batch, Check, Input};
 use reprise_types::{LogIndex, Position, Timestamp};
 use reprise_wal::Entry;
 use reprise_world::{Output, World};
@@ -28,6 +28,8 @@ pub(crate) struct ReplayCursor<'a> {
     input_start: Position,
     /// Whether that was a tick.
     has_ticked: bool,
+    /// Whether it was one that may run several messages or outcomes.
+    has_heard: bool,
     has_run: bool,
     has_ended: bool,
 }
@@ -70,6 +72,7 @@ impl<'a> ReplayCursor<'a> {
             witness: Witness::default(),
             input_start: Position(0),
             has_ticked: false,
+            has_heard: false,
             has_run: false,
             has_ended: false,
         }
@@ -149,10 +152,11 @@ impl<'a> ReplayCursor<'a> {
         self.input_start
     }
 
-    /// Whether the halt at this point may have left some of a tick undone.
-    pub(crate) fn may_be_within_tick(&self, point: Point) -> bool {
+    /// Whether the halt at this point may have left some of an input undone.
+    pub(crate) fn may_be_within_input(&self, point: Point) -> bool {
         let is_due = (self.world.next_due()).is_some_and(|it| it <= self.world.time());
-        self.has_ticked && is_due && point == Point::Position(self.world.position())
+        (self.has_ticked && is_due || self.has_heard)
+            && point == Point::Position(self.world.position())
     }
 
     /// Like [`finish`](Self::finish), but first goes on to the next round that has a verdict, if there is
@@ -239,6 +243,8 @@ impl<'a> ReplayCursor<'a> {
             .pop_front_if(|_| is_wanted(time.max(self.world.time())));
         if let Some(input) = &input {
             (self.input_start, self.has_run) = (self.world.position(), true);
+            self.has_heard = matches!(input, Input::Outside(_))
+                || (input.keyed()).is_some_and(|it| matches!(it.action, Action::Outside(_)));
             self.has_ticked = matches!(
                 input,
                 Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick

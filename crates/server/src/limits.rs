@@ -300,7 +300,10 @@ pub(crate) const ARCHIVE_THREADS: (usize, usize) = (8, 16);
 /// How often, and for how long, a request to an object store is repeated before it counts as failed.
 pub(crate) const ARCHIVE_RETRIES: usize = 3;
 pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for a restore. A request's signature lasts five minutes.
+/// How long an object store may be silent. An upload has that, and the time for its bytes at the least rate.
+pub(crate) const ARCHIVE_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const LEAST_UPLOAD_BYTES_PER_S: u64 = 16 << 10;
+/// How long a restore repeats a request for. A request's signature lasts five minutes.
 pub(crate) const PATIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(240);
 /// What a node reads of the archive for one page of history, and the transactions on that page.
 pub(crate) const MAX_HISTORY_PAGE_BYTES: u64 = 128 << 20;

@@ -77,6 +77,8 @@ pub struct Transaction {
     pub changes: Vec<Change>,
     /// What it sent.
     pub events: Vec<Event>,
+    /// Its messages and HTTP calls, by destination and then in order.
+    pub requests: Vec<Arc<reprise_types::outside::Request>>,
     /// What it logged.
     pub logs: Vec<LogLine>,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Birth, Bucket, Timeline};
 use reprise_past::{last_time, may_be_unopened};
-use reprise_types::{LogIndex, Position, Timestamp};
+use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
 
 use super::{Namesakes, past_of};
 
@@ -124,35 +124,40 @@ impl Lineage {
         Ok(world.present().clone())
     }
 
-    /// An earlier world of another cluster that was never deleted, if this one's cluster began the name afresh, or
-    /// if the earlier one has been played on since.
+    /// An earlier world of another cluster that was never deleted, and whose place no later one has taken.
     fn rival_of(&self, place: usize) -> Result<Option<Timeline>> {
-        let world = &self.worlds[place];
-        let Some(birth) = &world.birth else {
-            return Ok(None);
-        };
-        let is_native = |it: &&Namesake| {
-            it.birth
-                .as_ref()
-                .is_some_and(|it| it.cluster == birth.cluster)
-        };
-        let first = self.worlds.iter().find(is_native).unwrap_or(world);
-        for earlier in self.worlds[..place]
-            .iter()
-            .rev()
-            .filter(|it| !is_native(it))
-        {
-            let earlier = earlier.present();
-            if earlier.deletion()?.is_some() {
-                continue;
-            }
-            let has_gone_on =
-                birth.namesakes.is_some() && world.end_seen(earlier) < Some(earlier.end()?);
-            if has_gone_on || !first.is_successor()? {
-                return Ok(Some(earlier.life()));
+        let cluster = self.worlds[place].cluster();
+        for (its_place, earlier) in self.worlds[..place].iter().enumerate().rev() {
+            if cluster.is_some()
+                && earlier.cluster() != cluster
+                && earlier.present().deletion()?.is_none()
+                && !self.is_succeeded(earlier, &self.worlds[its_place + 1..=place])?
+            {
+                return Ok(Some(earlier.present().life()));
             }
         }
         Ok(None)
+    }
+
+    /// Whether one of the later worlds took this one's place. One of another cluster has not, if that cluster began
+    /// the name afresh, or if this one has been played on since.
+    fn is_succeeded(&self, world: &Namesake, later: &[Namesake]) -> Result<bool> {
+        for next in later {
+            let Some(birth) = next
+                .birth
+                .as_ref()
+                .filter(|_| next.cluster() != world.cluster())
+            else {
+                return Ok(true);
+            };
+            let first = self.worlds.iter().find(|it| it.cluster() == next.cluster());
+            let life = world.present();
+            let has_gone_on = birth.namesakes.is_some() && next.end_seen(life) < Some(life.end()?);
+            if !has_gone_on && first.unwrap_or(next).is_successor()? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -169,6 +174,10 @@ impl Namesake {
 
     pub(crate) fn present(&self) -> &Archive {
         &self.lives[self.lives.len() - 1]
+    }
+
+    fn cluster(&self) -> Option<FoundingId> {
+        self.birth.as_ref().map(|it| it.cluster)
     }
 
     /// Where another life ended when this one began, if it was there by then.

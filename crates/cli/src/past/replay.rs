@@ -175,6 +175,7 @@ fn words(verdict: Verdict) -> &'static str {
         Verdict::NowSucceeds => "now succeeds",
         Verdict::OtherAnswer => "answers otherwise",
         Verdict::OtherWrites => "writes otherwise",
+        Verdict::OtherRequests => "sends otherwise",
         Verdict::NotRun => "does not run",
         Verdict::Extra => "runs only now",
     }

@@ -97,6 +97,8 @@ pub(crate) fn body(history_event: &Json) -> String {
     let mut lines = vec![call(history_event)];
     lines.extend(changes.iter().map(|it| change(it, width.unwrap_or(0))));
     lines.extend(list(&history_event["events"]).iter().map(event));
+    let requests = list(&history_event["requests"]).iter();
+    lines.extend(requests.map(|it| format!("> {}", fields(it))));
     lines.extend(list(&history_event["logs"]).iter().map(log));
     if lines.len() > HISTORY_EVENT_LINES + 1 {
         let rest = lines.split_off(HISTORY_EVENT_LINES).len() as u64;

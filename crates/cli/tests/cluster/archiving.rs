@@ -62,6 +62,20 @@ fn fleet(archive: &Path) -> Stage {
 
 #[test]
 fn voters_that_restart_while_the_directory_is_down_go_on_archiving() {
+    restart_without_the_directory(|_| {});
+}
+
+#[test]
+fn so_they_do_if_they_died_before_their_snapshot_of_the_directory_was_marked_as_proven() {
+    restart_without_the_directory(|data| {
+        for path in files(data, "snapshot-0-") {
+            std::fs::rename(&path, path.to_str().unwrap().replace(".proven.", ".")).unwrap();
+        }
+    });
+}
+
+/// `meanwhile` is given each voter's folder while it is down.
+fn restart_without_the_directory(meanwhile: impl Fn(&std::path::Path)) {
     let folder = TempDir::new().unwrap();
     let mut stage = fleet(folder.path());
 
@@ -82,6 +96,7 @@ fn voters_that_restart_while_the_directory_is_down_go_on_archiving() {
         });
     }
     stage.kill_together(&[0, 1, 2, 3, 4, 5]);
+    VOTERS.iter().for_each(|&node| meanwhile(stage.data(node)));
     stage.restart_all(&VOTERS);
 
     let written = stage.attempt("write", json!({"text": "late"})).success();

@@ -68,6 +68,8 @@ mod reboots;
 mod rejoining;
 mod repairs;
 mod restore_plans;
+#[cfg(debug_assertions)]
+mod restore_seeds;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;
@@ -87,6 +89,7 @@ mod sleep;
 mod slow_peers;
 mod snapshots;
 mod spreading;
+mod store_answers;
 mod stores;
 mod tenants;
 mod throttling;

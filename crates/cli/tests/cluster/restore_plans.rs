@@ -372,3 +372,24 @@ fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
 
     assert_says(refusal.unwrap_err(), "s ahead");
 }
+
+#[test]
+fn a_world_that_is_restored_from_a_rewinds_spare_runs_the_messages_that_it_had_for_itself() {
+    let (mut stage, _folder, archive) = trading_pair();
+    stage.order("messages accept west --world west");
+    ship(&stage, "west");
+    wait_for_outbox(&stage);
+    stage.wait_for_archive();
+    let arrival = stage.order(&format!("history --world west --reducer arrive {archive}"));
+    let before = arrival["position"].as_u64().unwrap() - 1;
+    stage.order(&format!(
+        "restore --world west --at {before} --as rewind-1-9 {archive}"
+    ));
+    stage.order("world delete west --yes");
+    stage.worlds = vec!["rewind-1-9"];
+    stage.wait_for_archive();
+
+    stage.order(&format!("restore --world rewind-1-9 --as west {archive}"));
+
+    assert_each_crate_is_in_one_place(&stage);
+}

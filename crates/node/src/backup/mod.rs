@@ -180,6 +180,18 @@ impl Archiver {
         if self.archive.is_none() {
             // A directory that has gone astray could name another world's archive.
             let known = context.host.agreed_directory.name_and_life(context.world);
+            // It may never be confirmed while it is down, but the world's own state can bear it out.
+            let is_own = |(name, life): &(String, Timeline)| {
+                let address = copy.shown.map(|it| &it.outside.address);
+                address.is_some_and(|it| (&it.name, it.nonce) == (name, life.nonce))
+            };
+            let known = known.or_else(|| {
+                context
+                    .host
+                    .directory
+                    .name_and_life(context.world)
+                    .filter(is_own)
+            });
             self.archive =
                 known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
         }

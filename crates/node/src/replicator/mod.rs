@@ -144,9 +144,8 @@ impl Actor for Replicator {
         self.host.review_activity(now.steady);
         self.prune_links(now.steady, effects);
 
-        while let Some(world) = self.alarms.take_due(now.steady) {
-            self.routine.push(world);
-        }
+        let due = std::iter::from_fn(|| self.alarms.take_due(now.steady));
+        self.routine.extend(due);
         self.announce_rival(effects);
         self.send_heartbeat(now, effects);
         self.take_turns(now, effects);

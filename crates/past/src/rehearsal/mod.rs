@@ -43,8 +43,7 @@ impl Past {
         module: &Bytes,
         isolates: bool,
     ) -> Result<Rehearsal> {
-        let mut cursor = self.play(&self.origins(span)?[0], span.to)?;
-        span.from.map_or(Ok(()), |from| cursor.skip(from))?;
+        let mut cursor = self.play_span(&self.origins(span)?[0], span)?;
 
         let mut report = Rehearsal::default();
         let mut understudy = Self::cast(runtime, &mut cursor.world, module)?;
@@ -151,6 +150,7 @@ impl Understudy {
                 Verdict::OtherAnswer
             }
             _ if !self.pairing.have_same_effect(recorded, rehearsed) => Verdict::OtherWrites,
+            _ if recorded.requests != rehearsed.requests => Verdict::OtherRequests,
             _ => Verdict::Same,
         }
     }

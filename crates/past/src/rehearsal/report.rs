@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde_json::Value as Json;
 
 use crate::HistoryEvent;
+use crate::crossings::request_json;
 
 /// How a candidate module's past differs from the recorded one.
 #[derive(Debug, Default, Serialize)]
@@ -30,7 +31,7 @@ pub struct Rehearsal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// The same answer, writes and events.
+    /// The same answer, writes, events, messages and HTTP calls.
     Same,
     /// It committed, and would have been rolled back.
     NowFails,
@@ -40,6 +41,8 @@ pub enum Verdict {
     OtherAnswer,
     /// The same answer, but other rows or events.
     OtherWrites,
+    /// The same rows, but other messages or HTTP calls.
+    OtherRequests,
     /// It would not have run: its reducer is gone or throttled, or its timer was not set.
     NotRun,
     /// Only the candidate ran it.
@@ -73,7 +76,7 @@ pub struct Work {
 pub struct Difference {
     /// How.
     pub verdict: Verdict,
-    /// As in [`HistoryEvent::to_json`].
+    /// As in [`HistoryEvent::to_json`], with its `requests` if it made any.
     pub recorded: Option<Json>,
     /// The same, under the candidate.
     pub candidate: Option<Json>,
@@ -121,11 +124,23 @@ impl Rehearsal {
         if *count == 1 && verdict != Verdict::Same {
             self.differences.push(Difference {
                 verdict,
-                recorded: recorded.map(HistoryEvent::to_json),
-                candidate: candidate.map(HistoryEvent::to_json),
+                recorded: recorded.map(with_requests),
+                candidate: candidate.map(with_requests),
             });
         }
     }
+}
+
+fn with_requests(history_event: &HistoryEvent) -> Json {
+    let mut json = history_event.to_json();
+    if !history_event.requests.is_empty() {
+        json["requests"] = history_event
+            .requests
+            .iter()
+            .map(|it| request_json(it))
+            .collect();
+    }
+    json
 }
 
 impl Work {

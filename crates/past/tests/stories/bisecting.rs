@@ -120,3 +120,32 @@ fn a_total_that_is_not_a_number_holds_once_there_is_one() {
 
     assert_eq!(culprit(&bisection), Some(written));
 }
+
+#[test]
+fn nothing_is_claimed_of_the_states_in_which_a_column_had_another_name() {
+    let mut studio = Studio::with("orchard-2");
+    studio.call("plant", (0u32, 5u32, 1u8));
+    let switch = studio.publish_destroying("orchard-3", &["scrap", "tree.height"]);
+    studio.call("plant", (5u32, 1u32, 1u8));
+    let search = |sql| studio.past().bisect(ALL, &condition(sql));
+    let filter = reprise_past::Filter {
+        row: Some("tree:years=0".parse().unwrap()),
+        ..Default::default()
+    };
+
+    let refusals = [
+        search("SELECT id FROM tree WHERE years < 999").err(),
+        search("SELECT id FROM tree WHERE age = 999").err(),
+        studio.past().latest(ALL, &filter, 99).err(),
+    ];
+
+    for refusal in refusals {
+        assert!(refusal.unwrap().to_string().contains("other names"));
+    }
+    assert_eq!(
+        search("SELECT id FROM tree WHERE years = 999")
+            .unwrap()
+            .from,
+        switch
+    );
+}

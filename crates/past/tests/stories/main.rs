@@ -8,3 +8,4 @@ mod folders;
 mod reading;
 mod rehearsing;
 mod studio;
+mod trading;

@@ -35,14 +35,18 @@ pub(crate) fn module(name: &str) -> Bytes {
 
 impl Studio {
     pub(crate) fn with(name: &str) -> Self {
-        let mut studio = Self {
+        let mut studio = Self::empty();
+        studio.publish(name);
+        studio
+    }
+
+    pub(crate) fn empty() -> Self {
+        Self {
             world: World::new(RUNTIME.clone()),
             bucket: Arc::default(),
             now: Timestamp(1_800_000_000_000_000),
             last: LogIndex(0),
-        };
-        studio.publish(name);
-        studio
+        }
     }
 
     pub(crate) fn archive(&self) -> Archive {
@@ -76,11 +80,15 @@ impl Studio {
     }
 
     pub(crate) fn publish(&mut self, name: &str) -> Position {
+        self.publish_destroying(name, &[])
+    }
+
+    pub(crate) fn publish_destroying(&mut self, name: &str, destroy: &[&str]) -> Position {
         let publish = Action::Publish {
             module: module(name),
             metering: METERING_VERSION,
             ceiling_us: None,
-            destroy: Vec::new(),
+            destroy: destroy.iter().map(|&it| it.to_owned()).collect(),
         };
         let upgrade = self.ask(Identity::OWNER, publish);
         while self.world.candidate().is_some() {

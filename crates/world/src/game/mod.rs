@@ -352,6 +352,7 @@ impl Game {
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
         let can_send = self.show_outside(clock.revision);
+        let last_request = self.outside.outbox.last_number();
         let finished = match &mut self.rules {
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
@@ -392,7 +393,12 @@ impl Game {
         self.conclude((reducer, session), &finished, clock, out);
         out.costs.extend(cost(reducer, caller, &finished));
         if let Some(transcript) = &mut out.transcript {
+            let outbox = &self.outside.outbox;
+            let sent = outbox
+                .queues()
+                .flat_map(|it| outbox.after(it.0, last_request));
             transcript.push(Transaction {
+                requests: sent.map(|it| it.request.clone()).collect(),
                 position: clock.position,
                 schema: self.tables().schema().clone(),
                 reducer,

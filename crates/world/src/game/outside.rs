@@ -190,7 +190,10 @@ impl Game {
             let outcome = if Some(message.sent_at) <= inbox.doubtful_through {
                 Outcome::Unknown("it is too old for the receiver to know whether it has run".into())
             } else if is_accepted && !message.reducer.is_empty() {
-                self.run_message(&parcel.from.name, message, clock, out)?
+                match self.run_message(&parcel.from.name, message, clock, out)? {
+                    Some(outcome) => outcome,
+                    None => break,
+                }
             } else {
                 let (own, sender) = (&self.outside.address.name, &parcel.from.name);
                 Outcome::Refused(format!(
@@ -209,13 +212,14 @@ impl Game {
         Ok(())
     }
 
+    /// It has no outcome if a replay has halted before it.
     fn run_message(
         &mut self,
         sender: &str,
         message: &Message,
         clock: &mut Clock,
         out: &mut Output,
-    ) -> Result<Outcome, HostFault> {
+    ) -> Result<Option<Outcome>, HostFault> {
         let schema = self.tables().schema();
         let call = schema
             .triggered(&message.reducer, Trigger::Message)
@@ -229,6 +233,7 @@ impl Game {
                 ))
             });
         let result = match call {
+            Ok(_) if clock.has_halted() => return Ok(None),
             Ok((id, packed)) => self
                 .run_for(Some(sender), (id, &packed), clock, out)?
                 .result
@@ -236,7 +241,10 @@ impl Game {
                 .map_err(|it| it.message),
             Err(problem) => Err(problem),
         };
-        Ok(result.map_or_else(|it| Outcome::Refused(shortened(it)), Outcome::Delivered))
+        Ok(Some(result.map_or_else(
+            |it| Outcome::Refused(shortened(it)),
+            Outcome::Delivered,
+        )))
     }
 
     fn run_for(
@@ -332,6 +340,9 @@ impl Game {
     ) -> Result<u64, HostFault> {
         let (mut delivered, mut work_us) = (0, 0);
         for (outcome, outgoing) in settled {
+            if outgoing.request.then.is_some() && clock.has_halted() {
+                break;
+            }
             delivered += u64::from(outcome == Outcome::Delivered(()));
             work_us += self.settle_request(outgoing, &outcome, clock, out)?;
             if work_us >= OUTCOME_WORK_PER_INPUT_US {
@@ -441,7 +452,9 @@ impl Game {
             }
             Order::RetryFailed(numbers) => {
                 for &number in numbers.iter().take(MAX_OUTCOMES_PER_INPUT) {
-                    if let Some(failed) = self.outside_mut().outbox.take_failed(number) {
+                    if !clock.has_halted()
+                        && let Some(failed) = self.outside_mut().outbox.take_failed(number)
+                    {
                         self.run_outcome(failed.outgoing, failed.outcome, clock, out)?;
                     }
                 }

@@ -1,6 +1,7 @@
 //! An archive's bucket: a folder, or a store that speaks S3. The latter is `object_store`'s.
 
 mod folder;
+mod transport;
 
 use std::io;
 use std::sync::Arc;
@@ -91,7 +92,9 @@ fn locate(location: &str, s3: AmazonS3Builder) -> Result<(Box<dyn ObjectStore>, 
     match location.split_once("://") {
         Some(("s3", rest)) => {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            let builder = s3.with_bucket_name(bucket);
+            let builder = s3
+                .with_bucket_name(bucket)
+                .with_http_connector(transport::Connector);
             Ok((Box::new(builder.build()?), Path::parse(prefix)?))
         }
         _ => bail!("give a folder, or `s3://BUCKET/PREFIX`"),
