@@ -65,6 +65,14 @@ pub enum Fetched {
     Hopeless(String),
 }
 
+impl Fetched {
+    /// Whether a call that gets this status is worth trying again. A service says 409 while an earlier attempt with the
+    /// same key is still running.
+    pub fn may_pass(status: u16) -> bool {
+        matches!(status, 408 | 409 | 425 | 429 | 500 | 502..=504)
+    }
+}
+
 /// Where worlds may send HTTP calls, such as `https://api.stripe.com` or `https://*.example.com`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AllowedOrigin(String);

@@ -39,10 +39,21 @@ pub trait Checker: Send + Sync {
 /// How a genuine token stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seal {
-    /// It is what would be issued now.
+    /// It is what would be issued now, or after the next step of a rotation.
     Present,
-    /// It is of the other secret of a rotation, or lacks a signature.
+    /// It is of the older secret of a rotation, or lacks a signature.
     Dated,
+}
+
+impl crate::OtherSecrets {
+    /// What a node that is a step ahead has sealed must not be traded back for what will soon be refused.
+    pub(crate) fn seal(&self) -> Seal {
+        if self.is_newer {
+            Seal::Present
+        } else {
+            Seal::Dated
+        }
+    }
 }
 
 impl Keys {
@@ -82,8 +93,11 @@ impl Authenticator {
             Keys::Confined(checker) => checker.verify(claim, signature)?,
             Keys::Signing(_) if signature.is_empty() && is_of(&self.secret) => Seal::Dated,
             _ if is_of(&self.secret) => Seal::Present,
-            _ if is_of(&self.also_accepted.as_ref()?.secret) => Seal::Dated,
-            _ => return None,
+            _ => self
+                .also_accepted
+                .as_ref()
+                .filter(|it| is_of(&it.secret))?
+                .seal(),
         };
         Some((claim, seal))
     }

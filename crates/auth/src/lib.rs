@@ -41,6 +41,8 @@ pub struct OtherSecrets {
     pub secret: [u8; 32],
     /// Whoever presents this is the owner too.
     pub admin_token: String,
+    /// Whether these are the ones that it is about to use.
+    pub is_newer: bool,
 }
 
 /// Which players a node lets in. It should be the same on every node.

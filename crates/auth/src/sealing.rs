@@ -54,10 +54,14 @@ impl Authenticator {
             );
             Some((String::from_utf8(opened.ok()?).ok()?, seal))
         };
-        let rotating = self.also_accepted.iter().map(|it| sealing_key(&it.secret));
-        let mut others = rotating.chain(self.former_sealing_keys.iter().copied());
+        let other = self.also_accepted.as_ref();
         open(sealing_key(&self.secret), Seal::Present)
-            .or_else(|| others.find_map(|key| open(key, Seal::Dated)))
+            .or_else(|| open(sealing_key(&other?.secret), other?.seal()))
+            .or_else(|| {
+                self.former_sealing_keys
+                    .iter()
+                    .find_map(|&key| open(key, Seal::Dated))
+            })
     }
 }
 
@@ -72,6 +76,7 @@ mod tests {
             admin_token: String::new(),
             also_accepted: other.map(|it| OtherSecrets {
                 secret: [it; 32],
+                is_newer: false,
                 admin_token: String::new(),
             }),
             former_sealing_keys: Vec::new(),

@@ -1,8 +1,9 @@
 //! Proposing inputs again, and giving up on what has waited too long.
 
-use reprise_types::{ErrorCode, WorldId};
+use reprise_types::{ErrorCode, Position, WorldId};
 
 use super::connection::{Stage, too_slow};
+use super::world_route::WorldRoute;
 use super::{Gateway, WorldRoutes};
 
 /// How many sweeps there are in one retry interval.
@@ -117,15 +118,57 @@ impl Gateway {
         );
 
         for &world in &worlds {
-            let route = self.routes.get(world);
-            route.partings.retain(|_, parting| {
-                parting.tries_left -= 1;
-                if u32::from(parting.tries_left) % (SWEEPS_PER_RETRY * 2) == 0 {
-                    route.proposals.push(parting.detach.clone());
-                }
-                parting.tries_left > 0
-            });
+            let position = self.process.metrics.meter(world).position();
+            self.routes.get(world).repeat_partings(position);
         }
         !worlds.is_empty()
+    }
+}
+
+impl WorldRoute {
+    /// A parting that comes too late is not answered, so each is given up in the end. But its tries count only while
+    /// this copy's `position` moves, since a world that commits nothing may yet lose them all.
+    fn repeat_partings(&mut self, position: Position) {
+        const SWEEPS_PER_TRY: u8 = 2 * SWEEPS_PER_RETRY as u8;
+        let (seen, still_for) = self.standstill;
+        let still_for = if seen == position {
+            still_for.saturating_add(1)
+        } else {
+            0
+        };
+        self.standstill = (position, still_for);
+        self.partings.retain(|_, parting| {
+            parting.tries_left -= 1;
+            if parting.tries_left.is_multiple_of(SWEEPS_PER_TRY) {
+                self.proposals.push(parting.detach.clone());
+                parting.tries_left += SWEEPS_PER_TRY * u8::from(still_for >= SWEEPS_PER_TRY);
+            }
+            parting.tries_left > 0
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_actor::Ticket;
+    use reprise_types::input::Input;
+
+    use super::*;
+    use crate::limits::MAX_DETACH_TRIES;
+    use crate::world_route::Parting;
+
+    #[test]
+    fn a_parting_is_given_up_only_in_a_world_that_has_moved_on() {
+        let mut route = WorldRoute::default();
+        let (detach, tries_left) = (Input::Tick.into(), MAX_DETACH_TRIES);
+        route
+            .partings
+            .insert(Ticket(1), Parting { detach, tries_left });
+
+        (0..1000).for_each(|_| route.repeat_partings(Position(7)));
+        assert_eq!(route.partings.len(), 1);
+
+        (0..1000).for_each(|it| route.repeat_partings(Position(it)));
+        assert!(route.partings.is_empty());
     }
 }

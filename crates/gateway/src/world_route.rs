@@ -50,6 +50,8 @@ pub(super) struct WorldRoute {
     pub traffic: Arc<Traffic>,
     /// Closed connections whose sessions the world still takes for attached.
     pub partings: BTreeMap<Ticket, Parting>,
+    /// The copy's position when those were last swept, and for how many sweeps it had been there.
+    pub standstill: (reprise_types::Position, u8),
 }
 
 pub(super) struct Parting {

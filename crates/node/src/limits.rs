@@ -255,8 +255,6 @@ pub(crate) const UNLISTED_RECEIVER_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const MAX_CALLS_PER_WORLD: usize = 128;
 /// The same, to one host.
 pub(crate) const MAX_CALLS_PER_HOST: usize = 32;
-/// How far into one host's queue calls are made, while those before them wait to be tried again.
-pub(crate) const MAX_TENDED_CALLS: usize = 256;
 /// The wait after an HTTP call's first failure. It doubles with each.
 pub(crate) const FIRST_CALL_BACKOFF: Duration = Duration::from_millis(250);
 /// The longest of those waits.

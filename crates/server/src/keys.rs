@@ -86,6 +86,7 @@ impl NodeSecrets {
             token: String::new(),
             also_accepted: secrets.also_accepted.as_ref().map(|it| OtherSecrets {
                 secret: it.link_key,
+                is_newer: false,
                 admin_token: String::new(),
             }),
             former_sealing_keys: Vec::new(),

@@ -146,6 +146,7 @@ impl Secrets {
     pub fn also_accepted(&self) -> Option<OtherSecrets> {
         self.also_accepted.as_ref().map(|other| OtherSecrets {
             secret: other.secret,
+            is_newer: other.is_newer,
             admin_token: other.token.clone(),
         })
     }

@@ -46,6 +46,18 @@ pub(crate) struct Caravans {
     attempts: BTreeMap<String, u32>,
     /// Whether an operator has given up the outbox of one of them, and the crates in it.
     pub(crate) has_lost_one: bool,
+    /// Whether the shop fails every attempt.
+    pub(crate) is_closed: bool,
+}
+
+impl Caravans {
+    pub(crate) fn order_count(&self) -> usize {
+        self.orders.len()
+    }
+
+    pub(crate) fn attempt_count(&self) -> u32 {
+        self.attempts.values().sum()
+    }
 }
 
 pub(crate) fn order(order: Order) -> RequestKind {
@@ -244,7 +256,10 @@ impl Simulation {
         );
 
         let Caravans {
-            orders, attempts, ..
+            orders,
+            attempts,
+            is_closed,
+            ..
         } = self.caravans.as_mut().expect("only they call the shop");
         let attempts = attempts.entry(order.clone()).or_default();
         *attempts += 1;
@@ -259,6 +274,7 @@ impl Simulation {
             reached("sim: the shop is sent an order again");
         }
         let fetched = match self.dice.within(0..8) {
+            _ if *is_closed => Fetched::Answered(Response::new(503, ""), None),
             0 if may_fail => Fetched::Failed("the connection was reset".into()),
             1 if may_fail => Fetched::Answered(Response::new(503, ""), None),
             _ => Fetched::Answered(Response::new(200, "sold"), None),

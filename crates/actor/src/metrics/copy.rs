@@ -132,6 +132,11 @@ impl CopyMeter {
         *lock(&self.headway) = headway;
     }
 
+    /// How far the copy had come at its last review.
+    pub fn position(&self) -> Position {
+        lock(&self.headway).position
+    }
+
     /// Counts what a run of transactions did.
     pub fn on_work(&self, schema: &Arc<Schema>, output: &Output, now: Moment) {
         lock(&self.work).add(schema, output, now);

@@ -11,8 +11,9 @@ use reprise_types::probe::reached;
 use reprise_world::outside::Outgoing;
 
 use super::{Pass, Repeated};
+use crate::host::context::Context;
 use crate::limits::{
-    FIRST_CALL_BACKOFF, MAX_CALL_BACKOFF, MAX_CALLS_PER_HOST, MAX_CALLS_PER_WORLD, MAX_TENDED_CALLS,
+    FIRST_CALL_BACKOFF, MAX_CALL_BACKOFF, MAX_CALLS_PER_HOST, MAX_CALLS_PER_WORLD,
 };
 
 #[derive(Default)]
@@ -25,24 +26,25 @@ pub(super) struct Calls {
 #[derive(Default)]
 pub(super) struct HostCalls {
     binding: Repeated,
-    /// By their numbers.
-    calls: BTreeMap<u64, Call>,
+    /// Those that hold a socket or a response, by their numbers.
+    busy: BTreeMap<u64, (Call, Stage)>,
+    /// Those that are to be tried again, by when that is due and then by their numbers.
+    resting: BTreeMap<(Moment, u64), Call>,
+    /// No later call has been tried.
+    tried_through: u64,
+    /// Whether the last attempt was a retry. Retries and new calls take turns, so that neither holds up the other.
+    has_just_retried: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy)]
 struct Call {
     failures: u32,
     /// When this primary first tried it. A call may have waited long before that, as in a held outbox.
-    began: Option<Moment>,
-    stage: Stage,
+    began: Moment,
 }
 
-#[derive(Default)]
 enum Stage {
-    #[default]
-    Ready,
     Sent(Pending<Fetched>),
-    Resting(Moment),
     Ended(Outcome<Response>, Repeated),
 }
 
@@ -53,24 +55,22 @@ impl Calls {
 
     pub(super) fn advance(&mut self, destination: &str, pass: &mut Pass<'_, '_>) {
         let mut host = self.hosts.remove(destination).unwrap_or_default();
-        let mut room = MAX_CALLS_PER_WORLD.saturating_sub(self.busy);
-        self.busy -= host.busy();
+        self.busy -= host.busy.len();
         if pass.latest.outbox.queue(destination).is_some() {
-            host.advance(destination, &mut room, pass);
-            self.busy += host.busy();
+            host.advance(
+                destination,
+                MAX_CALLS_PER_WORLD.saturating_sub(self.busy),
+                pass,
+            );
+            self.busy += host.busy.len();
             self.hosts.insert(destination.to_owned(), host);
         }
     }
 }
 
 impl HostCalls {
-    /// How many calls hold a socket or a response.
-    fn busy(&self) -> usize {
-        let is_busy = |it: &&Call| matches!(it.stage, Stage::Sent(_) | Stage::Ended(..));
-        self.calls.values().filter(is_busy).count()
-    }
-
-    fn advance(&mut self, destination: &str, room: &mut usize, pass: &mut Pass<'_, '_>) {
+    /// The `room` is what the world's other hosts have left.
+    fn advance(&mut self, destination: &str, room: usize, pass: &mut Pass<'_, '_>) {
         let outbox = &pass.latest.outbox;
         let allowing = pass
             .context
@@ -91,64 +91,104 @@ impl HostCalls {
             );
         }
 
-        self.calls
-            .retain(|&number, _| outbox.get(destination, number).is_some());
-        let (mut busy, through) = (self.busy(), pass.agreed_through);
-        let queue = outbox.after(destination, 0).take(MAX_TENDED_CALLS);
-        for outgoing in queue.take_while(|it| it.bound_to.is_some() && it.number <= through) {
-            let Target::Http(request) = &outgoing.request.target else {
-                continue;
-            };
-            let call = self.calls.entry(outgoing.number).or_default();
-            call.review(request, pass);
-            // A host may take no more than it leaves, so that those which hang leave room for another.
-            if matches!(call.stage, Stage::Ready)
-                && busy < MAX_CALLS_PER_HOST.min(*room)
-                && outbox.is_intact(outgoing)
+        self.review(destination, pass);
+        // A host may take no more than it leaves, so that those which hang leave room for another.
+        while self.busy.len() < MAX_CALLS_PER_HOST.min(room.div_ceil(2))
+            && let Some((number, call)) = self.next(destination, pass)
+        {
+            // An earlier primary's outcome may have settled it meanwhile.
+            if let Some(outgoing) = outbox
+                .get(destination, number)
+                .filter(|it| outbox.is_intact(it))
+                && let Target::Http(request) = &outgoing.request.target
             {
-                (busy, *room) = (busy + 1, *room - 1);
-                call.began.get_or_insert(pass.context.now());
-                call.stage = start(outgoing, request, is_named, pass)
-                    .unwrap_or_else(|it| ended(Outcome::Unknown(it)));
+                let stage = start(outgoing, request, is_named, pass).unwrap_or_else(|it| {
+                    pass.context.again();
+                    ended(Outcome::Unknown(it))
+                });
+                self.busy.insert(number, (call, stage));
             }
-            if let Stage::Ended(outcome, logging) = &mut call.stage
-                && logging.is_due(outgoing.number, pass.context)
+        }
+    }
+
+    /// Takes in the answers that have come, and logs the outcomes.
+    fn review(&mut self, destination: &str, pass: &mut Pass<'_, '_>) {
+        let outbox = &pass.latest.outbox;
+        self.busy.retain(|&number, (call, stage)| {
+            let Some(outgoing) = outbox.get(destination, number) else {
+                return false;
+            };
+            if let (Stage::Sent(pending), Target::Http(request)) =
+                (&*stage, &outgoing.request.target)
+                && let Some(fetched) = pending.take()
             {
-                let (destination, number, outcome) =
-                    (destination.to_owned(), outgoing.number, outcome.clone());
+                let (outcome, least_wait) = judge(fetched);
+                if let Some(due) =
+                    least_wait.and_then(|it| call.retry_at(it, request, pass.context))
+                {
+                    reached("node: an HTTP call is tried again");
+                    self.resting.insert((due, number), *call);
+                    // Its place may be what another host's calls are waiting for.
+                    pass.context.again();
+                    return false;
+                }
+                *stage = ended(outcome);
+            }
+            if let Stage::Ended(outcome, logging) = stage
+                && logging.is_due(number, pass.context)
+            {
                 let input = OutsideInput::Fetched {
-                    destination,
+                    destination: destination.to_owned(),
                     number,
-                    outcome,
+                    outcome: outcome.clone(),
                 };
                 pass.settle(Input::from(input).into(), outgoing);
             }
+            true
+        });
+    }
+
+    /// The number of the call whose turn it is, if any may leave now.
+    fn next(&mut self, destination: &str, pass: &mut Pass<'_, '_>) -> Option<(u64, Call)> {
+        let untried = pass
+            .latest
+            .outbox
+            .after(destination, self.tried_through)
+            .next();
+        let untried =
+            untried.filter(|it| it.bound_to.is_some() && it.number <= pass.agreed_through);
+        let due = self
+            .resting
+            .first_entry()
+            .filter(|it| pass.context.has_come(it.key().0));
+        let retry = due.filter(|_| untried.is_none() || !self.has_just_retried);
+        self.has_just_retried = retry.is_some();
+        if let Some(retry) = retry {
+            return Some((retry.key().1, retry.remove()));
         }
+        self.tried_through = untried?.number;
+        Some((
+            self.tried_through,
+            Call {
+                failures: 0,
+                began: pass.context.now(),
+            },
+        ))
     }
 }
 
 impl Call {
-    fn review(&mut self, request: &HttpRequest, pass: &mut Pass<'_, '_>) {
-        let context = &mut *pass.context;
-        if let Stage::Sent(pending) = &self.stage
-            && let Some(fetched) = pending.take()
-        {
-            let backoff = context.jitter(FIRST_CALL_BACKOFF * (1 << self.failures.min(16)));
-            self.failures += 1;
-            let (outcome, least_wait) = judge(fetched);
-            let began = self.began.expect("it has been sent");
-            let give_up_at = began + Duration::from_secs(request.retry_for_s.into());
-            self.stage = match least_wait.map(|it| it.max(backoff).min(MAX_CALL_BACKOFF)) {
-                Some(wait) if context.now() + wait < give_up_at => {
-                    reached("node: an HTTP call is tried again");
-                    Stage::Resting(context.now() + wait)
-                }
-                _ => ended(outcome),
-            };
-        }
-        if matches!(self.stage, Stage::Resting(until) if context.has_come(until)) {
-            self.stage = Stage::Ready;
-        }
+    /// An attempt has failed. Returns when to make the next, unless the call's time is up by then.
+    fn retry_at(
+        &mut self,
+        least_wait: Duration,
+        request: &HttpRequest,
+        context: &mut Context<'_>,
+    ) -> Option<Moment> {
+        let backoff = context.jitter(FIRST_CALL_BACKOFF * (1 << self.failures.min(16)));
+        self.failures += 1;
+        let due = context.now() + least_wait.max(backoff).min(MAX_CALL_BACKOFF);
+        (due < self.began + Duration::from_secs(request.retry_for_s.into())).then_some(due)
     }
 }
 
@@ -160,8 +200,7 @@ fn ended(outcome: Outcome<Response>) -> Stage {
 fn judge(fetched: Fetched) -> (Outcome<Response>, Option<Duration>) {
     match fetched {
         Fetched::Answered(response, retry_after) => {
-            // A service says 409 while an earlier attempt with the same key is still running.
-            let may_pass = matches!(response.status, 408 | 409 | 425 | 429 | 500 | 502..=504);
+            let may_pass = Fetched::may_pass(response.status);
             (
                 Outcome::Delivered(response),
                 may_pass.then(|| retry_after.unwrap_or_default()),

@@ -282,7 +282,9 @@ impl Courier {
         context: &mut Context<'_>,
     ) {
         let progress = delivery.progress();
-        if !group.is_primary() || !delivery.is_running() || progress.checks.is_disputed {
+        // A state that is being replayed has calls that were settled long ago, and secrets that have been replaced.
+        if !group.is_primary() || delivery.inherited(group).is_none() || progress.checks.is_disputed
+        {
             self.traffic = None;
             return;
         }

@@ -27,6 +27,8 @@ use self::turns::Turns;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// The attempts that a node makes at once, for all its worlds.
 const MAX_ATTEMPTS: usize = 1024;
+/// A response with more cannot be told from a broken connection.
+const MAX_RESPONSE_HEADERS: usize = 1024;
 /// These decide where a request goes or where it ends, so no module may set them.
 const RESERVED_HEADERS: [&str; 6] = [
     "host",
@@ -122,6 +124,7 @@ fn client(trust: &Trust, allows_private: bool, timeout: Duration) -> reqwest::Re
         .dns_resolver(Arc::new(Resolver { allows_private }))
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy()
+        .http1_max_headers(MAX_RESPONSE_HEADERS)
         .user_agent(concat!("reprise/", env!("CARGO_PKG_VERSION")))
         .timeout(timeout)
         .build()
@@ -241,7 +244,9 @@ async fn exchange(
         };
         body.extend_from_slice(&chunk);
     }
-    Ok(Fetched::Hopeless(format!(
-        "the service answered {status}, with more than {MAX_BODY_BYTES} bytes"
-    )))
+    let problem = format!("the service answered {status}, with more than {MAX_BODY_BYTES} bytes");
+    Ok(match Fetched::may_pass(status) {
+        true => Fetched::Failed(problem),
+        false => Fetched::Hopeless(problem),
+    })
 }

@@ -82,6 +82,24 @@ async fn a_redirect_is_an_answer_and_is_not_followed() {
 }
 
 #[tokio::test]
+async fn a_long_page_does_not_end_a_call_whose_failure_may_pass() {
+    let long = answer("503 Later", &"x".repeat(MAX_BODY_BYTES + 1));
+
+    let (fetched, _) = ask(HttpRequest::get, long, ATTEMPT_TIMEOUT).await;
+
+    assert!(matches!(fetched, Fetched::Failed(_)), "{fetched:?}");
+}
+
+#[tokio::test]
+async fn a_response_with_many_headers_is_an_answer() {
+    let head = format!("200 OK{}", "\r\nx-note: a".repeat(110));
+
+    let (fetched, _) = ask(HttpRequest::get, answer(&head, ""), ATTEMPT_TIMEOUT).await;
+
+    assert!(matches!(fetched, Fetched::Answered(..)), "{fetched:?}");
+}
+
+#[tokio::test]
 async fn too_long_an_answer_is_not_asked_for_again() {
     let long = answer("200 OK", &"x".repeat(MAX_BODY_BYTES + 1));
 

@@ -1,10 +1,12 @@
 //! Replacing the cluster's secret and its admin token while it is being played.
 
-use reprise_types::ErrorCode;
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
+use reprise_types::{ErrorCode, wire};
 
 use super::{ask, refusal};
 use crate::outside::{deliver, open_webhook};
-use crate::rig::{Crowd, NODES, Player, Stage, assert_says, json_lines, output};
+use crate::rig::{Crowd, NODES, Player, Socket, Stage, assert_says, find, json_lines, output};
 
 fn rotate(stage: &Stage, step: &str) -> std::process::Command {
     let mut command = stage.command();
@@ -66,6 +68,39 @@ fn the_secret_is_rotated_under_load_and_then_the_old_one_is_worth_nothing() {
     let returned = Player::connect(&stage.guest_at(2).token(&new_guest), "mischief");
     assert_eq!(returned.identity, identity);
     crowd.disperse().assert_kept(&stage);
+}
+
+#[test]
+fn a_node_that_has_yet_to_switch_leaves_a_guest_their_renewed_token() {
+    let mut stage = Stage::with("mischief");
+    let old = Player::starting_at(&stage, 0).token.clone();
+    for (step, nodes) in [("add", &NODES[..]), ("switch", &[0])] {
+        json_lines(&mut rotate(&stage, step));
+        stage.kill_together(nodes);
+        stage.restart_all(nodes);
+    }
+    let token_from = |node: usize, token: &str| {
+        find("a welcome", || {
+            let mut socket = Socket::open(&stage, node);
+            socket.send(wire::encode(&ClientMessage::Hello {
+                version: VERSION,
+                token: Some(token.to_owned()),
+                claim: Claim::Open {
+                    nonce: rand::random(),
+                },
+                attachment: 1,
+            }));
+            match &socket.receive()[..] {
+                [ServerMessage::Welcome(welcome), ..] => Some(welcome.token.clone()),
+                _ => None,
+            }
+        })
+    };
+
+    let renewed = token_from(0, &old).unwrap();
+
+    assert_ne!(renewed, old);
+    assert_eq!(token_from(1, &renewed), None);
 }
 
 /// No node runs between the steps, so no primary has had the chance to seal it again.

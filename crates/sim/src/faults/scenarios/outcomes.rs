@@ -8,9 +8,10 @@ use reprise_types::upgrade::Stage;
 use serde_json::json;
 
 use super::script::ms;
-use crate::caravans::{NAMES, SHOP, call, order};
+use crate::caravans::{Caravans, NAMES, SHOP, call, order};
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::Address;
+use crate::cluster::{Address, Ending};
+use crate::faults::Fault;
 use crate::simulation::Simulation;
 use crate::workloads::modules;
 
@@ -44,6 +45,58 @@ impl Simulation {
             "a call that has waited is not tried again"
         );
         self.finish()
+    }
+
+    /// The shop fails the first few hundred for as long as the last has not come.
+    pub(super) fn call_waits_behind_many_that_fail(&mut self) -> Checked {
+        self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        let before = self.shop().order_count();
+        self.shop().is_closed = true;
+        for _ in 0..300 {
+            self.ask_caravan(NAMES[0], call("buy", &json!({"url": SHOP})));
+            self.run_for(ms(2))?;
+        }
+        self.run_for(ms(4000))?;
+        let count = self.shop().order_count() - before;
+        require!(
+            Promise::Messages,
+            count == 300,
+            "only {count} of 300 calls have been tried"
+        );
+        self.shop().is_closed = false;
+        self.finish()
+    }
+
+    /// Every node restarts, and replays a call that has had its outcome. Its executor is slow to get past that.
+    pub(super) fn settled_calls_are_replayed(&mut self) -> Checked {
+        let [world, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        let calls = json!({"peers": [SHOP], "every_ms": 10, "left": 600});
+        self.ask_caravan(NAMES[0], call("start", &calls));
+        self.run_for(ms(500))?;
+        self.until_trade_is_quiet()?;
+        self.run_for(ms(1000))?;
+        let before = self.shop().attempt_count();
+
+        for node in self.settings.node_ids() {
+            self.machine(node).hung.push(Address::Executor(world));
+            self.inflict(Fault::Stop(Ending::Crash), node, self.now() + ms(100));
+        }
+        self.run_for(ms(2000))?;
+        self.release_hung_actors();
+        self.run_for(ms(3000))?;
+
+        require!(
+            Promise::Messages,
+            self.shop().attempt_count() == before,
+            "a replay makes a call again"
+        );
+        self.finish()
+    }
+
+    fn shop(&mut self) -> &mut Caravans {
+        self.caravans.as_mut().expect("trade has begun")
     }
 
     /// The replica that is asked runs the end of that upgrade, and the start of the next, in one turn.
