@@ -231,8 +231,7 @@ const OUTGROWN: &str =
 const LEAP: &str = "The worlds' time does not follow it. If the clock is wrong, set it; if it is \
     right, run `reprise node accept-clocks`";
 const RESTORED: &str = "this machine has been restored; starting again as after a reboot";
-const DECLARED_LOST: &str =
-    "this node has been declared lost; to come back, it needs an empty data folder";
+const DECLARED_LOST: &str = "this node has been declared lost; to come back, it needs an empty data folder, or `reprise node readmit` if no other machine has its name";
 const RETIRED: &str = "this node has been retired; to join again, it needs an empty data folder";
 const CORRUPT_INPUT: &str =
     "an input was dropped, since memory has corrupted it here or on the node that sent it";

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, list, table};
-use crate::recover::Lost;
+use crate::recover::{Lost, Readmit};
 
 const NODE_COLUMNS: &[&str] = &[
     "id",
@@ -56,8 +56,10 @@ pub(crate) enum Nodes {
     Resume(Named),
     /// Remove a node that has no votes. It sends its clients elsewhere, drops its copies and exits
     Retire(Named),
-    /// Declare a machine gone for good, so that no world waits for it. Its disk is never let back in
+    /// Declare a machine gone for good, so that no world waits for it. Its disk is barred until it is readmitted
     Lost(Lost),
+    /// Let a stopped node that was declared lost come back with its data, if no other machine has taken its name
+    Readmit(Readmit),
     /// Let the worlds' time follow the nodes' clocks after a leap, where they agree with this machine's.
     /// Timers up to that time fire, and it cannot be undone
     AcceptClocks(Cluster),
@@ -99,6 +101,7 @@ impl Nodes {
                 }
             }
             Self::Lost(lost) => return lost.run(output),
+            Self::Readmit(readmit) => return readmit.run(output),
             Self::AcceptClocks(cluster) => return crate::clocks::accept(&cluster, output),
             Self::Resume(node) => {
                 let path = drain(&node, node.node_id()?);

@@ -5,7 +5,7 @@
 
 use reprise_store::{Direction, KeyRange, Store, Tables};
 use reprise_types::input::Invocation;
-use reprise_types::{Data, DiskId, Error, ErrorCode, Identity, WorldId};
+use reprise_types::{Data, DiskId, Error, ErrorCode, Identity, Revision, WorldId};
 
 use super::rules::{Refusal, check_name, create_for};
 use super::schema::{BY_TEMPLATE, MATCHES, Rule, TEMPLATES};
@@ -100,6 +100,7 @@ type Creation = ((WorldId, String, Identity), u64, Vec<u64>);
 pub(super) fn create(
     store: &mut Store,
     ((source, key, creator), nonce, lost): Creation,
+    revision: Revision,
 ) -> Result<WorldId, Refusal> {
     let tables = store.tables();
     if let Some(world) =
@@ -112,7 +113,7 @@ pub(super) fn create(
         .expect("it was just checked");
     let name = match_name(&row.name, &key);
     let testers = closed::testers(tables, source);
-    let world = create_for(store, ((name, nonce, None), 0, lost), false)?;
+    let world = create_for(store, ((name, nonce, None), 0, lost), false, revision)?;
     closed::set(store, (world, testers))?;
     let row = Match {
         world,

@@ -218,14 +218,16 @@ impl Planner<'_> {
 
     /// A node that was to leave and still has its seat is best, since it has the world already.
     /// So has a joiner that was given up, and then got further after all. Otherwise a busy node is
-    /// waited for, unless an idle one is as safe.
+    /// waited for, unless an idle one is as safe. A draining node is the last resort.
     fn refuge(&self, placement: &Placement, from: Option<NodeId>) -> Option<NodeId> {
         let others = without(&placement.goal, from);
         let candidates = self.placer.candidates(&others, placement.weight);
         let headway = |node| self.headway(placement.world, node);
+        let is_stranded = self.is_stranded(placement);
         let candidates = candidates.filter(|&(_, node)| {
             let is_moving = headway(node).is_none_or(|it| it == Headway::WasStuck);
-            Some(node) != from && self.is_open(node) && is_moving
+            let is_open = self.is_open(node) || is_stranded && self.is_fit(node);
+            Some(node) != from && is_open && is_moving
         });
         let best = candidates.min_by_key(|&(score, node)| {
             let is_stranger = !placement.seating.voters.contains(&node);
@@ -235,6 +237,7 @@ impl Planner<'_> {
                 was_stuck && super::copy(self.tables, placement.world, node).is_some();
             let is_shunned = was_stuck && !has_recovered;
             (
+                self.must_empty(node),
                 is_stranger,
                 is_shunned,
                 risk,
@@ -244,6 +247,13 @@ impl Planner<'_> {
             )
         });
         best.map(|(_, node)| node)
+    }
+
+    /// Whether all but one of a world's nodes are lost. It cannot serve, so even a draining node is better than none.
+    fn is_stranded(&self, placement: &Placement) -> bool {
+        let nodes = BTreeSet::from_iter(placement.seating.voters.iter().chain(&placement.goal));
+        let left = nodes.iter().filter(|it| !self.survey.lost.contains(it));
+        nodes.len() > 1 && left.count() == 1
     }
 
     /// Returns the other worlds. The young are not moved, and nor is any world for their sake: the next ones
@@ -346,9 +356,14 @@ impl Planner<'_> {
 
     /// Whether a node may be given a copy, now or when it is less busy.
     fn is_open(&self, node: NodeId) -> bool {
+        self.is_fit(node) && !self.must_empty(node)
+    }
+
+    /// Whether a node could hold a copy, even if it is draining.
+    fn is_fit(&self, node: NodeId) -> bool {
         let is_known = self.placer.nodes[&node].row.sighting.is_up;
         let is_unfit = self.survey.absent.contains(&node) || self.survey.full.contains(&node);
-        is_known && !is_unfit && !self.must_empty(node) && !self.is_out_of_touch(node)
+        is_known && !is_unfit && !self.is_out_of_touch(node)
     }
 
     fn has_room(&self, node: NodeId) -> bool {

@@ -105,6 +105,7 @@ impl Group {
         let mut nodes = Vec::from_iter(self.primary());
         if nodes.is_empty() {
             nodes.extend(self.copies().chain(host.likely_voters()));
+            nodes.extend(self.unheard(host).unwrap_or_default());
             nodes.sort_unstable();
             nodes.dedup();
         }

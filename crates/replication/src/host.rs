@@ -68,6 +68,11 @@ pub trait Host {
     fn declared_lost(&self) -> &[NodeId];
     /// Whether a node is one of those, and no other machine has been seen to take its place.
     fn is_lost(&self, node: NodeId) -> bool;
+    /// The nodes that the directory means to vote, but for any that is known to be lost. It is `None` until this node has
+    /// read so much of the directory.
+    fn intended_voters(&self) -> Option<Vec<NodeId>> {
+        Some(Vec::new())
+    }
     /// Whether this life may be the world's first primary, and so stand with an empty log.
     fn may_found(&self, _life: VoterId) -> bool {
         true

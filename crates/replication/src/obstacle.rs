@@ -56,7 +56,10 @@ impl Group {
             hello => hello.is_none_or(|it| it.primary.is_some()),
         };
         match absent.next() {
-            _ if has_quorum && self.log().reaches(self.floor()) => None,
+            _ if has_quorum && self.log().reaches(self.floor()) => {
+                let mut unheard = self.unheard(host)?.into_iter();
+                unheard.find(|&it| !host.is_up(it)).map(Obstacle::Absent)
+            }
             _ if host.likely_voters().into_iter().any(may_have_primary) => None,
             Some(_) if has_quorum => None,
             Some(node) if absent.all(|it| it == node) => Some(Obstacle::Absent(node)),

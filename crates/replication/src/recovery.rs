@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{CAMPAIGN_ELECTION, GetEntriesContext, INVALID_ID, StateRole};
-use reprise_types::membership::{Configuration, EntryId, Growth, VoterId};
+use reprise_types::membership::{Configuration, EntryId, Growth, LEAST_SEATS, VoterId};
 use reprise_types::probe::reached;
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 
@@ -69,6 +69,39 @@ impl Group {
             && !self.recovery.has_rival
             && self.log().reaches(self.floor())
             && self.reaches_quorum(host)
+            && (self.is_primary() || self.unheard(host).is_some_and(|it| it.is_empty()))
+    }
+
+    /// The nodes without a seat that must be heard before this copy stands, or `None` if that is not known yet.
+    ///
+    /// Of two seats, one may be known to be harmed while the other cannot prove that it is not. If that one is an old
+    /// image, only the third node can show that it has had its seat back since. Its hello then raises the floor.
+    pub(crate) fn unheard(&self, host: &impl Host) -> Option<Vec<NodeId>> {
+        let seats = self.with_heirs(host).voters;
+        let is_proven = |seat: VoterId| self.life_of(seat.node) == Some(seat);
+        let is_harmed = |seat: VoterId| {
+            self.life_of(seat.node)
+                .is_some_and(|it| !it.continues(seat))
+        };
+        if seats.len() != LEAST_SEATS
+            || self.is_forced()
+            || seats.lives().any(is_proven)
+            || !seats.lives().any(is_harmed)
+        {
+            return Some(Vec::new());
+        }
+        let is_unheard = |&node: &NodeId| {
+            !self.configuration.names(node)
+                && node != self.life.node
+                && self.hello_from(node).is_none()
+                && !self.recovery.without_copy.contains(&node)
+        };
+        Some(
+            host.intended_voters()?
+                .into_iter()
+                .filter(is_unheard)
+                .collect(),
+        )
     }
 
     fn reaches_quorum(&self, host: &impl Host) -> bool {

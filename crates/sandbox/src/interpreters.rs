@@ -30,6 +30,13 @@ impl Interpreters {
         }
     }
 
+    pub(crate) fn clear(&self) {
+        self.slots
+            .lock()
+            .expect("finding a slot does not panic")
+            .clear();
+    }
+
     fn slot(&self, hash: [u8; 32]) -> Slot {
         let mut slots = self.slots.lock().expect("finding a slot does not panic");
         let slot = match slots.iter().position(|it| it.0 == hash) {

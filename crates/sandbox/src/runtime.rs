@@ -138,6 +138,15 @@ impl Runtime {
         Ok(module)
     }
 
+    /// Has every module compiled and prepared again when it is next loaded. Those in use are not affected.
+    pub fn forget_modules(&self) {
+        self.interpreters.clear();
+        self.slots
+            .lock()
+            .expect("finding a slot does not panic")
+            .clear();
+    }
+
     /// Differs between machines on which one program would make different machine code.
     pub fn target(&self) -> u64 {
         let mut hasher = DefaultHasher::new();

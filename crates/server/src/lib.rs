@@ -39,4 +39,5 @@ pub use storage::disk::{
     FoundingNotes, RestoreSigns, create_durably, default_mark_folder, holder, mark_path, note_path,
     reach_path,
 };
+pub use storage::readmit::readmit;
 pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};

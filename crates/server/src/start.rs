@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use reprise_node::{Config, Node};
 use reprise_os::fs::HeldFolder;
 use reprise_os::process::{file_limit, raise_file_limit};
+use reprise_sandbox::Runtime;
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 
 use crate::front::clients::GatewayPart;
@@ -68,7 +69,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let (supervisor, reports) = Supervisor::new(gauges.clone(), &settings, data.clone());
     let addresses = start_threads(
         &settings,
-        node,
+        (node, runtime),
         (log, generation),
         private,
         supervisor,
@@ -126,7 +127,7 @@ fn open_crash_record(settings: &Settings, data: &HeldFolder) -> Result<CrumbFile
 
 fn start_threads(
     settings: &Settings,
-    node: Node,
+    (node, runtime): (Node, Arc<Runtime>),
     (log, generation): (Log, Generation),
     listener: TcpListener,
     supervisor: Supervisor,
@@ -180,6 +181,7 @@ fn start_threads(
         network: Network::new(reactor, listener, credentials(settings))?,
         log: writer,
         router: Router::new(addresses.clone()),
+        runtime,
         generation,
         events: Vec::new(),
         effects: Vec::new(),

@@ -193,6 +193,10 @@ features! {
 
     /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.
     notes_outlast_restarts: 7,
+    /// A draining node may be given a seat in a world that has only one voter left.
+    draining_nodes_rescue_worlds: 7,
+    /// A new world is founded without a node that is down and has no seat in the directory.
+    founds_without_the_absent: 7,
 
     // World time and the state audit.
 

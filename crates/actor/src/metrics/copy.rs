@@ -101,6 +101,8 @@ pub struct Headway {
     pub behind_since: Option<Moment>,
     pub agreed: Option<Position>,
     pub is_disputed: bool,
+    /// It started asleep, and has yet to load its state.
+    pub is_unchecked: bool,
 }
 
 /// The bytes of memory that a copy takes.
@@ -170,6 +172,10 @@ impl CopyMeter {
     /// Says where a gateway keeps its figures for this world.
     pub fn on_gateway(&self, gateway: GatewayId, traffic: &Arc<Traffic>) {
         lock(&self.traffic).insert(gateway, traffic.clone());
+    }
+
+    pub(super) fn is_unchecked(&self) -> bool {
+        lock(&self.headway).is_unchecked
     }
 
     pub(super) fn votes(&self) -> bool {

@@ -121,6 +121,9 @@ impl Metrics {
                 {
                     format!("this node has yet to be given its seat in world {world}")
                 }
+                None if copy.is_unchecked() => {
+                    format!("this node has yet to check its copy of sleeping world {world}")
+                }
                 None => continue,
             };
             return Err(ErrorCode::Unavailable.because(message));

@@ -7,7 +7,7 @@ mod forecast;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use reprise_types::membership::EntryId;
+use reprise_types::membership::{EntryId, LEAST_SEATS};
 use reprise_types::{DiskId, NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,12 @@ pub struct Inventory {
     pub zones: Vec<(NodeId, String)>,
     /// The worlds in it.
     pub worlds: Vec<(WorldId, String)>,
+    /// Who votes in each, and in the directory.
+    #[serde(default)]
+    pub seats: Vec<(WorldId, Vec<NodeId>)>,
+    /// The peers that it is in touch with.
+    #[serde(default)]
+    pub reaches: Vec<NodeId>,
     /// The nodes that it has been told are lost, and has not seen replaced.
     pub lost: Vec<NodeId>,
     /// The disks that it knows each node by.
@@ -137,6 +143,13 @@ impl Survey {
                 .any(|it| it.node == id || it.lost.contains(&id))
         };
         self.nodes().iter().filter(|it| !is_known(it.id)).collect()
+    }
+
+    /// Whether no copy of the directory knows of a second seat. A lone founder may have taken on voters and then
+    /// forgotten them, and only an operator can tell such a cluster from one that never grew.
+    pub fn may_have_unknown_voters(&self) -> bool {
+        let mut copies = self.copies(WorldId::DIRECTORY);
+        copies.all(|(_, copy)| copy.voters.len() < LEAST_SEATS)
     }
 
     /// The directory, and the worlds in the newest directory snapshot.

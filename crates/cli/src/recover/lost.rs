@@ -1,6 +1,9 @@
-//! `reprise node lost`, for one machine or for all of a zone's.
+//! `reprise node lost`, for one machine or for all of a zone's, and `reprise node readmit`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use reprise_node::survey::Survey;
@@ -10,6 +13,9 @@ use serde_json::{Value, json};
 use super::{ask_each, joined, survey};
 use crate::api::{Cluster, Request, path_step};
 use crate::output::{Output, list};
+
+/// How long a node has to answer for itself, and its peers have to notice that it has just gone.
+const FADING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Lost {
@@ -22,13 +28,42 @@ pub(crate) struct Lost {
     cluster: Cluster,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct Readmit {
+    /// The node's data folder
+    #[arg(long, value_name = "FOLDER")]
+    data: PathBuf,
+}
+
+impl Readmit {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let data = self.data.display().to_string();
+        reprise_server::readmit(&self.data).with_context(|| format!("cannot readmit {data}"))?;
+        output.show(&json!({"readmitted": data}), || {
+            "start the node; its copies will vote again once they have caught up".to_owned()
+        })
+    }
+}
+
 impl Lost {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let name = self.name.unwrap_or_default();
-        let (survey, mut urls) = survey(&self.cluster, &name)?;
-        let lost = match &self.zone {
-            Some(zone) => nodes_of_zone(&survey, zone)?,
-            None => BTreeMap::from([(node_named(&survey, &name)?, name.clone())]),
+        let give_up_at = Instant::now() + FADING_TIME;
+        let (survey, mut urls, lost) = loop {
+            let is_last = Instant::now() >= give_up_at;
+            let (survey, urls) = survey(&self.cluster, &name)?;
+            let lost = match &self.zone {
+                Some(zone) => nodes_of_zone(&survey, zone)?,
+                None => BTreeMap::from([(node_named(&survey, &name)?, name.clone())]),
+            };
+            match lost
+                .iter()
+                .find(|it| is_running(&self.cluster, &survey, *it.0))
+            {
+                None => break (survey, urls, lost),
+                Some((_, name)) if is_last => bail!("node `{name}` is running; stop it first"),
+                Some(_) => thread::sleep(FADING_TIME / 10),
+            }
         };
         urls.retain(|node, _| !lost.contains_key(node));
         let others = survey.nodes().iter().map(|it| it.id);
@@ -72,6 +107,24 @@ impl Lost {
     }
 }
 
+/// One node's word bars a disk on all, so all are asked before any is told.
+fn is_running(cluster: &Cluster, survey: &Survey, node: NodeId) -> bool {
+    let request = Request::get("survey").within(FADING_TIME);
+    let answers = |url| {
+        cluster
+            .send_to(url, &request)
+            .is_ok_and(|it| it["node"] == node.0)
+    };
+    survey
+        .0
+        .iter()
+        .any(|it| it.node == node || it.reaches.contains(&node))
+        || survey
+            .nodes()
+            .iter()
+            .any(|it| it.id == node && answers(&it.url))
+}
+
 /// A world may wait for a node that has been retired, and so has only its id.
 fn node_named(survey: &Survey, name: &str) -> Result<NodeId> {
     let listed = survey.nodes().iter().find(|it| it.name == name);
@@ -80,7 +133,7 @@ fn node_named(survey: &Survey, name: &str) -> Result<NodeId> {
     id.with_context(|| format!("no node named `{name}` has joined"))
 }
 
-/// Fails if any of them is running, or if they may have had the only two disks with some acknowledged write.
+/// Fails if they may have had the only two disks with some acknowledged write.
 fn nodes_of_zone(survey: &Survey, zone: &str) -> Result<BTreeMap<NodeId, String>> {
     let newest = survey.0.iter().max_by_key(|it| it.stamp);
     let zones = newest.into_iter().flat_map(|it| &it.zones);
@@ -93,17 +146,29 @@ fn nodes_of_zone(survey: &Survey, zone: &str) -> Result<BTreeMap<NodeId, String>
         !nodes.is_empty() && !zone.is_empty(),
         "no node is in a zone named `{zone}`"
     );
-    if let Some(name) = survey.0.iter().find_map(|it| nodes.get(&it.node)) {
-        bail!("node `{name}` is running; stop it first");
-    }
 
     let mut copies = Vec::from_iter(survey.0.iter().flat_map(|it| &it.copies));
     copies.sort_by_key(|it| it.last);
     let best = BTreeMap::from_iter(copies.into_iter().map(|it| (it.world, &it.voters)));
+    let listed = BTreeMap::from_iter(
+        newest
+            .into_iter()
+            .flat_map(|it| &it.seats)
+            .map(|it| (it.0, &it.1)),
+    );
     for (world, name) in survey.worlds() {
-        let voters = best.get(&world).into_iter().copied().flatten();
+        let seats =
+            |voters: &&Vec<NodeId>| voters.iter().filter(|it| nodes.contains_key(it)).count();
+        // Either may be out of date.
+        let most = best
+            .get(&world)
+            .map(seats)
+            .max(listed.get(&world).map(seats));
+        let most = most.with_context(|| {
+            format!("no node that answers knows where {name} votes; nothing was changed")
+        })?;
         ensure!(
-            voters.filter(|it| nodes.contains_key(it)).count() < 2,
+            most < 2,
             "{name} has two seats in zone {zone}, which may alone have some of its writes; nothing was \
              changed. Bring one of those nodes back, or declare each lost by name"
         );
@@ -122,4 +187,36 @@ fn declaration(survey: &Survey, id: NodeId, name: &str) -> Request {
 fn names(answer: &Value) -> impl Iterator<Item = String> {
     let worlds = list(&answer["worlds"]).iter();
     worlds.filter_map(|it| Some(it.as_str()?.to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_node::survey::Inventory;
+    use reprise_types::WorldId;
+
+    use super::*;
+
+    #[test]
+    fn a_zone_is_judged_by_the_directory_when_no_copy_of_a_world_answers() {
+        let judge = |voters: Option<[u64; 3]>| {
+            let seats = [(0, Some([1, 2, 4])), (1, voters)].into_iter();
+            let seats =
+                seats.filter_map(|(id, voters)| Some((WorldId(id), voters?.map(NodeId).into())));
+            let inventory = Inventory {
+                zones: (4..7).map(|it| (NodeId(it), "east".into())).collect(),
+                worlds: vec![(WorldId(1), "vale".into())],
+                seats: seats.collect(),
+                ..Inventory::default()
+            };
+            nodes_of_zone(&Survey(vec![inventory]), "east").map_err(|it| it.to_string())
+        };
+
+        assert_eq!(judge(Some([1, 2, 5])).unwrap().len(), 3);
+        assert!(
+            judge(Some([4, 5, 6]))
+                .unwrap_err()
+                .contains("has two seats")
+        );
+        assert!(judge(None).unwrap_err().contains("knows where vale votes"));
+    }
 }

@@ -16,7 +16,7 @@ use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
 use self::account::{Account, Backups};
-pub(crate) use self::lost::Lost;
+pub(crate) use self::lost::{Lost, Readmit};
 use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{Output, list};
 
@@ -30,6 +30,10 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// The routes of the two orders.
 const CUT_BACK: &str = "cut-back";
 const ACCEPT_LOSS: &str = "accept-loss";
+/// Why a cluster that knows of only one voter needs the operator's word.
+const UNKNOWN_VOTERS: &str = "the nodes that answered know of only one voter, and may have forgotten others \
+    that hold acknowledged writes; if the cluster has ever had another, start it and accept no loss; if it has \
+    had none, or each is gone for good, add --no-other-voters";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -47,6 +51,9 @@ pub(crate) struct Recover {
     /// Go on even where nothing is left of a world, not even its module
     #[arg(long)]
     allow_empty: bool,
+    /// In a cluster with one voter: it has never had another, or every other is gone for good
+    #[arg(long)]
+    no_other_voters: bool,
     /// The archive to compare each world with: a folder, or s3://BUCKET/PREFIX [default: the nodes' folder, if
     /// this machine has it]
     #[arg(long, value_name = "PLACE", env = "REPRISE_ARCHIVE")]
@@ -76,6 +83,8 @@ struct Progress {
     accounts: BTreeMap<String, Account>,
     /// Whether the last survey found something to wait for.
     is_waiting: bool,
+    /// Whether an order was held back for want of `--no-other-voters`.
+    may_have_unknown_voters: bool,
 }
 
 impl Progress {
@@ -162,13 +171,15 @@ impl Recover {
             Verdict::Stand(node, last) => (ACCEPT_LOSS, node, last),
         };
 
+        let needs_word = survey.may_have_unknown_voters() && !self.no_other_voters;
+        progress.may_have_unknown_voters |= needs_word;
         let account = progress.account(stopped, backups);
         if account.is_some_and(|it| self.is_held_back(it)) {
             return Some(
                 "nothing would be left of it; restore it from a backup, or add --allow-empty"
                     .to_owned(),
             );
-        } else if self.dry_run {
+        } else if self.dry_run || needs_word {
             return Some("its loss has not been accepted".to_owned());
         }
 
@@ -251,12 +262,16 @@ impl Recover {
             revived,
             stopped,
             mut accounts,
+            may_have_unknown_voters,
             ..
         } = progress;
         // A world may have come back by itself, when a node with a better disk did.
         accounts.retain(|name, _| revived.contains(name) || stopped.contains_key(name));
         let line = |(world, lack)| format!("\n{world} does not serve yet: {lack}");
-        let lacks: String = stopped.iter().map(line).collect();
+        let mut lacks: String = stopped.iter().map(line).collect();
+        if may_have_unknown_voters && !stopped.is_empty() {
+            lacks = format!("{lacks}\n{UNKNOWN_VOTERS}");
+        }
         let is_held_back =
             |(name, it): &(&String, &Account)| stopped.contains_key(*name) && self.is_held_back(it);
         let held_back =
@@ -291,6 +306,9 @@ impl Recover {
                 text += "\nevery issued token has been revoked, since the directory may have forgotten a revocation";
             } else if self.dry_run && accounts.contains_key(DIRECTORY_NAME) {
                 text += "\naccepting the directory's loss revokes every issued token";
+            }
+            if accounts.contains_key(DIRECTORY_NAME) {
+                text += "\na node that joined after what the directory keeps was not asked, and may have more";
             }
             text + &lacks
         })?;

@@ -341,7 +341,10 @@ fn a_cluster_of_one_node_goes_on_from_an_old_disk() {
     stage.restore(A, &yesterday).unwrap();
     stage.restart(A).unwrap();
 
-    revive(&stage, A);
+    wait_until("the world to be revived", || {
+        _ = output(stage.command().args(crate::seats::ACCEPT_LOSS_ALONE));
+        (stage.status(A, WORLD)).is_ok_and(|it| it["serving"] == true)
+    });
     assert_eq!(
         stage.rows("SELECT name FROM tally WHERE name <> 'init'"),
         json!([{"name": "early"}])

@@ -2,7 +2,7 @@
 //! only when it must, says which command to give, and never serves less than it acknowledged unasked.
 
 use crate::forgetting::{WORLDS, assert_no_service, assert_only_local_reads};
-use crate::rig::{Crowd, NODES, Stage, assert_says, output, wait_until};
+use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -197,4 +197,93 @@ fn a_node_with_no_link_to_a_running_one_does_not_take_it_for_lost() {
             "is running",
         );
     }
+}
+
+#[test]
+fn a_disk_that_was_declared_lost_is_readmitted_with_its_data() {
+    let mut stage = start();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    let readmit = |stage: &Stage| {
+        output(
+            stage
+                .command()
+                .args(["node", "readmit", "--data"])
+                .arg(stage.data(C)),
+        )
+    };
+    assert_says(readmit(&stage).unwrap_err(), "another process is using it");
+    stage.settle();
+    stage.kill(C).unwrap();
+    wait_until("node c to be declared lost", || {
+        output(stage.command().args(["node", "lost", "c"])).is_ok()
+    });
+
+    readmit(&stage).unwrap();
+
+    let verified = output(
+        stage
+            .command()
+            .args(["verify", "--data"])
+            .arg(stage.data(C)),
+    );
+    assert_says(verified.unwrap(), WORLDS[0]);
+    stage.restart(C).unwrap();
+    stage.wait_until_ready(C);
+    stage.kill(A).unwrap();
+    acknowledged.assert_kept_by(&stage, &[B, C]);
+}
+
+#[test]
+fn a_running_node_is_not_declared_lost_by_way_of_one_that_has_no_link_to_it() {
+    let mut stage = Stage::fleet(3, &WORLDS[..1], &[], 3_600_000);
+    let [mut running, stranger] = ["d", "e"].map(|it| Newcomer::join(&stage, it, &["--reader"]));
+    stage.kill_together(&NODES);
+    wait_until("the directory to stop", || {
+        stranger
+            .api
+            .http(0, "GET", "ready", "", b"")
+            .is_ok_and(|it| it.status == 503)
+    });
+
+    let answer = output(
+        stage
+            .at(vec![stranger.url().to_owned()])
+            .command()
+            .args(["node", "lost", "d"]),
+    );
+
+    assert_says(answer.unwrap_err(), "is running");
+    assert_eq!(running.process.try_wait().unwrap(), None);
+}
+
+#[test]
+fn an_image_from_a_time_of_two_seats_and_an_empty_disk_wait_for_the_third_node() {
+    let mut stage = start();
+    let silence = stage.switch_off(&[C]);
+    crate::reboots::wait_for_two_seats(&stage);
+    Crowd::gather(&stage).disperse();
+    stage.kill(B).unwrap();
+    let image = stage.back_up(B).unwrap();
+    drop(silence);
+    stage.restart_all(&[B, C]);
+    NODES.iter().for_each(|&it| stage.wait_until_ready(it));
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.settle();
+
+    stage.kill_together(&NODES);
+    stage.wipe(A).unwrap();
+    stage.restore(B, &image).unwrap();
+    stage.erase_mark(B).unwrap();
+    stage.restart_all(&[A, B]);
+
+    assert_no_service(&stage, &[A, B]);
+    stage.restart(C).unwrap();
+    wait_for_advice(&stage, C, "reprise recover --accept-loss");
+    wait_until("the worlds to go on", || {
+        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        WORLDS
+            .iter()
+            .all(|it| stage.status(C, it).is_ok_and(|it| it["serving"] == true))
+    });
+    acknowledged.assert_kept(&stage);
 }

@@ -289,3 +289,28 @@ fn a_note_outlasts_a_restart_of_its_keeper() {
 
     acknowledged.assert_kept_by(&stage, &[B, C]);
 }
+
+#[test]
+fn a_world_that_is_made_during_a_reboot_beside_a_dead_machine_starts() {
+    let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
+    let _silence = stage.switch_off(&[C]);
+    wait_for_two_seats(&stage);
+    stage.kill(B).unwrap();
+    stage.erase_mark(B).unwrap();
+    let survivor = stage.at(vec![stage.urls[A].clone()]);
+    let create = |name| {
+        wait_until("the world to start", || {
+            let answer = survivor.http(0, "PUT", &format!("worlds/{name}"), &survivor.token, b"");
+            answer.is_ok_and(|it| it.status == 200)
+        })
+    };
+
+    std::thread::scope(|scope| {
+        for name in ["dune", "fen", "moor"] {
+            scope.spawn(move || create(name));
+        }
+        stage.restart(B).unwrap();
+    });
+
+    [A, B].iter().for_each(|&it| stage.wait_until_ready(it));
+}

@@ -9,6 +9,7 @@ const B: usize = 1;
 const C: usize = 2;
 pub(crate) const WORLD: &str = "ash";
 pub(crate) const NO_REPAIRS: u32 = 3_600_000;
+pub(crate) const ACCEPT_LOSS_ALONE: [&str; 3] = ["recover", "--accept-loss", "--no-other-voters"];
 pub(crate) const NOTES: &str = "SELECT text FROM note";
 
 pub(crate) fn join(stage: &Stage, name: &str) -> Newcomer {
@@ -137,7 +138,7 @@ fn it_takes_no_empty_directory_for_its_own_once_it_has_been_called() {
     });
 
     // Whatever this answers, it must not give up what b and c have.
-    _ = output(stage.command().args(["recover", "--accept-loss"]));
+    _ = output(stage.command().args(ACCEPT_LOSS_ALONE));
     let ready = stage.http(A, "GET", "ready", &stage.token, &[]).unwrap();
     assert_eq!(ready.status, 503);
     [&mut b, &mut c].into_iter().for_each(Newcomer::restart);

@@ -194,3 +194,32 @@ fn a_sleeping_world_gives_up_an_absent_voters_seat_and_so_outlasts_a_reboot() {
     stage.restart(2).unwrap();
     wait_for_seats(&stage, 3);
 }
+
+#[test]
+fn a_node_is_not_ready_until_each_sleeping_copy_has_its_state() {
+    let mut stage = start();
+    let (module, worlds) = (reprise_builder::bundled_module("mischief").unwrap(), 1..=60);
+    for world in worlds.clone().skip(1) {
+        stage.publish(&format!("w{world}"), &module).unwrap();
+    }
+    wait_until("every copy to sleep", || {
+        let page = stage.metrics(0, &stage.token).unwrap_or_default();
+        let is_asleep = |it: &&str| it.starts_with("reprise_world_asleep{") && it.ends_with(" 1");
+        page.lines().filter(is_asleep).count() == *worlds.end()
+    });
+    stage.kill(0).unwrap();
+    let packs = |stage: &Stage, world| {
+        let mut files = crate::rig::files::files(stage.data(0), &format!("snapshot-{world}-"));
+        files.retain(|it| it.extension().is_some_and(|it| it == "pack"));
+        files
+    };
+    for pack in worlds.clone().flat_map(|it| packs(&stage, it)) {
+        std::fs::remove_file(pack).unwrap();
+    }
+
+    stage.restart(0).unwrap();
+    stage.wait_until_ready(0);
+
+    let lacking = Vec::from_iter(worlds.filter(|&it| packs(&stage, it).is_empty()));
+    assert!(lacking.is_empty(), "it has no state of {lacking:?}");
+}

@@ -15,7 +15,9 @@ use reprise_wal::{Log, LogOptions, WorldLog};
 use crate::rig::files::files;
 use crate::rig::{Newcomer, Stage, output, wait_until};
 use crate::rivals::PlainFolder;
-use crate::seats::{NO_REPAIRS, NOTES, WORLD, join, wait_for_notes, wait_for_seats, write};
+use crate::seats::{
+    ACCEPT_LOSS_ALONE, NO_REPAIRS, NOTES, WORLD, join, wait_for_notes, wait_for_seats, write,
+};
 
 const A: usize = 0;
 
@@ -78,7 +80,7 @@ fn a_wiped_founder_that_has_only_a_snapshot_of_it_gives_up_nothing() {
     });
 
     // Whatever this answers, it must not give up what b and c have.
-    _ = output(stage.command().args(["recover", "--accept-loss"]));
+    _ = output(stage.command().args(ACCEPT_LOSS_ALONE));
     let ready = stage.http(A, "GET", "ready", &stage.token, &[]).unwrap();
     assert_eq!(ready.status, 503);
     others.iter_mut().for_each(Newcomer::restart);
@@ -122,7 +124,7 @@ fn goes_on_from_its_read_copy(strays: bool) {
         logs.iter().all(|it| it.contains("--accept-loss"))
     });
     wait_until("the world to go on", || {
-        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        _ = output(stage.command().args(ACCEPT_LOSS_ALONE));
         let answer = stage.sql(A, WORLD, NOTES).and_then(|it| it.success());
         answer.is_ok_and(|it| it["rows"] == notes)
     });
@@ -175,7 +177,7 @@ fn it_sets_that_aside_though_the_read_copy_has_trimmed_its_log() {
     write(&stage, "astray");
     reader.restart();
     wait_until("the world to go on", || {
-        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        _ = output(stage.command().args(ACCEPT_LOSS_ALONE));
         let answer = stage.sql(A, WORLD, NOTES).and_then(|it| it.success());
         answer.is_ok_and(|it| it["rows"] == notes)
     });
@@ -186,7 +188,7 @@ fn it_sets_that_aside_though_the_read_copy_has_trimmed_its_log() {
 
 /// Neither it nor the reader can know of node b, which has every write.
 #[test]
-fn its_advice_is_to_start_any_voters_that_it_may_have_forgotten() {
+fn it_accepts_no_loss_unless_told_that_it_has_forgotten_no_voters() {
     let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
     let mut reader = Newcomer::join(&stage, "d", &["--reader"]);
     stage.order(&format!("copy add d --world {WORLD}"));
@@ -213,6 +215,11 @@ fn its_advice_is_to_start_any_voters_that_it_may_have_forgotten() {
     for advice in logs().lines().filter(|it| it.contains("--accept-loss")) {
         assert!(advice.contains("start them and accept no loss"), "{advice}");
     }
+    wait_until("the command to ask for the operator's word", || {
+        let answer = output(stage.command().args(["recover", "--accept-loss"]));
+        let refusal = answer.expect_err("it gives up what node b has");
+        refusal.contains("nothing was changed") && refusal.contains("--no-other-voters")
+    });
 
     b.restart();
     wait_until("the world to go on", || {

@@ -57,16 +57,16 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
             let choose = |placer: &Placer, seats| {
                 worlds::with_room(placer, placer.voters_for_new_world(seats, 0, &[]))
             };
-            return Ok(worlds::create(store, unpack(arguments), 0, choose)?.to_packed());
+            return Ok(worlds::create(store, unpack(arguments), 0, choose, revision)?.to_packed());
         }
         Rule::CreateWorldFor | Rule::ForceWorld => {
             let is_forced = matches!(rule, Rule::ForceWorld);
-            return Ok(create_for(store, unpack(arguments), is_forced)?.to_packed());
+            return Ok(create_for(store, unpack(arguments), is_forced, revision)?.to_packed());
         }
         Rule::CreateClosedWorld => {
             let (creation, is_forced) = unpack(arguments);
             let newest = newest_world(store.tables());
-            let world = create_for(store, creation, is_forced)?;
+            let world = create_for(store, creation, is_forced, revision)?;
             if world > newest {
                 closed::set(store, (world, Some(Vec::new())))?;
             }
@@ -74,10 +74,12 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         }
         Rule::SetAccess => closed::set(store, unpack(arguments))?,
         Rule::SetTemplate => matches::set(store, unpack(arguments))?,
-        Rule::CreateMatch => return Ok(matches::create(store, unpack(arguments))?.to_packed()),
+        Rule::CreateMatch => {
+            return Ok(matches::create(store, unpack(arguments), revision)?.to_packed());
+        }
         Rule::AdoptMatch => matches::adopt(store, &unpack(arguments))?,
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
-        Rule::Order => worlds::order(store, unpack(arguments))?,
+        Rule::Order => worlds::order(store, unpack(arguments), revision)?,
         Rule::Seat => worlds::seat(store, unpack(arguments))?,
         Rule::Weigh => worlds::weigh(store, unpack(arguments))?,
         Rule::AddCopy => copies::add(store, unpack(arguments))?,
@@ -105,6 +107,7 @@ pub(super) fn create_for(
     store: &mut Store,
     (world, bytes, lost): Creation,
     is_forced: bool,
+    revision: Revision,
 ) -> Ruled<WorldId> {
     let choose = |placer: &Placer, seats| {
         let seats = placer.seats_on_offer().max(seats);
@@ -114,7 +117,7 @@ pub(super) fn create_for(
             false => worlds::with_room(placer, voters),
         }
     };
-    worlds::create(store, world, bytes, choose)
+    worlds::create(store, world, bytes, choose, revision)
 }
 
 /// A name is part of a URL's path.

@@ -20,7 +20,7 @@ pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> R
     for (&node, (founder, life)) in ids.iter().zip(founders) {
         list(store, NodeLife { node, ..life }, founder)?;
     }
-    worlds::place(store, WorldId::DIRECTORY, ids)
+    worlds::place(store, WorldId::DIRECTORY, ids.clone(), ids)
 }
 
 pub(super) fn join_after(store: &mut Store, (newcomer, retirements): (Newcomer, u64)) -> Ruled {

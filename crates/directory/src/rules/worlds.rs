@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reprise_store::{Store, Tables};
-use reprise_types::membership::MAX_SEATS;
+use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
 use reprise_types::probe::planted;
 use reprise_types::{Data, Features, NodeId, Revision, WorldId};
 
@@ -39,6 +39,7 @@ pub(super) fn create(
     (name, nonce, token): (String, u64, Option<u64>),
     bytes: u64,
     choose: impl FnOnce(&Placer, usize) -> Ruled<Vec<NodeId>>,
+    revision: Revision,
 ) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
@@ -48,7 +49,11 @@ pub(super) fn create(
     if let Some(token) = token {
         tokens::check_room_for_world(tables, token)?;
     }
-    let voters = choose(&Placer::of(tables), seats(tables)?)?;
+    let goal = choose(&Placer::of(tables), seats(tables)?)?;
+    let voters = match Features::at(revision).founds_without_the_absent {
+        true => without_the_absent(tables, &goal),
+        false => goal.clone(),
+    };
     let rows = voters.iter().filter_map(|&it| crate::node(tables, it));
     let founders = rows.map(|row| row.sighting.life).collect();
 
@@ -60,7 +65,7 @@ pub(super) fn create(
         founders,
     };
     store.insert(WORLDS, &row.to_packed())?;
-    place(store, id, voters)?;
+    place(store, id, voters, goal)?;
     if bytes > 0 {
         let work_us_per_s = 0;
         weigh(
@@ -83,14 +88,34 @@ pub(super) fn create(
     Ok(id)
 }
 
-pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> Ruled {
+/// A founder's life may have ended since it was sighted, and its world then needs every founder in order to start. So
+/// a node that is down starts without its seat, unless the directory has seen fit to keep one for it.
+fn without_the_absent(tables: &Tables, goal: &[NodeId]) -> Vec<NodeId> {
+    let directory = crate::placement(tables, WorldId::DIRECTORY).unwrap_or_default();
+    let is_present = |&node: &NodeId| {
+        directory.seating.voters.contains(&node)
+            || crate::node(tables, node).is_some_and(|it| it.sighting.is_up)
+    };
+    let present = Vec::from_iter(goal.iter().copied().filter(is_present));
+    match present.len() >= LEAST_SEATS {
+        true => present,
+        false => goal.to_vec(),
+    }
+}
+
+pub(super) fn place(
+    store: &mut Store,
+    world: WorldId,
+    voters: Vec<NodeId>,
+    goal: Vec<NodeId>,
+) -> Ruled {
     let placement = Placement {
         world,
         seating: Seating {
-            voters: voters.clone(),
+            voters,
             ..Seating::default()
         },
-        goal: voters,
+        goal,
         ..Placement::default()
     };
     put(store, &placement)
@@ -146,16 +171,24 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
 }
 
 /// The fleet controller plans on a view that may be old, so an order that no longer fits is passed over.
-pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<NodeId>)) -> Ruled {
+pub(super) fn order(
+    store: &mut Store,
+    (world, order, goal): (WorldId, u64, Vec<NodeId>),
+    revision: Revision,
+) -> Ruled {
     let tables = store.tables();
     let Some(old) = crate::placement(tables, world) else {
         return Ok(());
     };
     // A new seat must not take the node that one which is draining needs in its place.
     let may_stay = |node: &NodeId| old.goal.contains(node) && goal.len() == old.goal.len();
+    // A world with one voter left cannot serve, so even a node that is draining is better than none.
+    let is_up = |node: &&NodeId| crate::node(tables, **node).is_some_and(|it| it.sighting.is_up);
+    let is_stranded = Features::at(revision).draining_nodes_rescue_worlds
+        && old.goal.iter().filter(is_up).count() < LEAST_SEATS;
     let is_open = |&node: &&NodeId| {
         let row = crate::node(tables, *node).filter(|it| it.duty == Duty::Votes);
-        row.is_some_and(|row| !row.is_draining || may_stay(node))
+        row.is_some_and(|row| !row.is_draining || may_stay(node) || is_stranded)
     };
     let open: BTreeSet<_> = goal.iter().filter(is_open).collect();
     let fits = (old.goal.len()..=MAX_SEATS).contains(&goal.len());

@@ -169,7 +169,7 @@ impl Service {
             is_outrun: apply_lag.is_outrun(context),
             archive: archiver.status().map(Box::new),
         };
-        self.meter(context).on_headway(headway(delivery));
+        self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
     }
 
@@ -345,7 +345,7 @@ fn as_error(reason: String) -> Error {
     }
 }
 
-fn headway(delivery: &Delivery) -> Headway {
+fn headway(delivery: &Delivery, sleep: &Sleep) -> Headway {
     let progress = delivery.progress();
     Headway {
         position: progress.position,
@@ -353,6 +353,7 @@ fn headway(delivery: &Delivery) -> Headway {
         behind_since: delivery.behind_since(),
         agreed: progress.checks.agreed,
         is_disputed: progress.checks.is_disputed,
+        is_unchecked: sleep.is_unchecked(),
     }
 }
 

@@ -96,6 +96,11 @@ impl Sleep {
         self.wants_upkeep = self.is_asleep();
     }
 
+    /// Whether it started asleep, and has yet to show that it can load its state.
+    pub(super) fn is_unchecked(&self) -> bool {
+        self.is_resting() && self.position.is_none()
+    }
+
     pub(super) fn is_drowsy(&self) -> bool {
         matches!(self.phase, Phase::Drowsy)
     }

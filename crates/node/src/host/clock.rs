@@ -71,6 +71,11 @@ impl Calendars {
         }
     }
 
+    /// The time at which a new world begins. That is a step like any other, so it needs a majority.
+    pub(crate) fn start(&self) -> Option<Timestamp> {
+        self.is_majority.then_some(self.median)
+    }
+
     /// Whether they call for a step from `time` that must wait until one of them has settled.
     pub(crate) fn is_too_soon_to_step(&self, time: Timestamp) -> bool {
         !self.is_settled && self.median.since(time) > MAX_STEP
@@ -187,6 +192,25 @@ mod tests {
             }
             ahead
         }
+    }
+
+    #[test]
+    fn a_new_world_does_not_begin_by_the_calendar_of_a_primary_that_is_alone() {
+        let reading = |time| Reading {
+            time,
+            is_settled: true,
+        };
+        let ahead = reading(START + SECOND * 86_400);
+        let alone = Calendars {
+            is_majority: false,
+            ..Calendars::of(ahead, [].into_iter())
+        };
+
+        assert_eq!(alone.start(), None);
+        assert_eq!(
+            Calendars::of(ahead, [reading(START)].into_iter()).start(),
+            Some(START)
+        );
     }
 
     #[test]

@@ -296,6 +296,12 @@ impl reprise_replication::Host for Context<'_> {
         seating.map(|it| it.voters).unwrap_or_default()
     }
 
+    fn intended_voters(&self) -> Option<Vec<NodeId>> {
+        let mut goal = directory::placement(self.host.directory.tables(), self.world)?.goal;
+        goal.retain(|&it| !self.host.is_known_lost(it));
+        Some(goal)
+    }
+
     fn lost_disks(&self) -> &[DiskId] {
         self.host.peers.lost()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use reprise_actor::{Effect, Now, Report};
 use reprise_directory as directory;
-use reprise_types::{Moment, NodeId, WorldId, wire};
+use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
 use crate::host::Host;
 use crate::limits::LEAST_TURNS_PER_CALL;
@@ -75,6 +75,9 @@ impl Replicator {
         if voters.names(config.node) {
             wanted.extend(directory::nodes(directory.tables()).map(|node| node.id));
         }
+        if self.is_lost_from_view() {
+            wanted.extend(self.told_addresses.keys());
+        }
         wanted.retain(|&it| it != config.node && !directory::is_retired(directory.tables(), it));
         wanted.extend(self.calls.retiree);
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
@@ -120,11 +123,19 @@ impl Replicator {
         }
     }
 
+    /// Whether it is empty and at a new address. It then knows only the founders, and no other node can dial it.
+    fn is_lost_from_view(&self) -> bool {
+        self.host.process.config.peer_address.is_some()
+            && self.directory_copy().primary().is_none()
+            && self.host.directory.position() == Position(0)
+    }
+
     /// A voter that is out of reach of a node that has moved may have moved too, and then neither can dial the other.
     pub(super) fn needs_addresses(&self) -> bool {
         let config = &self.host.process.config;
         let is_away = |it| it != config.node && !self.host.peers.is_up(it);
         self.lacks_addresses
+            || self.is_lost_from_view()
             || config.peer_address.is_some()
                 && self.directory_copy().configuration().nodes().any(is_away)
     }
@@ -230,8 +241,14 @@ impl Replicator {
 
     fn tell_addresses(&mut self, peer: NodeId, effects: &mut Vec<Effect>) {
         let (directory, config) = (&self.host.directory, &self.host.process.config);
-        let voters = self.directory_copy().configuration().nodes();
-        let members = voters.filter_map(|node| directory.member(node, config));
+        let mut nodes = BTreeSet::from_iter(self.directory_copy().configuration().nodes());
+        // Any node may have the best log of a directory that has stopped, and it must hear from every voter.
+        if nodes.contains(&peer) && self.directory_copy().primary().is_none() {
+            nodes.extend(directory::nodes(directory.tables()).map(|it| it.id));
+        }
+        let members = nodes
+            .into_iter()
+            .filter_map(|node| directory.member(node, config));
         // A founder's own `--member` says nothing of a move.
         let listed = |node| directory::node(directory.tables(), node).map(|it| it.peer);
         let addresses = members.map(|it| (it.id, listed(it.id).unwrap_or(it.peer)));

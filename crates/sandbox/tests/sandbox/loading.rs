@@ -176,3 +176,16 @@ fn the_spare_instances_of_many_modules_do_not_use_up_the_address_space() {
         games.iter_mut().for_each(|game| _ = game.value(&[]));
     }
 }
+
+#[test]
+fn a_module_that_may_be_corrupt_is_not_given_out_again() {
+    let (runtime, wasm) = (
+        Runtime::new(Compilation::Serial).unwrap(),
+        module("", "nop"),
+    );
+    let first = runtime.admit(&wasm).unwrap();
+
+    runtime.forget_modules();
+
+    assert!(!Arc::ptr_eq(&first, &runtime.admit(&wasm).unwrap()));
+}

@@ -11,11 +11,12 @@ mod tests;
 pub(crate) mod versions;
 mod window;
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
 use reprise_node::{Actor, Effect, Replicator, ReplicatorEvent, Report};
+use reprise_sandbox::Runtime;
 use reprise_types::Moment;
 
 pub(crate) use self::handshake::Credentials;
@@ -31,6 +32,7 @@ pub(crate) struct ReplicatorPart {
     pub(crate) network: Network,
     pub(crate) log: mpsc::Sender<Write>,
     pub(crate) router: Router,
+    pub(crate) runtime: Arc<Runtime>,
     pub(crate) generation: Generation,
     pub(crate) events: Vec<ReplicatorEvent>,
     pub(crate) effects: Vec<Effect>,
@@ -55,6 +57,7 @@ impl Part for ReplicatorPart {
             network,
             log,
             router,
+            runtime,
             generation,
             events,
             effects,
@@ -87,6 +90,11 @@ impl Part for ReplicatorPart {
                         number: write,
                         records,
                     });
+                }
+                // The fault may be in the module's code, image or spare memory, which the rebuild is about to load.
+                Effect::Report(Report::Rebuilding { .. } | Report::Stopped { .. }) => {
+                    runtime.forget_modules();
+                    router.sort(effect);
                 }
                 other => router.sort(other),
             }

@@ -2,4 +2,5 @@
 
 pub(crate) mod bucket;
 pub(crate) mod disk;
+pub(crate) mod readmit;
 pub(crate) mod verify;

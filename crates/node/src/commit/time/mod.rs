@@ -76,13 +76,19 @@ impl Ticker {
 
 /// A new world has no time of its own to go by, and one slow calendar must not decide where it begins.
 pub(crate) fn start_clock(context: &mut Context<'_>) {
-    let (start, now) = (context.calendars().median, context.now());
-    context.world_clock().raise(start, now);
+    if let Some(start) = context.calendars().start() {
+        let now = context.now();
+        context.world_clock().raise(start, now);
+    }
 }
 
 /// Whether a primary must log nothing as yet, because its voters have only just started and their calendars
 /// tell of an outage. Its entries could have only the time from before that, or one that may be wrong for good.
+/// A new world also waits for a majority of them.
 pub(crate) fn awaits_calendars(progress: &Progress, context: &Context<'_>) -> bool {
+    if progress.position == Position(0) && context.calendars().start().is_none() {
+        return true;
+    }
     let read = |peer| context.host.peers.vetted_calendar(peer, context.now());
     let mut others = context.other_voters().filter_map(read);
     if context.host.calendar.is_settled() && others.all(|it| it.is_settled) {

@@ -29,6 +29,15 @@ impl Replicator {
             worlds: directory::worlds(directory.tables())
                 .map(|it| (it.id, it.name))
                 .collect(),
+            seats: directory::placements(directory.tables())
+                .map(|it| (it.world, it.seating.voters))
+                .collect(),
+            reaches: self
+                .host
+                .peers
+                .linked()
+                .filter(|&it| self.host.peers.is_up(it))
+                .collect(),
             lost: (self.host.declared_lost.iter().copied())
                 .filter(|&node| self.host.is_lost(node))
                 .collect(),

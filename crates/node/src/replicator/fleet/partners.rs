@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_directory::ChangeTracker;
+use reprise_directory::{self as directory, ChangeTracker};
+use reprise_types::membership::LEAST_SEATS;
 use reprise_types::{NodeId, WorldId};
 
 use crate::copy::WorldCopy;
@@ -41,6 +42,10 @@ impl Partners {
             if let Some(copy) = copies.get(&world).filter(|it| it.is_held()) {
                 let mut voters = host.likely_voters(world);
                 voters.extend(copy.configuration().nodes());
+                if copy.configuration().voters.len() == LEAST_SEATS {
+                    let placement = directory::placement(host.directory.tables(), world);
+                    voters.extend(placement.into_iter().flat_map(|it| it.goal));
+                }
                 voters
                     .iter()
                     .for_each(|&it| *self.counts.entry(it).or_default() += 1);
