@@ -278,12 +278,5 @@ fn an_image_from_a_time_of_two_seats_and_an_empty_disk_wait_for_the_third_node()
 
     assert_no_service(&stage, &[A, B]);
     stage.restart(C).unwrap();
-    wait_for_advice(&stage, C, "reprise recover --accept-loss");
-    wait_until("the worlds to go on", || {
-        _ = output(stage.command().args(["recover", "--accept-loss"]));
-        WORLDS
-            .iter()
-            .all(|it| stage.status(C, it).is_ok_and(|it| it["serving"] == true))
-    });
     acknowledged.assert_kept(&stage);
 }

@@ -179,7 +179,7 @@ fn a_sleeping_world_gives_up_an_absent_voters_seat_and_so_outlasts_a_reboot() {
     };
     wait_for_sleep(&stage);
 
-    stage.kill(2).unwrap();
+    let silence = stage.switch_off(&[2]);
     wait_for_seats(&stage, 2);
     wait_for_sleep(&stage);
     stage.kill(1).unwrap();
@@ -191,6 +191,7 @@ fn a_sleeping_world_gives_up_an_absent_voters_seat_and_so_outlasts_a_reboot() {
         json!([{"text": "kept"}])
     );
     wait_for_sleep(&stage);
+    drop(silence);
     stage.restart(2).unwrap();
     wait_for_seats(&stage, 3);
 }

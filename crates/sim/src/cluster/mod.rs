@@ -412,8 +412,13 @@ impl Simulation {
         if self.meets_doom(node) {
             return Ok(());
         }
-        // The checks must see what a node has logged before they see what follows from it.
-        effects.sort_by_key(|effect| !matches!(effect, Effect::WriteLog { .. }));
+        // The checks must see what a node has logged before they see what follows from it. Before that they must
+        // see that it is an heir, since that may complete its election in the same step.
+        effects.sort_by_key(|effect| match effect {
+            Effect::Report(reprise_node::Report::Succeeded { .. }) => 0,
+            Effect::WriteLog { .. } => 1,
+            _ => 2,
+        });
         (effects.into_iter()).try_for_each(|effect| self.carry_out(node, actor, effect))
     }
 }
