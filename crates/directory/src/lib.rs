@@ -12,6 +12,7 @@ mod changes;
 mod checksums;
 mod closed;
 mod deletions;
+mod final_receipts;
 mod growth;
 mod limits;
 mod matches;
@@ -33,7 +34,9 @@ pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::checksums::Checksums;
 pub use self::closed::{is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
-pub use self::growth::{grow, hash};
+pub use self::final_receipts::{delete_world_with, final_receipts};
+pub use self::growth::{grow, hash, shrink};
+pub use self::limits::MAX_TEMPLATE_BYTES;
 pub use self::matches::{
     adopt_match, check_match, create_match, match_name, match_of, set_template, template,
 };

@@ -38,6 +38,8 @@ pub(super) struct Greeting {
     bearer: Option<Bearer>,
     /// What the game's `connect` is to be told of them.
     account: Option<Bytes>,
+    /// Whether it has waited for the copy to show its module.
+    has_awaited_module: bool,
     may_call: bool,
     /// Set once the claim is on its way.
     world: Option<WorldId>,
@@ -53,6 +55,7 @@ impl Greeting {
             attach: None,
             bearer: None,
             account: None,
+            has_awaited_module: false,
             may_call: false,
             world: None,
             retry: Retry::default(),
@@ -163,6 +166,15 @@ impl Gateway {
                 false => self.send_elsewhere(slot, world),
             };
         }
+        // Only the module says whether the game takes accounts, and a copy that has started asleep has yet to load it.
+        let has_account = !bearer.identity.is_guest() && !bearer.identity.is_owner();
+        if has_account
+            && route.catalog.is_none()
+            && !std::mem::replace(&mut greeting.has_awaited_module, true)
+        {
+            let ticket = self.connections[slot].ticket;
+            return self.tell_replicator(world, ToReplicator::Sync(ticket));
+        }
         match route
             .catalog
             .as_ref()
@@ -232,7 +244,12 @@ impl Gateway {
         if let Some(unversioned) = &mut connection.unversioned {
             unversioned.on_welcome(claim, former);
         }
-        self.routes.get(world).traffic.arrived.add(1);
+        let principal = Principal::new(identity, greeting.address);
+        self.routes
+            .get(world)
+            .traffic
+            .arrived
+            .add((!principal.is_administrator()).into());
         let catalog = self.routes.get(world).catalog.as_ref();
 
         let welcome = ServerMessage::Welcome(Box::new(Welcome {
@@ -250,7 +267,6 @@ impl Gateway {
             connection.outbox.say(&ServerMessage::TakesHashes);
         }
         connection.outbox.say_at(position, &welcome);
-        let principal = Principal::new(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,

@@ -38,6 +38,8 @@ const TURNS_PER_PUBLISH: u32 = 10;
 #[derive(Default)]
 pub(crate) struct Caravans {
     turns: u32,
+    /// Each node's latest answer to the trader, for a scenario to look at.
+    pub(crate) answers: BTreeMap<NodeId, Result<serde_json::Value, reprise_types::Error>>,
     /// What the shop has been sent, and under which key.
     orders: BTreeMap<String, String>,
     /// How often each has come.
@@ -143,8 +145,19 @@ impl Simulation {
         self.ask_caravan_at(node, name, kind);
     }
 
-    pub(crate) fn has_crates(&self, name: &str) -> bool {
-        (self.caravan(name)).is_some_and(|it| !rows::<u64>(it.1, "cargo").is_empty())
+    pub(crate) fn crates_in(&self, name: &str) -> usize {
+        (self.caravan(name)).map_or(0, |it| rows::<u64>(it.1, "cargo").len())
+    }
+
+    /// How many of a world's HTTP calls have ended in anything but a sale.
+    pub(crate) fn unsold_orders(&self, name: &str) -> usize {
+        let notes = self
+            .caravan(name)
+            .into_iter()
+            .flat_map(|it| rows::<(u64, bool, String)>(it.1, "note"));
+        notes
+            .filter(|it| it.2.contains(": ") && !it.2.ends_with("sold"))
+            .count()
     }
 
     pub(crate) fn ask_caravan_at(&mut self, node: NodeId, name: &str, kind: RequestKind) {

@@ -54,6 +54,8 @@ features! {
     budget_failures_say_where: 6,
     /// A world knows its name, and has an outbox, inboxes, settings and webhooks. A restore holds the outbox.
     reaches_outside: 6,
+    /// A write that an index refuses pays for the stored row that has its primary key.
+    refused_writes_pay_for_rows: 7,
 
     // Visibility rules and the quota.
 
@@ -91,6 +93,8 @@ features! {
     offset_session_ids: 5,
     /// `end_sessions` also ends the sessions that the game has seen leave.
     ends_absent_sessions: 5,
+    /// A session that the game has ended is remembered for as long as one that was left, and its client is told so.
+    remembers_ended_sessions: 7,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
     /// A module's `connect` may take the player's account.
@@ -116,6 +120,10 @@ features! {
     imports_tell_missing_from_null: 7,
     /// The rows of an import may trade the values of a unique column.
     imports_trade_unique_values: 7,
+    /// Another world's rows may go on filling a table that was empty before an earlier piece of their file.
+    imports_fill_piecemeal: 7,
+    /// An import is refused if a row that no stamp vouches for might undo a change, or be renumbered by mistake.
+    imports_check_added_rows: 7,
 
     // Timers.
 
@@ -154,6 +162,16 @@ features! {
     upgrades_widen_columns: 6,
     /// A session's call that was packed before its reducer's types grew is translated, and not refused.
     translates_calls: 6,
+    /// A migration function fails if it uses a table, an event, a session or random numbers.
+    migrations_see_only_rows: 7,
+    /// A migration function that the live module has too is not run.
+    migrations_run_once: 7,
+    /// An upgrade fails if it adds a field inside a column, and would pass over that field's default or former name.
+    reviews_inner_declarations: 7,
+    /// An upgrade needs consent to drop a table's counter, or to stop its timers repeating.
+    guards_counters_and_periods: 7,
+    /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.
+    knows_cursors_by_mark: 7,
 
     // Messages and deletions.
 
@@ -161,6 +179,16 @@ features! {
     world_judges_strangers: 7,
     /// A node tells a primary whether a deletion is forced.
     forced_ends: 7,
+    /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
+    keeps_final_receipts: 7,
+    /// A session keeps its account through a restore, and through a resume unless `connect` admits another.
+    sessions_keep_accounts: 7,
+    /// `disconnect` sees a blank account for a signed-in player whose session has none.
+    disconnect_assumes_account: 7,
+    /// A match sees its template's players leave, and sends nothing for them.
+    template_players_leave: 7,
+    /// The end of a followed upgrade is retained, like the receipt of its publish.
+    retains_followed_upgrades: 7,
 
     // The directory.
 

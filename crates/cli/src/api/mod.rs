@@ -89,6 +89,8 @@ pub(crate) struct Request {
     is_repeatable: bool,
     /// For each attempt.
     timeout: Duration,
+    /// How long it goes on being retried once an attempt's outcome is unknown.
+    settling_timeout: Duration,
 }
 
 impl Request {
@@ -108,6 +110,7 @@ impl Request {
             nonce: None,
             is_repeatable: false,
             timeout: ANSWER_TIMEOUT,
+            settling_timeout: TIMEOUT,
         }
     }
 
@@ -137,6 +140,11 @@ impl Request {
 
     pub(crate) fn within(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    pub(crate) fn settled_within(mut self, timeout: Duration) -> Self {
+        self.settling_timeout = timeout;
+        self
     }
 
     /// Its body may be a module, which the node must compile before it answers.
@@ -308,16 +316,24 @@ impl Target {
 
     /// Sends a request under a new key that has its date, so that it runs once however late a retry comes.
     pub(crate) fn send_once(&self, request: Request) -> Result<Value, Refusal> {
+        self.send_keyed(request).map(|it| it.0)
+    }
+
+    /// The same, which also gives the key, for a later question about its outcome.
+    pub(crate) fn send_keyed(&self, request: Request) -> Result<(Value, String), Refusal> {
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let key = dated_key(Timestamp(0) + since_epoch, rand::random());
-        let request = self.address(request.once_for(key));
+        let request = self.address(request.once_for(key.clone()));
         match self.cluster.send(&request) {
             // No attempt is in doubt, so the key has never been used, and only a clock is wrong.
             Err(refusal) if refusal.is(ErrorCode::KeyExpired) => {
                 let undated = format!("{:032x}", rand::random::<u128>());
-                self.cluster.send(&request.once_for(undated))
+                Ok((
+                    self.cluster.send(&request.once_for(undated.clone()))?,
+                    undated,
+                ))
             }
-            answer => answer,
+            answer => Ok((answer?, key)),
         }
     }
 
@@ -361,7 +377,10 @@ impl Cluster {
             LAST_SERVED.set(None);
             // The time that a paused node has cost is not held against the others.
             if was_lost.get() && began.elapsed() < ANSWER_TIMEOUT {
-                give_up_at = Instant::now() + TIMEOUT;
+                give_up_at = give_up_at.max(Instant::now() + TIMEOUT);
+            }
+            if refusal.is_in_doubt() {
+                give_up_at = give_up_at.max(began + request.settling_timeout);
             }
             let has_time = Instant::now() < give_up_at;
             let may_repeat = match refusal.status {

@@ -64,11 +64,28 @@ pub(super) fn restore_alone(
     if outside.outbox.waiting() > 0 {
         let nonces = [nonces, &[outside.address.nonce]].concat();
         Addresses::of([(&created, &nonces[..])], 1)?.rebind(state);
+        if is_beside_its_original(state, &created)? {
+            state.world.disown_messages();
+        }
     }
     Attempt::unmark(state);
     let opened_at = fill(state, &created, &new.settings, output)?;
     settings::give_terms(&new.settings, &created)?;
     Ok(opened_at)
+}
+
+/// Whether another world may still have the old name, and so be the one to deliver the messages that wait.
+fn is_beside_its_original(state: &State, new: &Target) -> Result<bool> {
+    let name = &state.world.outside().address.name;
+    // A rewind's spare never sends.
+    if *name == new.world || super::rewind::rewound_id(name).is_some() {
+        return Ok(false);
+    }
+    match Target::named(name.clone(), new.cluster.clone()).listed() {
+        Err(refusal) if refusal.is_not_found() => Ok(false),
+        Err(refusal) if !refusal.is_forbidden() => Err(refusal.into()),
+        _ => Ok(true),
+    }
 }
 
 /// Restores worlds whose states agree on every message, or goes on with that. Returns a row of the report for each.

@@ -136,13 +136,21 @@ impl World {
 
         let (caller, until) = ((session.identity, id), self.clock.receipt_expiry());
         let account = session.account();
-        if !session.presence.has_ended() {
+        // What a template's player sends as they leave is sent by the template, and not again by each match.
+        let outside =
+            (session.presence == super::restore::INHERITED).then(|| self.game.outside.clone());
+        if session.presence.is_revoked() {
+            self.sessions.insert(session.revoked(until));
+        } else if !session.presence.has_ended() {
             session.presence = Presence::Absent { until };
             self.sessions.insert(session);
         }
         let ran = self
             .game
             .disconnect(caller, account, &mut self.clock, out)?;
+        if let Some(outside) = outside {
+            self.game.outside = outside;
+        }
         Ok(ran.work_us)
     }
 }
