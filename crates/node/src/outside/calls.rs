@@ -94,7 +94,7 @@ impl HostCalls {
         self.review(destination, pass);
         // A host may take no more than it leaves, so that those which hang leave room for another.
         while self.busy.len() < MAX_CALLS_PER_HOST.min(room.div_ceil(2))
-            && let Some((number, call)) = self.next(destination, pass)
+            && let Some((number, mut call)) = self.next(destination, pass)
         {
             // An earlier primary's outcome may have settled it meanwhile.
             if let Some(outgoing) = outbox
@@ -102,11 +102,21 @@ impl HostCalls {
                 .filter(|it| outbox.is_intact(it))
                 && let Target::Http(request) = &outgoing.request.target
             {
-                let stage = start(outgoing, request, is_named, pass).unwrap_or_else(|it| {
-                    pass.context.again();
-                    ended(Outcome::Unknown(it))
-                });
-                self.busy.insert(number, (call, stage));
+                if call.failures == 0 {
+                    call.began = pass.context.now();
+                }
+                match start(outgoing, request, is_named, pass) {
+                    Ok(Some(pending)) => _ = self.busy.insert(number, (call, Stage::Sent(pending))),
+                    Ok(None) => {
+                        let due = pass.context.now() + pass.context.tuning().request_timeout / 4;
+                        self.resting.insert((due, number), call);
+                    }
+                    Err(problem) => {
+                        self.busy
+                            .insert(number, (call, ended(Outcome::Unknown(problem))));
+                        pass.context.again();
+                    }
+                }
             }
         }
     }
@@ -212,33 +222,26 @@ fn judge(fetched: Fetched) -> (Outcome<Response>, Option<Duration>) {
     }
 }
 
-/// An earlier primary may have sent what this one cannot, so an error here is no refusal.
+/// An earlier primary may have sent what this one cannot, so an error here is no refusal. With `None`, it must wait.
 fn start(
     outgoing: &Outgoing,
     request: &HttpRequest,
     is_named: Option<bool>,
     pass: &mut Pass<'_, '_>,
-) -> Result<Stage, String> {
+) -> Result<Option<Pending<Fetched>>, String> {
     let (outside, context) = (pass.latest, &mut *pass.context);
     let is_named = is_named.ok_or("its host is no longer allowed")?;
     let open = |name: &str| {
         let sealed = outside.sealed_secret(name);
-        let opened = sealed.and_then(|it| {
-            context
-                .config()
-                .auth
-                .open_secret(&outside.address.name, name, it)
-        });
-        let problem = || {
-            format!("the secret `{name}` is gone, or is of another world or cluster; set it again")
-        };
-        opened.map(|it| it.0).ok_or_else(problem)
+        let sealed = sealed.ok_or_else(|| format!("the secret `{name}` is gone"))?;
+        let opened = (context.config().auth).open_secret(&outside.address.name, name, sealed);
+        Ok(opened.map(|it| it.0))
     };
-    let secrets = request
-        .secrets
-        .iter()
-        .map(|it| open(&it.secret))
-        .collect::<Result<_, _>>()?;
+    let secrets = request.secrets.iter().map(|it| open(&it.secret));
+    // A restore has brought one that was sealed for another name or key, and the operator has yet to set it again.
+    let Some(secrets) = secrets.collect::<Result<Option<_>, String>>()? else {
+        return Ok(None);
+    };
     let (pending, promise) = Pending::new(context.world);
     let (request, idempotency_key) = (request.clone(), outgoing.idempotency_key());
     context.effects.push(Effect::Fetch(Box::new(Fetch {
@@ -249,5 +252,5 @@ fn start(
         is_named,
         promise,
     })));
-    Ok(Stage::Sent(pending))
+    Ok(Some(pending))
 }
