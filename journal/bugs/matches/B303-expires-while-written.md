@@ -1,0 +1,13 @@
+# B303. A match was deleted while messages wrote to it
+
+**Found by** the outside test of the fleet.
+
+**How it showed.** A hub sent two messages a second. The match expired half a second after its last write.
+
+**Cause.** Mail did not count as use.
+
+**Fix.** New messages from another world that it accepts now do. A stranger's do not, nor do its own, so neither can keep it alive.
+
+**Test.** The scenario `match_only_gets_messages`.
+
+**Cost.** Two matches that keep writing to each other do not expire.
