@@ -64,11 +64,26 @@ fn assert_whole(stage: &Stage, world: &str, release: &Release) {
     });
 }
 
+/// The worlds that slept have their rows, and the message that was held arrives.
+fn assert_others_whole(stage: &Stage, release: &Release) {
+    for (world, expected) in release.others() {
+        let sql = format!("SELECT * FROM {}", expected["table"].as_str().unwrap());
+        assert_eq!(stage.rows_from(NODES, world, &sql), expected["rows"]);
+    }
+    if release.others().any(|(world, _)| world == "west") {
+        run(stage.command().args(["outbox", "release", "--world=west"]));
+        wait_until("the held message", || {
+            stage.rows_from(NODES, "east", "SELECT * FROM route")[0]["received"] == 9
+        });
+    }
+}
+
 #[test]
 fn nodes_start_on_each_releases_folders_and_restore_its_archive() {
     for release in Release::all() {
         let stage = start_on(&release);
         assert_whole(&stage, WORLD, &release);
+        assert_others_whole(&stage, &release);
 
         let mut restore = stage.command();
         restore.args(["restore", "--world", WORLD, "--as", "restored", "--archive"]);

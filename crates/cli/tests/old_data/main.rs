@@ -71,6 +71,11 @@ fn every_archive_replays_to_its_logged_hashes_from_its_start_and_from_each_snaps
 
         let (origin, agreed) = replay(life("twin"), &runtime)[0];
         assert!(agreed > origin.position);
+
+        for (world, _) in release.others() {
+            let (origin, agreed) = replay(life(world), &runtime)[0];
+            assert!(agreed > origin.position, "{world}");
+        }
     }
 }
 

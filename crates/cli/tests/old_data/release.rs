@@ -26,7 +26,7 @@ impl Release {
             .map(|it| it.unwrap().file_name());
         let names = files.filter_map(|it| Some(it.to_str()?.strip_suffix(".tar.zst")?.to_owned()));
         let releases = Vec::from_iter(names.map(|name| Self::unpack(&home, name)));
-        assert!(releases.len() >= 2, "a recording is missing");
+        assert!(releases.len() >= 3, "a recording is missing");
         releases
     }
 
@@ -46,6 +46,12 @@ impl Release {
             expected: serde_json::from_slice(&expected).unwrap(),
             folder,
         }
+    }
+
+    /// The other worlds that it has, each with a `table` and the `rows` that the release gave for it.
+    pub(crate) fn others(&self) -> impl Iterator<Item = (&str, &Json)> {
+        let others = self.expected["others"].as_array().into_iter().flatten();
+        others.map(|it| (it["world"].as_str().unwrap(), it))
     }
 
     pub(crate) fn path(&self, inner: &str) -> PathBuf {
