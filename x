@@ -45,10 +45,14 @@ as_root() {
     if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
 }
 
+apt_get() {
+    as_root crates/builder/src/apt-get.sh "$@"
+}
+
 install_packages() {
     have apt-get || fail "install these, or what your system calls them, and try again: $*"
-    as_root apt-get update -qq
-    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-remove --no-install-recommends "$@"
+    apt_get update -qq
+    apt_get install -qq --no-remove --no-install-recommends "$@"
 }
 
 # The oldest Rust that can build this workspace.
@@ -75,7 +79,7 @@ install_rust() {
 }
 
 debian_has_recent_rust() {
-    as_root apt-get update -qq
+    apt_get update -qq
     local version
     version=$(apt-cache show --no-all-versions rustc-web 2>/dev/null | sed -n 's/^Version: //p')
     dpkg --compare-versions "${version:-0}" ge "$needed_rust"
@@ -113,7 +117,7 @@ prepare_clients() {
 prepare_promtool() {
     have promtool && return
     have apt-get || fail "install Prometheus's promtool, and try again"
-    as_root apt-get update -qq
+    apt_get update -qq
     mkdir -p "$tools"
     (cd "$tools" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; })
     dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -xC "$tools" ./usr/bin/promtool

@@ -20,6 +20,7 @@ const NOBODY: u32 = 65534;
 const PARENT_FOLDER: &str = "/var/tmp";
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
+const APT_GET: &str = include_str!("../../../crates/builder/src/apt-get.sh");
 /// `policy-rc.d` is Debian's way to keep a package from starting its service.
 const INSTALL: &str = r#"
     set -e
@@ -30,8 +31,8 @@ const INSTALL: &str = r#"
         printf '#!/bin/sh\nexit 101\n' >$policy
         chmod +x $policy
     fi
-    apt-get update -qq
-    DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-remove --no-install-recommends "$1"
+    sh -c "$2" apt-get update -qq
+    sh -c "$2" apt-get install -qq --no-remove --no-install-recommends "$1"
 "#;
 
 /// Processes that end, and whose files go, when this is dropped or this process ends.
@@ -50,7 +51,9 @@ struct Children(Vec<Child>);
 impl Servers {
     /// Installs a Debian package, without starting its service.
     pub fn install(package: &str) -> Result<()> {
-        let words = ["sudo", "-n", "sh", "-c", INSTALL, "install", package];
+        let words = [
+            "sudo", "-n", "sh", "-c", INSTALL, "install", package, APT_GET,
+        ];
         let words = if is_root() { &words[2..] } else { &words };
         run(Command::new(words[0]).args(&words[1..]))
             .with_context(|| format!("cannot install {package}"))

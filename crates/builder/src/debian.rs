@@ -75,16 +75,18 @@ fn install_missing(needs: &[(&Path, &str)]) -> Result<()> {
 
     let names = packages.join(" ");
     eprintln!("Installing {names}, to build modules with.");
-    let apt = || {
-        let mut command = Command::new("apt-get");
-        command.env("DEBIAN_FRONTEND", "noninteractive");
-        command
-    };
     let install = ["install", "--yes", "--no-remove", "--no-install-recommends"];
     system::run(apt().arg("update"))
         .and_then(|_| system::run(apt().args(install).args(&packages)))
         .map(drop)
         .with_context(|| format!("to build modules, run: sudo apt-get install {names}"))
+}
+
+/// `apt-get`, which waits if another program has its lock.
+fn apt() -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", include_str!("apt-get.sh"), "apt-get"]);
+    command
 }
 
 /// Builds an empty crate along with `std`, and keeps the latter. The sysroot appears by a rename,
@@ -126,4 +128,31 @@ fn build_sysroot(toolchain: &Toolchain, scratch: &Path, sysroot: &Path) -> Resul
     }
     fs::rename(scratch.join("sysroot"), sysroot)?;
     Ok(fs::remove_dir_all(scratch)?)
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    /// Runs an `apt-get` that fails once with this error.
+    fn after(error: &str) -> Result<String> {
+        let folder = tempfile::tempdir()?;
+        let program = folder.path().join("apt-get");
+        let script = format!(
+            "#!/bin/sh\nif mkdir \"$0.ran\"; then echo '{error}' >&2; exit 100; fi\necho \"$@\""
+        );
+        fs::write(&program, script)?;
+        fs::set_permissions(&program, fs::Permissions::from_mode(0o755))?;
+        let path = format!("{}:/usr/bin:/bin", folder.path().display());
+        system::run(apt().env("PATH", path).arg("--version"))
+    }
+
+    #[test]
+    fn an_install_waits_for_another_programs_lock_and_for_nothing_else() {
+        assert_eq!(after("E: Could not get lock").unwrap(), "--version");
+        let failure = after("E: Unable to locate package").unwrap_err();
+        assert!(failure.to_string().contains("Unable to locate"));
+    }
 }
