@@ -13,6 +13,7 @@ mod crash_record;
 mod directory_snapshot;
 mod divergence;
 mod effect;
+mod frozen_views;
 mod idempotency_key;
 mod lane;
 pub mod limits;
@@ -51,6 +52,7 @@ pub use directory_snapshot::{
 };
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
+pub use frozen_views::FrozenViews;
 pub use idempotency_key::{date_of_key, dated_key};
 pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;

@@ -22,6 +22,10 @@ const UNSENT_BYTES: (u64, u64) = (512 << 20, 2 << 30);
 const ACCOUNTS_UNSENT_DIVISOR: usize = 8;
 /// This much may wait for a connection without being counted in it.
 pub const SMALL_UNSENT_BYTES: usize = 64 << 10;
+/// The room for what frozen views keep alive is one part in this many of a node's memory...
+const FROZEN_DIVISOR: u64 = 8;
+/// ...and players' reads may fill one part in this many of it.
+pub(crate) const PLAYERS_FROZEN_DIVISOR: usize = 2;
 /// How long to wait before asking again for what there was no room for.
 pub(crate) const NO_ROOM_WAIT: Duration = Duration::from_millis(500);
 
@@ -80,6 +84,12 @@ pub fn unsent_pool(memory_bytes: u64) -> PoolLimits {
         reserve: size / ACCOUNTS_UNSENT_DIVISOR,
         ..reading_pool(size, SHARE_DIVISOR)
     }
+}
+
+/// The pool for the old rows that reads keep alive, on a machine with so much memory.
+pub fn frozen_pool(memory_bytes: u64) -> PoolLimits {
+    let size = (memory_bytes / FROZEN_DIVISOR) as usize;
+    PoolLimits::new(size, Share::Fixed(size))
 }
 
 /// How much of the directory each node audits at each change of it.

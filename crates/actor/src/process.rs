@@ -28,6 +28,8 @@ pub struct Process {
     pub lost_disks: LostDisks,
     /// For all that waits to be sent to clients.
     pub unsent: MemoryPool,
+    /// For the old rows that reads keep alive.
+    pub frozen: MemoryPool<()>,
     /// What the worlds' recent changes take.
     pub changes: Tally,
     pub addresses: Addresses,

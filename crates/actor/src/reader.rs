@@ -12,7 +12,7 @@ use reprise_types::{Error, ErrorCode, Position, WorldId};
 use crate::limits::{
     MAX_INLINE_BYTES, MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
 };
-use crate::{CatalogVersion, Effect, Permit, Tuning};
+use crate::{CatalogVersion, Effect, FrozenViews, Permit, Tuning};
 
 /// A world as it stands between two entries.
 #[allow(missing_docs)]
@@ -51,6 +51,7 @@ impl<'a> Reader<'a> {
     pub fn elsewhere(
         &self,
         permit: Permit,
+        views: &FrozenViews,
         read: impl FnOnce(&Tables, Budget, &Permit) -> Effect + Send + 'static,
     ) -> Result<Effect, Error> {
         permit.check_room_for_job()?;
@@ -65,7 +66,7 @@ impl<'a> Reader<'a> {
             true => (MAX_OWNER_QUERY_ROWS, MAX_OWNER_QUERY_BYTES),
             false => (MAX_QUERY_ROWS, MAX_QUERY_BYTES),
         };
-        let frozen = self.tables.clone();
+        let frozen = views.freeze(self.tables, permit.is_owners)?;
         let budget = Budget {
             rows,
             bytes,

@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use reprise_actor::limits::unsent_pool;
+use reprise_actor::limits::{frozen_pool, unsent_pool};
 use reprise_actor::metrics::Metrics;
 use reprise_actor::{Process, Refusals};
 use reprise_limits::MemoryPool;
@@ -85,6 +85,7 @@ impl Node {
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
             unsent: MemoryPool::new(unsent_pool(config.machine.memory_bytes)),
+            frozen: MemoryPool::new(frozen_pool(config.machine.memory_bytes)),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
             crowding: Default::default(),

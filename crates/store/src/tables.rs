@@ -32,6 +32,20 @@ impl Tables {
         self.undone_bytes
     }
 
+    /// Rises by the size of each leaf that a write copies because a frozen view shares it. The view keeps the old one.
+    pub fn copied_bytes(&self) -> u64 {
+        self.trees().map(|tree| tree.copied_bytes).sum()
+    }
+
+    /// What the entries of all its indexes weigh. A mirror has those of only some tables.
+    pub fn held_bytes(&self) -> u64 {
+        self.trees().map(|tree| tree.weight).sum()
+    }
+
+    fn trees(&self) -> impl Iterator<Item = &Tree> {
+        (self.tables.iter()).flat_map(|it| it.trees.iter().chain(it.partial_trees()))
+    }
+
     /// What the tables are.
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema

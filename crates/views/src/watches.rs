@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, FirstRows, GatewayId, LaneId, Missed, Permit, Purpose, ReadLimiter, Reader,
-    Tallied, Ticket, ToGateway, ToViews, Unloaded, Watch, Watching,
+    Done, Effect, FirstRows, FrozenViews, GatewayId, LaneId, Missed, Permit, Purpose, ReadLimiter,
+    Reader, Tallied, Ticket, ToGateway, ToViews, Unloaded, Watch, Watching,
 };
 use reprise_query::{
     ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Loader, Passage, Watcher,
@@ -56,6 +56,7 @@ pub(super) struct Watches {
     /// How many views have been loaded in place of a resume in this turn.
     reloads: usize,
     loading: BTreeMap<Ticket, Loading>,
+    frozen_views: FrozenViews,
     resumes: Resumes,
     /// Changes of view that begin again in another lane, once their jobs here have ended.
     interrupted: BTreeMap<Ticket, Watch>,
@@ -82,6 +83,7 @@ impl Watches {
             unindexed: Unindexed::default(),
             reloads: 0,
             loading: BTreeMap::new(),
+            frozen_views: FrozenViews::new(&place.process.frozen),
             resumes: Resumes::default(),
             interrupted: BTreeMap::new(),
             slices: Slices::default(),
@@ -378,7 +380,7 @@ impl Watches {
             return self.finish(ticket, loading, rows, reader);
         }
         let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
-        let job = reader.elsewhere(permit, move |tables, budget, permit| {
+        let job = reader.elsewhere(permit, &self.frozen_views, move |tables, budget, permit| {
             let rows = load.run(tables, budget, permit);
             place.tell_self(ToViews::Loaded {
                 ticket,

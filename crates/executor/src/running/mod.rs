@@ -16,8 +16,8 @@ use std::sync::Arc;
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
     CatalogVersion, DirectoryAuditor, DirectorySnapshot, DisconnectCosts, Divergence, Effect,
-    Effort, Fault, Offenders, Process, Promise, ReadLimiter, Report, State, StateGeneration,
-    Stopwatch, Timings,
+    Effort, Fault, FrozenViews, Offenders, Process, Promise, ReadLimiter, Report, State,
+    StateGeneration, Stopwatch, Timings,
 };
 use reprise_query::Event;
 use reprise_snapshot::Label;
@@ -76,6 +76,7 @@ pub(super) struct Running {
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
     read_limiter: ReadLimiter,
+    frozen_views: FrozenViews,
     offenders: Offenders,
     /// How many failed timers the metrics last said were kept, and discarded.
     failed_timer_counts: Option<(u64, u64)>,
@@ -120,6 +121,7 @@ impl Running {
                 configuration,
             },
             read_limiter: ReadLimiter::new(id, meter.clone()),
+            frozen_views: FrozenViews::new(&process.frozen),
             meter,
             process,
             decoder: BatchDecoder::default(),

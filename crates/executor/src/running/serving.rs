@@ -139,11 +139,12 @@ impl Running {
             (permit.check_address()).and_then(|()| run(tables, reader.inline.clone(), &permit));
         match tried {
             Err(error) if is_too_costly(&error) => {
-                let job = reader.elsewhere(permit, move |tables, budget, permit| {
-                    let done = Done::Queried(run(tables, budget, permit));
-                    let news = FromExecutor::Forward(gateway, ToGateway::Done(ticket, done));
-                    Effect::Views(world, actor, ViewEvent::Executor(generation, news))
-                });
+                let job =
+                    reader.elsewhere(permit, &self.frozen_views, move |tables, budget, permit| {
+                        let done = Done::Queried(run(tables, budget, permit));
+                        let news = FromExecutor::Forward(gateway, ToGateway::Done(ticket, done));
+                        Effect::Views(world, actor, ViewEvent::Executor(generation, news))
+                    });
                 job.unwrap_or_else(|error| self.answer(ticket, Done::Queried(Err(error))))
             }
             rows => self.answer(ticket, Done::Queried(rows)),

@@ -51,6 +51,8 @@ pub(crate) struct Tree {
     pub(crate) born: Generation,
     /// What its entries take in their leaves. It follows from them alone, and not from its shape.
     pub(crate) weight: u64,
+    /// The size of all the leaves that it has copied because a clone shared them.
+    pub(crate) copied_bytes: u64,
     root: Node,
 }
 
@@ -69,6 +71,7 @@ impl Tree {
             layout,
             born,
             weight: 0,
+            copied_bytes: 0,
             root,
         }
     }

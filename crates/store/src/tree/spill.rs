@@ -5,20 +5,13 @@
 
 use reprise_types::probe;
 
-use super::Generation;
 use super::branch::{Branch, Sibling};
-use super::layout::Layout;
 use super::leaf::Item;
+use super::write::Write;
 use crate::limits::SPILL_REACH;
 
 /// Tries to free `length` bytes in the leaf at `full`, among `parent`'s children.
-pub(super) fn make_room(
-    parent: &mut Branch,
-    full: usize,
-    length: usize,
-    layout: Layout,
-    now: Generation,
-) {
+pub(super) fn make_room(parent: &mut Branch, full: usize, length: usize, write: &Write<'_>) {
     let sides = |distance| [full.checked_sub(distance), Some(full + distance)];
     let mut nearby = (1..=SPILL_REACH).flat_map(sides).flatten();
     let has_room =
@@ -29,7 +22,7 @@ pub(super) fn make_room(
 
     while to != full {
         let from = if to < full { to + 1 } else { to - 1 };
-        if !pass(parent, from, to, layout, now) {
+        if !pass(parent, from, to, write) {
             return;
         }
         to = from;
@@ -37,7 +30,7 @@ pub(super) fn make_room(
 }
 
 /// Moves an entry to the leaf next door, unless it does not fit there or would leave its own empty.
-fn pass(parent: &mut Branch, from: usize, to: usize, layout: Layout, now: Generation) -> bool {
+fn pass(parent: &mut Branch, from: usize, to: usize, write: &Write<'_>) -> bool {
     let pair = parent.children.get_disjoint_mut([from, to]);
     let [giver, taker] = pair.expect("they are neighbours").map(|it| it.leaf_mut());
     let (taken, put) = match to < from {
@@ -49,8 +42,8 @@ fn pass(parent: &mut Branch, from: usize, to: usize, layout: Layout, now: Genera
     }
 
     probe::reached("store: an entry is passed to a neighbour");
-    giver.open(now);
-    taker.open(now);
+    giver.open(write.now, write.copied_bytes);
+    taker.open(write.now, write.copied_bytes);
     // Its new leaf may be older than it is, so it must count as just written.
     let is_marked = true;
     taker.insert(
@@ -66,7 +59,7 @@ fn pass(parent: &mut Branch, from: usize, to: usize, layout: Layout, now: Genera
     let node = parent.remove(right).node;
     parent.insert(
         right,
-        Sibling::after(layout, &parent.children[right - 1], node),
+        Sibling::after(write.layout, &parent.children[right - 1], node),
     );
     true
 }

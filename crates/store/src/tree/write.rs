@@ -3,6 +3,8 @@
 //! A written entry is marked, and a removed one marks a neighbour. So two entries that are next to
 //! each other and both unmarked were next to each other, just as they are, a generation ago.
 
+use std::cell::Cell;
+
 use reprise_types::probe;
 use triomphe::Arc;
 
@@ -31,10 +33,11 @@ enum Request<'a> {
     Insert(&'a [u8]),
 }
 
-struct Write<'a> {
-    layout: Layout,
+pub(super) struct Write<'a> {
+    pub(super) layout: Layout,
     key: Probe<'a>,
-    now: Generation,
+    pub(super) now: Generation,
+    pub(super) copied_bytes: &'a Cell<u64>,
 }
 
 impl Tree {
@@ -49,7 +52,7 @@ impl Tree {
             node = &mut branch.children[path.take_child()];
         }
         let leaf = node.leaf_mut();
-        leaf.open(now);
+        leaf.open(now, Cell::from_mut(&mut self.copied_bytes));
         self.layout.value_mut(leaf.overwrite(path.entry()))
     }
 
@@ -73,7 +76,13 @@ impl Tree {
             edit
         };
         let key = Probe::new(key);
-        let write = Write { layout, key, now };
+        let copied_bytes = Cell::from_mut(&mut self.copied_bytes);
+        let write = Write {
+            layout,
+            key,
+            now,
+            copied_bytes,
+        };
         let request = match write.descend(&mut self.root, true, decide) {
             Request::Insert(entry) => write.insert_under(&mut self.root, entry, true),
             request => request,
@@ -133,7 +142,7 @@ impl Write<'_> {
             Request::Adopt(siblings) => adopt(parent, place, siblings, is_last),
             Request::Join => self.join(parent, place),
             Request::Insert(entry) => {
-                spill::make_room(parent, place, entry.len(), self.layout, self.now);
+                spill::make_room(parent, place, entry.len(), self);
                 let home = parent.route(self.key);
                 let is_last = is_last && home == place;
                 let request = self.insert_under(&mut parent.children[home], entry, is_last);
@@ -156,7 +165,7 @@ impl Write<'_> {
             return Request::Nothing;
         }
 
-        leaf.open(self.now);
+        leaf.open(self.now, self.copied_bytes);
         match (edit, found) {
             (Edit::Put(entry), Some(place)) => {
                 leaf.remove(place);
@@ -178,7 +187,7 @@ impl Write<'_> {
 
     fn insert_under(&self, node: &mut Node, entry: &[u8], is_last: bool) -> Request<'static> {
         let leaf = node.leaf_mut();
-        leaf.open(self.now);
+        leaf.open(self.now, self.copied_bytes);
         self.insert(leaf, leaf.rank(self.layout, self.key), entry, is_last)
     }
 
@@ -248,7 +257,8 @@ impl Write<'_> {
 
         // Marks mean the same in both only once they are of the same generation.
         let mut pair = [first.clone(), second.clone()];
-        pair.iter_mut().for_each(|leaf| leaf.open(self.now));
+        pair.iter_mut()
+            .for_each(|leaf| leaf.open(self.now, self.copied_bytes));
         let age = Age {
             marked: self.now,
             unmarked: pair[0].age().unmarked.max(pair[1].age().unmarked),

@@ -10,6 +10,7 @@
 
 mod search;
 
+use std::cell::Cell;
 use std::iter::repeat_n;
 use std::ops::Range;
 
@@ -134,16 +135,18 @@ impl Leaf {
     }
 
     /// Readies the leaf for the edits below: unshares it, and clears an earlier generation's marks.
+    /// If that copies it, its size is added to `copied_bytes`.
     #[inline]
-    pub(super) fn open(&mut self, now: Generation) {
+    pub(super) fn open(&mut self, now: Generation, copied_bytes: &Cell<u64>) {
         if !self.0.is_unique() || self.age().marked != now {
-            self.renew(now);
+            self.renew(now, copied_bytes);
         }
     }
 
     #[inline(never)]
-    fn renew(&mut self, now: Generation) {
+    fn renew(&mut self, now: Generation, copied_bytes: &Cell<u64>) {
         if !self.0.is_unique() {
+            copied_bytes.update(|it| it + size_of_val(&*self.0) as u64);
             self.0 = Arc::from_header_and_slice(self.0.header, &self.0.slice);
         }
         let block = self.block_mut();
