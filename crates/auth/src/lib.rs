@@ -4,6 +4,7 @@
 //! directory, and is compared with each request's [`need`].
 
 mod account;
+mod forwarding;
 mod keys;
 mod need;
 mod sealing;
@@ -12,7 +13,7 @@ mod token;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::{Bytes, Error, Identity};
+use reprise_types::{Bytes, Error, Identity, Timestamp};
 
 pub use self::keys::{Checker, Keys, Seal, Signer};
 pub use self::need::{Need, only_reads, revoked};
@@ -66,8 +67,8 @@ impl Default for SignIn {
 
 /// Checks the studio's tokens. The shell provides it, since keys have to be fetched.
 pub trait Issuer: Send + Sync {
-    /// Who the token says its holder is, if it is genuine and in date. It must not block.
-    fn verify(&self, token: &str) -> Result<Account, Error>;
+    /// Who the token says its holder is, if it is genuine and in date at `now`. It must not block.
+    fn verify(&self, token: &str, now: Timestamp) -> Result<Account, Error>;
 }
 
 /// One of the studio's players.

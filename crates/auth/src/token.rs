@@ -30,6 +30,20 @@ impl Authenticator {
 
     /// Who holds this token.
     pub fn identify(&self, token: &str, now: Timestamp) -> Result<Bearer, Error> {
+        self.identify_with_pass_until(token, now, now + self.sign_in.pass_lifetime)
+    }
+
+    /// The same, for one request. A JWT's pass then has no end, so it must never leave the node.
+    pub fn identify_for_request(&self, token: &str, now: Timestamp) -> Result<Bearer, Error> {
+        self.identify_with_pass_until(token, now, Timestamp(i64::MAX))
+    }
+
+    fn identify_with_pass_until(
+        &self,
+        token: &str,
+        now: Timestamp,
+        until: Timestamp,
+    ) -> Result<Bearer, Error> {
         if self.is_owners(token) {
             return Ok(Bearer::new(Identity::OWNER));
         }
@@ -39,7 +53,7 @@ impl Authenticator {
         let is_jwt = jwt.bytes().filter(|byte| *byte == b'.').count() == 2;
         if let Some(issuer) = self.sign_in.issuer.as_ref().filter(|_| is_jwt) {
             let guest = guest.map(|it| self.guest_of(it)).transpose()?;
-            return Ok(self.issue_pass(issuer.verify(jwt)?, guest, now));
+            return Ok(self.issue_pass(issuer.verify(jwt, now)?, guest, until));
         }
 
         if self.is_confined() && lacks_signature(token) {
@@ -95,7 +109,12 @@ impl Authenticator {
         })
     }
 
-    fn issue_pass(&self, mut account: Account, guest: Option<Identity>, now: Timestamp) -> Bearer {
+    fn issue_pass(
+        &self,
+        mut account: Account,
+        guest: Option<Identity>,
+        expiry: Timestamp,
+    ) -> Bearer {
         let mut hasher = blake3::Hasher::new_derive_key("reprise account identity 1");
         hasher.update(blake3::hash(account.issuer.as_bytes()).as_bytes());
         let hash = hasher.update(account.subject.as_bytes()).finalize();
@@ -106,7 +125,7 @@ impl Authenticator {
         account
             .worlds
             .retain(|world| !world.contains([',', '.', ACCOUNT_MARK]));
-        let (expiry, mut worlds) = (now + self.sign_in.pass_lifetime, account.worlds.join(","));
+        let mut worlds = account.worlds.join(",");
         let packed = account.packed(guest);
         worlds.extend(
             packed

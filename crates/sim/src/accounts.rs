@@ -18,7 +18,7 @@ const PASS_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 struct Studio;
 
 impl Issuer for Studio {
-    fn verify(&self, token: &str) -> Result<Account, Error> {
+    fn verify(&self, token: &str, _: Timestamp) -> Result<Account, Error> {
         let subject = token.strip_prefix("studio.signed.");
         Ok(Account {
             issuer: "studio".into(),

@@ -13,7 +13,9 @@ use std::time::Duration;
 use reprise_node::{Effect, Fetch, Fetched};
 use reprise_tls::Trust;
 use reprise_types::outside::{Header, HttpRequest, MAX_BODY_BYTES, Payload, Response};
-use reqwest::header::{HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE};
+use reqwest::header::{
+    ACCEPT_ENCODING, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE,
+};
 use reqwest::{Client, Url};
 use tokio::sync::Semaphore;
 
@@ -162,6 +164,10 @@ fn build(
             true => _ = url.query_pairs_mut().append_pair(&place.name, &value),
             false => _ = add(&place.name, &value)?,
         }
+    }
+    // A secret could not be blanked in a compressed response.
+    if !secrets.is_empty() {
+        headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("identity"));
     }
     if let Some(key) = key {
         headers.entry("idempotency-key").or_insert(key.try_into()?);

@@ -51,6 +51,7 @@ async fn secrets_are_filled_in_on_the_way_out_and_blanked_on_the_way_back() {
         HttpRequest::get(url)
             .secret_header("authorization", "Bearer ", "pay")
             .secret_query("key", "pay")
+            .header("accept-encoding", "gzip")
     };
     let echo = answer("401 No", "top secret, top+secret");
 
@@ -58,6 +59,7 @@ async fn secrets_are_filled_in_on_the_way_out_and_blanked_on_the_way_back() {
         panic!()
     };
 
+    assert!(head.contains("accept-encoding: identity") && !head.contains("gzip"));
     assert!(head.starts_with("GET /pay?n=1&key=top+secret "), "{head}");
     assert!(
         head.contains("authorization: Bearer top secret\r\n")

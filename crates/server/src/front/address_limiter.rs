@@ -138,11 +138,21 @@ impl AddressLimiter {
         let client = hops
             .map(parse_hop)
             .rfind(|it| !it.is_some_and(|it| self.is_proxy(it)));
-        let Some(client) = client.flatten() else {
-            return Ok(connection.clone());
-        };
+        match client.flatten() {
+            Some(client) => self.on_behalf_of(Some(client), connection, headers),
+            None => Ok(connection.clone()),
+        }
+    }
+
+    /// Counts a request against the client that a proxy or a node has named. A trusted client has no address.
+    pub(crate) fn on_behalf_of(
+        &self,
+        client: Option<IpAddr>,
+        connection: &Visit,
+        headers: &HeaderMap,
+    ) -> Result<Arc<Visit>, Error> {
         let visit = Visit {
-            source: self.source(client, clock::steady())?,
+            source: client.map_or(Ok(None), |it| self.source(it, clock::steady()))?,
             is_proxy: false,
             _socket: connection._socket.clone(),
             unread: connection.unread.clone(),

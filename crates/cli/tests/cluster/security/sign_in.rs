@@ -59,11 +59,14 @@ impl Key {
 
 impl Studio {
     fn open(key: &Key) -> Self {
+        Self::with_name_ending_in(key, "")
+    }
+
+    fn with_name_ending_in(key: &Key, ending: &str) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let keys = Arc::new(Mutex::new(vec![key.listed()]));
-        // Some issuers' names end in a slash, which is easily left out of `--issuer`.
-        let about = json!({"issuer": format!("{url}/"), "jwks_uri": format!("{url}/keys")});
+        let about = json!({"issuer": format!("{url}{ending}"), "jwks_uri": format!("{url}/keys")});
         let listed = keys.clone();
         thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {
@@ -126,6 +129,38 @@ fn a_player_is_the_same_at_every_sign_in_and_after_the_studio_changes_its_key() 
 }
 
 #[test]
+fn a_withdrawn_key_stops_working_even_if_it_was_the_last() {
+    let [leaked, unknown] = ["leaked", "unknown"].map(|it| Key::new(it, Algorithm::ES256));
+    let studio = Studio::open(&leaked);
+    let stage = studio.stage(&["mischief"], &[]);
+    let status = |key: &Key| {
+        let token = key.sign(&studio.url, json!({}));
+        let answer = stage.http(0, "POST", "worlds/mischief/call/context", &token, b"");
+        answer.unwrap().status
+    };
+    wait_until("the key to be fetched", || status(&leaked) == 200);
+
+    studio.keys.lock().unwrap().clear();
+
+    wait_until("the key to be refused", || {
+        // A token that names a new key has the set fetched again, which otherwise takes five minutes.
+        status(&unknown);
+        status(&leaked) == 401
+    });
+}
+
+#[test]
+fn a_jwt_is_good_over_http_however_short_passes_are() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let stage = studio.stage(&["mischief"], &["--pass-seconds=0"]);
+
+    let token = key.sign(&studio.url, json!({}));
+
+    assert_eq!(stage.post(0, "call/context", &token, b"").status, 200);
+}
+
+#[test]
 fn a_token_that_is_forged_stale_or_meant_for_something_else_is_refused() {
     let key = Key::new("key", Algorithm::RS256);
     let studio = Studio::open(&key);
@@ -152,6 +187,8 @@ fn a_token_that_is_forged_stale_or_meant_for_something_else_is_refused() {
         (sign(json!({"aud": null})), "no `aud`"),
         (sign(json!({"iss": "https://other.test"})), "another issuer"),
         (sign(json!({"sub": null})), "sub"),
+        (sign(json!({"sub": ""})), "sub"),
+        (sign(json!({"nbf": "soon"})), "must be numbers"),
         ([good[0], bobs[1], good[2]].join("."), "signature"),
         ([unsigned, good[1], ""].join("."), "not a valid JWT"),
         (
@@ -218,7 +255,7 @@ fn a_claim_of_worlds_under_another_name_opens_none_until_the_nodes_are_told_that
 }
 
 #[test]
-fn every_key_and_every_audience_is_tried_and_a_misspelt_issuer_is_explained() {
+fn every_key_and_every_audience_is_tried() {
     let kinds = [
         Algorithm::RS256,
         Algorithm::RS256,
@@ -250,6 +287,19 @@ fn every_key_and_every_audience_is_tried_and_a_misspelt_issuer_is_explained() {
 
     let (given, own) = (format!("`{}`", studio.url), format!("{}/", studio.url));
     assert_says(call(keys[0].sign(&own, json!({}))).body, &given);
+}
+
+/// Some issuers' names end in a slash, which is easily left out of `--issuer`.
+#[test]
+fn no_key_is_taken_from_the_document_of_another_issuer_and_the_log_says_why() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::with_name_ending_in(&key, "/");
+    let stage = studio.stage(&["mischief"], &[]);
+
+    let token = key.sign(&studio.url, json!({}));
+    assert_eq!(stage.post(0, "call/context", &token, b"").status, 401);
+
+    let (given, own) = (format!("`{}`", studio.url), format!("{}/", studio.url));
     assert_says(
         stage.log(0).unwrap(),
         &format!("{given}, but the issuer calls itself `{own}`"),

@@ -7,7 +7,7 @@ use std::thread;
 use reprise_types::protocol::{ClientMessage, VERSION};
 use reprise_types::wire;
 
-use crate::rig::{Player, Socket, Stage, assert_says, connect_from, wait_until};
+use crate::rig::{Newcomer, Player, Socket, Stage, assert_says, connect_from, wait_until};
 
 /// More than a node's hello, and less than that and its proof.
 const HELLO_BYTES: usize = 64;
@@ -87,6 +87,25 @@ fn one_address_gets_only_so_many_guests_and_guesses() {
     let knocks = [(); 50].map(|()| status(&connect_from(4, &stage.urls[0]), "GET /", ""));
     assert!(knocks.iter().filter(|it| it.is_none()).count() > 25);
     Player::bound_to(&stage, 0).catch_up();
+}
+
+#[test]
+fn a_request_that_a_node_passes_on_counts_against_its_client_and_not_against_the_node() {
+    // The nodes' own address is trusted, and the one that passes requests on has a limit that is out of reach.
+    let stage = guarded("--arrivals-per-second=1");
+    let flags = [
+        "--reader",
+        "--trusted-networks=127.0.0.1/32",
+        "--arrivals-per-second=100000",
+    ];
+    let entrance = Newcomer::join(&stage, "d", &flags);
+    let webhook = "POST /v1/worlds/mischief/webhooks/paid";
+    let deliver = |host| status(&connect_from(host, entrance.url()), webhook, "");
+    wait_until("a request to be passed on", || deliver(1) == Some(404));
+
+    wait_until("the stranger to be throttled", || deliver(2) == Some(429));
+
+    wait_until("another to be answered", || deliver(3) == Some(404));
 }
 
 #[test]

@@ -27,6 +27,8 @@ use crate::limits::{FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, MAX_I
 
 /// A request with this header is redirected and never passed on, so none goes round in a circle.
 const NO_FORWARD: &str = "reprise-no-forward";
+/// Proves that a node wrote `X-Forwarded-For`, or left it out for a client that it trusts.
+const FORWARDED_PROOF: &str = "reprise-forwarded";
 
 /// What only a node with a copy can do. The directory answers the other paths of a world.
 const VERBS: [&str; 17] = [
@@ -68,6 +70,22 @@ pub(super) struct Destination {
 }
 
 impl Front {
+    /// Whom to count a request against. The proof is taken out of it, since a webhook's headers reach the module.
+    pub(super) fn client_of(
+        &self,
+        request: &mut HttpRequest,
+        connection: &Arc<Visit>,
+    ) -> Result<Arc<Visit>, Error> {
+        let proof = request.headers_mut().remove(FORWARDED_PROOF);
+        let (headers, limiter) = (request.headers(), &self.address_limiter);
+        let named = headers.get(FORWARDED_FOR).and_then(|it| it.to_str().ok());
+        let address = named.unwrap_or_default();
+        match proof.is_some_and(|it| self.config.auth.is_vouched_for(address, it.as_bytes())) {
+            true => limiter.on_behalf_of(address.parse().ok(), connection, headers),
+            false => limiter.behind_proxy(connection, headers),
+        }
+    }
+
     pub(super) fn destination(&self, request: &HttpRequest) -> Option<Destination> {
         let mut steps = request.uri().path().strip_prefix("/v1/worlds/")?.split('/');
         let (world, verb) = (steps.next()?, steps.next()?);
@@ -125,11 +143,12 @@ impl Front {
         let headers = request.headers_mut();
         headers.insert(NO_FORWARD, HeaderValue::from_static("1"));
         headers.remove(FORWARDED_FOR);
-        if let Some(address) = visit
-            .address()
-            .and_then(|it| it.to_string().try_into().ok())
-        {
-            headers.insert(FORWARDED_FOR, address);
+        let address = visit.address().map(|it| it.to_string()).unwrap_or_default();
+        let proof = self.config.auth.vouch_for(&address);
+        for (name, value) in [(FORWARDED_FOR, address), (FORWARDED_PROOF, proof)] {
+            if !value.is_empty() {
+                headers.insert(name, value.try_into().expect("it is plain text"));
+            }
         }
         let answer = tokio::select! {
             answer = sender.send_request(request) => answer.ok(),

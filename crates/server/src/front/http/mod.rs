@@ -187,9 +187,7 @@ impl Front {
             *request.method_mut() = hyper::Method::GET;
         }
         let is_shared = console::is_shared(&request);
-        let visit = self
-            .address_limiter
-            .behind_proxy(connection, request.headers());
+        let visit = self.client_of(&mut request, connection);
         let answer = match (visit, self.destination(&request)) {
             (Err(error), _) => Err(error),
             (Ok(visit), None) => self.answer(request, &visit).await,
@@ -378,7 +376,7 @@ impl Front {
         let now = clock::now();
         visit.check(now.steady)?;
         let identified = token.and_then(|token| {
-            let mut bearer = self.config.auth.identify(token, now.wall)?;
+            let mut bearer = self.config.auth.identify_for_request(token, now.wall)?;
             let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
             Ok((bearer, token))
         });

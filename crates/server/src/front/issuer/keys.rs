@@ -10,9 +10,12 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{DecodingKey, Header};
 use reprise_tls::Trust;
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 use crate::limits::{KEY_FETCH_TIMEOUT, MAX_KEY_SET_BYTES};
+
+/// RFC 7518 demands this much. Any player could find a shorter secret from their own token.
+const LEAST_SECRET_BYTES: usize = 32;
 
 /// Where to find a JSON Web Key Set.
 #[derive(Clone, Debug)]
@@ -34,6 +37,10 @@ pub(super) struct Keys {
 }
 
 impl Keys {
+    pub(super) fn is_empty(&self) -> bool {
+        self.usable.is_empty()
+    }
+
     /// The keys that may have signed a token.
     pub(super) fn candidates(&self, header: &Header) -> impl Iterator<Item = &DecodingKey> {
         let named = (self.of_family(header))
@@ -70,12 +77,12 @@ impl KeySource {
                     )),
                 }
             }
-            ensure!(
-                !keys.usable.is_empty(),
-                "none of them is for checking signatures. {}",
-                keys.warnings.join(". ")
-            );
-            Ok(keys)
+            if keys.is_empty() {
+                keys.warnings.push(format!(
+                    "{place} gives no key for checking signatures, so every token of its issuer is refused"
+                ));
+            }
+            anyhow::Ok(keys)
         };
         fetch().with_context(|| format!("cannot get the issuer's keys from {place}"))
     }
@@ -90,13 +97,13 @@ impl KeySource {
             Self::Discovered(issuer) => {
                 let base = issuer.trim_end_matches('/');
                 let about = get(&format!("{base}/.well-known/openid-configuration"))?;
-                // The keys are still used. They come from the URL that the operator gave, and a token
-                // is accepted only if it names that one.
+                // OpenID Connect forbids the use of a document that names another issuer.
                 if let Some(own) = about["issuer"].as_str().filter(|it| it != issuer) {
                     warnings.push(format!(
-                        "--issuer is `{issuer}`, but the issuer calls itself `{own:.200}`; every token \
-                         whose `iss` is the second will be refused"
+                        "--issuer is `{issuer}`, but the issuer calls itself `{own:.200}`; give the name that is \
+                         in its tokens' `iss`, and if that is the first, give --issuer-keys too"
                     ));
+                    return Ok(json!({"keys": []}));
                 }
                 get(about["jwks_uri"].as_str().context("it has no `jwks_uri`")?)
             }
@@ -109,7 +116,14 @@ impl KeySource {
             "a shared secret that is published is no secret"
         );
         ensure!(listed["crv"] != "P-521", "ES512 is not supported");
-        let key: Jwk = serde_json::from_value(in_standard_form(listed)?)?;
+        let standard = in_standard_form(listed)?;
+        if let Some(secret) = standard["k"].as_str() {
+            ensure!(
+                URL_SAFE_NO_PAD.decode(secret)?.len() >= LEAST_SECRET_BYTES,
+                "a shared secret must have at least {LEAST_SECRET_BYTES} bytes"
+            );
+        }
+        let key: Jwk = serde_json::from_value(standard)?;
         Ok((key.common.key_id.clone(), DecodingKey::from_jwk(&key)?))
     }
 }
@@ -169,8 +183,6 @@ fn is_on_this_machine(url: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
 
     #[test]
@@ -192,17 +204,19 @@ mod tests {
     #[test]
     fn a_key_that_cannot_be_used_is_named_and_the_others_are_kept() {
         let set = json!({"keys": [
-            {"kty": "oct", "kid": "good", "k": "c2VjcmV0cw=="},
+            {"kty": "oct", "kid": "good", "k": format!("{}=", URL_SAFE_NO_PAD.encode([7; 32]))},
             {"kty": "EC", "kid": "large", "crv": "P-521", "x": "AQ", "y": "AQ"},
             {"kty": "oct", "kid": "spoilt", "k": "not base64!"},
             {"kty": "RSA", "use": "enc"},
+            {"kty": "oct", "kid": "short", "k": URL_SAFE_NO_PAD.encode([7; 31])},
         ]});
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, format!("\u{feff}{set}\r\n")).unwrap();
 
         let keys = KeySource::File(file.path().into()).fetch().unwrap();
 
-        assert_eq!((keys.usable.len(), keys.warnings.len()), (1, 2));
+        assert_eq!((keys.usable.len(), keys.warnings.len()), (1, 3));
+        assert!(keys.warnings[2].contains("short") && keys.warnings[2].contains("32 bytes"));
         assert!(keys.warnings[0].contains("large") && keys.warnings[0].contains("ES512"));
         assert!(keys.warnings[1].contains("spoilt") && keys.warnings[1].contains("Base64"));
     }

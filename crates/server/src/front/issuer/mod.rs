@@ -11,12 +11,12 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Validation, decode, decode_header};
 use parking_lot::RwLock;
 use reprise_auth::{Account, Issuer};
-use reprise_types::{Error, ErrorCode};
+use reprise_types::{Error, ErrorCode, Timestamp};
 use serde_json::Value as Json;
 
 pub use self::keys::KeySource;
@@ -55,7 +55,8 @@ impl JwtIssuer {
     /// A file must be good at once. An issuer that is down does not keep a node from starting.
     pub fn start(expected: ExpectedClaims, source: KeySource) -> Result<Self> {
         if let KeySource::File(_) = source {
-            source.fetch()?;
+            let keys = source.fetch()?;
+            ensure!(!keys.is_empty(), "{}", keys.warnings.join(". "));
         }
         let fetched = Arc::<RwLock<Fetched>>::default();
         let ((wanted, wants), shared) = (mpsc::sync_channel(1), fetched.clone());
@@ -68,11 +69,14 @@ impl JwtIssuer {
         })
     }
 
-    /// The claims of a token that is genuine and in date. Each key that may have signed it is tried.
+    /// The claims of a token that is genuine. Each key that may have signed it is tried.
     fn decode(&self, token: &str) -> Result<Json, Error> {
         let header = decode_header(token).map_err(|it| self.refuse(&it))?;
         let fetched = self.fetched.read();
-        let mut problem = "the issuer has no key for that token";
+        let mut problem = match fetched.keys.is_empty() {
+            true => "the issuer has no key that this node can use; the node's log says why",
+            false => "the issuer has no key for that token",
+        };
         for key in fetched.keys.candidates(&header) {
             // The key decides the kind of signature. A token must not, or a public key could be passed
             // off as a shared secret.
@@ -80,7 +84,8 @@ impl JwtIssuer {
             rules.set_required_spec_claims(&["iss", "aud", "sub", "exp"]);
             rules.set_issuer(&[&self.expected.issuer]);
             rules.set_audience(&self.expected.audiences);
-            (rules.validate_nbf, rules.leeway) = (true, TOKEN_LEEWAY.as_secs());
+            // The library would go by this machine's calendar alone.
+            rules.validate_exp = false;
 
             match decode(token, key, &rules) {
                 Ok(decoded) => return Ok(decoded.claims),
@@ -102,8 +107,6 @@ impl JwtIssuer {
 
     fn refuse(&self, error: &jsonwebtoken::errors::Error) -> Error {
         ErrorCode::Unauthenticated.because(match error.kind() {
-            ErrorKind::ExpiredSignature => "the token has expired".to_owned(),
-            ErrorKind::ImmatureSignature => "the token is not valid yet".to_owned(),
             ErrorKind::InvalidIssuer => format!(
                 "the token is from another issuer; its `iss` must be exactly `{}`",
                 self.expected.issuer
@@ -116,16 +119,31 @@ impl JwtIssuer {
 }
 
 impl Issuer for JwtIssuer {
-    fn verify(&self, token: &str) -> Result<Account, Error> {
+    fn verify(&self, token: &str, now: Timestamp) -> Result<Account, Error> {
         let claims = self.decode(token)?;
+        check_dates(&claims, now)?;
+        // All who had a blank one would be the same player.
+        let subject = claims["sub"].as_str().filter(|it| !it.trim().is_empty());
         let no_subject = || ErrorCode::Unauthenticated.because("the token has no `sub`");
         Ok(Account {
             issuer: self.expected.issuer.clone(),
-            subject: claims["sub"].as_str().ok_or_else(no_subject)?.to_owned(),
+            subject: subject.ok_or_else(no_subject)?.to_owned(),
             claims: shown_claims(&claims, &self.expected.shown),
             worlds: self.expected.worlds.read(&claims)?,
         })
     }
+}
+
+fn check_dates(claims: &Json, now: Timestamp) -> Result<(), Error> {
+    let (now_s, leeway_s) = (now.0 as f64 / 1e6, TOKEN_LEEWAY.as_secs_f64());
+    let from_s = claims.get("nbf").map_or(Some(f64::MIN), Json::as_f64);
+    let problem = match (from_s, claims["exp"].as_f64()) {
+        (None, _) | (_, None) => "the token's `exp` and `nbf` must be numbers",
+        (_, Some(until_s)) if until_s + leeway_s < now_s => "the token has expired",
+        (Some(from_s), _) if from_s - leeway_s > now_s => "the token is not valid yet",
+        _ => return Ok(()),
+    };
+    Err(ErrorCode::Unauthenticated.because(problem))
 }
 
 /// Text is given as it is, a list item by item, and anything else as JSON.
@@ -157,7 +175,7 @@ fn is_of_another_key(failure: &ErrorKind) -> bool {
     )
 }
 
-/// While the issuer cannot be reached, the keys that it last gave stay in use.
+/// While the issuer cannot be reached, the keys that it last gave stay in use. A set with no key is its word too.
 fn keep_fresh(source: &KeySource, fetched: &RwLock<Fetched>, wants: &Receiver<()>) {
     loop {
         match source.fetch() {

@@ -2,7 +2,7 @@
 
 use jsonwebtoken::dangerous::insecure_decode;
 use reprise_auth::{Account, Issuer};
-use reprise_types::{Error, ErrorCode};
+use reprise_types::{Error, ErrorCode, Timestamp};
 use serde_json::Value as Json;
 
 use super::JwtIssuer;
@@ -12,9 +12,9 @@ pub struct Issuers(pub Vec<JwtIssuer>);
 
 impl Issuer for Issuers {
     /// The unchecked `iss` only chooses who checks the token, so one issuer's key never vouches for another's player.
-    fn verify(&self, token: &str) -> Result<Account, Error> {
+    fn verify(&self, token: &str, now: Timestamp) -> Result<Account, Error> {
         if let [only] = &self.0[..] {
-            return only.verify(token);
+            return only.verify(token, now);
         }
         let claims = insecure_decode::<Json>(token)
             .map(|it| it.claims)
@@ -30,6 +30,6 @@ impl Issuer for Issuers {
                     "the token is from another issuer; its `iss` must be exactly one of `{names}`"
                 ))
             })?;
-        issuer.verify(token)
+        issuer.verify(token, now)
     }
 }

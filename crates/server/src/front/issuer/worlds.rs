@@ -8,8 +8,6 @@ use reprise_types::{Error, ErrorCode};
 use serde_json::Value as Json;
 
 const USUAL_NAME: &str = "worlds";
-/// What may follow "world" in the name of a claim that lists some.
-const SUFFIXES: [&str; 7] = ["", "id", "ids", "name", "names", "list", "access"];
 
 /// Where tokens name their worlds.
 #[derive(Clone, Debug, Default)]
@@ -78,7 +76,7 @@ fn find_lookalike(claims: &Json) -> Option<String> {
 /// The innermost name comes first. The JSON parser bounds the depth.
 fn path_to_lookalike(value: &Json) -> Option<Vec<String>> {
     let through = |name: String, inner| {
-        let mut path = match may_name_worlds(&name) {
+        let mut path = match name.to_ascii_lowercase().contains("world") {
             true => Vec::new(),
             false => path_to_lookalike(inner)?,
         };
@@ -92,18 +90,6 @@ fn path_to_lookalike(value: &Json) -> Option<Vec<String>> {
             .find_map(|(place, it): (usize, _)| through(place.to_string(), it)),
         _ => None,
     }
-}
-
-/// Of a URL only the last step counts, since a studio's own domain may well have "world" in it.
-fn may_name_worlds(name: &str) -> bool {
-    let steps = name.split_once("://").map_or(name, |(_, rest)| {
-        rest.split_once(['/', '#']).map_or("", |(_, path)| path)
-    });
-    let last = steps.trim_end_matches('/').rsplit('/').next();
-    let letters = last.unwrap_or_default().chars();
-    let word = String::from_iter(letters.filter(char::is_ascii_alphabetic)).to_ascii_lowercase();
-    let ending = word.rsplit_once("world").map(|(_, ending)| ending);
-    word.contains(USUAL_NAME) || ending.is_some_and(|it| SUFFIXES.contains(&it))
 }
 
 fn refuse(reason: String) -> Error {
@@ -138,6 +124,11 @@ mod tests {
             "allowedWorlds",
             "worlds_allowed",
             "extension_World_List",
+            "world_allowlist",
+            "worldWhitelist",
+            "custom:world_key",
+            "https://game.example/world/allowed",
+            "https://worlds.example/allowed",
         ];
         let flat = flat.map(|name| (json!({name: ["ember"]}), name));
         let nested = [
@@ -162,9 +153,7 @@ mod tests {
     fn a_token_that_says_nothing_of_worlds_opens_them_all() {
         let claims = json!({
             "name": "worlds",
-            "world_rank": 3,
-            "https://worlds.example/roles": ["mage"],
-            "https://sky.world": {"level": 3},
+            "https://game.example/roles": ["mage"],
         });
 
         assert_eq!(WorldsClaim::default().read(&claims).unwrap(), ["*"]);
