@@ -38,3 +38,19 @@ like any other cut.
 - **Retrying a read-index under the same name is unsafe.** Raft takes an answer for one read as an
   answer for all that were queued before it, so a late answer to a name used twice would confirm a
   newer read. Every round has its own name, and links drop repeated messages.
+
+## After starvation
+
+[A promise check](../runs/promise-check-at-20722a13.md#what-failed) on a starved machine saw two survivors outbid each other, and links flap for minutes. Would that go on once processor time was back?
+
+We ran `launch-night --load 0.1 --seconds 60` on a release build of 426de64a: six nodes and 1,000 worlds, which need about five cores. All the nodes were held to one core beside some busy loops, and then given 16 again. Each row is one run on a shared machine.
+
+| Starved | Links lost meanwhile | Links lost afterwards | Elections afterwards | Longest waits afterwards |
+|---|---|---|---|---|
+| For 25 s beside 10 loops, during the rollout | Some in every 2 s | None after the first second | About one for each world, all within 3 s | 145 ms after 3 s, and 68 ms after 5 s |
+| For 12 s beside 30 loops, with a zone away | 15 | 2, both 16 s later | About 2,500 in 12 s, which include the night's reboot and the zone's return, and then none | 1.3 to 2.1 s when the night ended, 6 s later |
+
+So the churn did not sustain itself, and nothing was changed. The wait before a campaign already doubles with each epoch that has no winner, up to 2 s. Four epochs in 2 s is what that gives when a vote takes 400 ms.
+
+Neither run lost or doubled a call. Each counted one failure of the benchmark's own requests as a wrong answer. The first found no primary of the directory, and so dealt no faults.
+The second could not reach a match to check it; the logs show that match serving again 5 s after the cores came back.

@@ -91,8 +91,54 @@ players connected. What we changed:
 The restart took 10.4 and 11.3 s at first, then 7.6 and 8.9 with cheaper resumes (and a leaner load generator), 7.9 with reloads on jobs, and
 4.85 with the copies together. In that run the first player was welcomed at 1.95 s and the last at 3.54, and replies were prompt again at 7.7.
 
-The clients are unchanged, and only Rust's was timed. It gives up a silent node after 200 ms, which leaves 100 for the rest. Not tried: pinging sooner,
-a backoff below its 1 s, more gateways for a burst of arrivals, and less log to replay.
+The clients are unchanged, and only Rust's was timed. It gives up a silent node after 200 ms, which leaves 100 for the rest. Not tried: a backoff below its 1 s, and less log to replay.
+
+## On a quiet machine: tried and not adopted
+
+**Only the first two rows of this table are of code that was adopted.** The changes that this section describes are in [a patch](failover-bursts.patch), which applies to 50c7bcbe, and "now" below means with that patch.
+[Six launch nights](../runs/launch-night-at-20722a13.md) ran them together with [a shorter reboot](launch-night.md#a-shorter-reboot-tried-and-not-adopted). The waits were no shorter, the two quiet runs had 980 and 13 misses against none, and players left silent nodes half again as often.
+The two sets were not measured apart, so sharing out bursts may still be worth its 60 ms by itself. The patch's C# was never compiled.
+
+**We still miss every target but that for a stalled disk.** Each cell is one fault, with 5,000 players and 0.1 GB, on an otherwise idle
+32-core machine. It had no nftables, so no real cut was timed, and only the Rust client was. Nothing was lost or wrong.
+
+    ./x bench failover --gb 0.1 --repeats 1 --faults kill,pause,cut,stall
+    ./x bench failover --gb 0.1 --restart-all --players 11000 --check-one-in 16
+
+| Worst gap, in ms | Stolen | Primary: kill | Pause | Stall | Replica: kill | Pause | Stall | Restart, in s |
+|---|---|---|---|---|---|---|---|---|
+| `b8212b8a` | 0.1% | 409 | 394, 439 | 673 | 379 | 347, 312 | 60 | 12.3 |
+| The changes above | 0.0% | 310 | 380 | | 358 | 338 | | |
+| And bursts shared among gateways | 0.1% | 250 | 336, 341 | 260 | 301 | 323, 276 | 62 | 6.5 |
+| And four times the planning in a turn (not kept) | 0.0% | 237 | 326 | | 273 | 310 | | |
+| Bursts, earlier pings and the mended return. **These do not count** | 3 to 16% | 336, 318 | 457, 511 | 359 | 441, 442 | 431, 405 | 77 | 8.2 |
+
+In the third row a killed primary's gap was 34 + 96 + 120 (leaving, connecting, resuming), and a paused one's 201 + 44 + 91.
+
+**The profile of a kill,** on the shared machine, in slices of 10 ms. For 40 to 100 ms no one knows. We take that to be the kernel freeing the
+dead process's memory before it closes its sockets. Each survivor then had about 900 arrivals on the two gateways that were already over half busy,
+while its others stood idle. The jobs ran in bursts, between rounds, and the view thread was full for the last 100 ms.
+
+**The roofline.** That thread opens each view's 49 feeds, in about 0.12 ms, so 900 views take 110 ms beside its usual work. With leaving, that is already
+the 150 ms allowed. Meeting it needs feeds that are opened on several threads, or replies that do not wait for the view. We built neither.
+
+- **Bursts are shared out.** A gateway takes 2,500 arrivals a second, and the rest go to the next. By itself that gains about 60 ms after a kill, and
+  15 to 45 after a pause. The players then stay on more gateways, whose cost in cores we did not measure. A node that batches is unchanged.
+- **More planning in a turn** (`planning_work` of 128 KiB for 32) gained 10 to 30 ms, which is within the noise. It would let hostile queries hold a gateway four times as long.
+- **A node that last answered within 40 ms is pinged after 40, and not 80,** in all three clients. Leaving fell from 201 ms to 161–175. The host took too much of that run
+  to show whether the whole gap falls. A shorter wait for everyone would add a ping to each call of a player who is 50 ms away.
+
+**The restart.** The wait for the other copies seldom happened: the first player was welcomed after 1.0 s, as at `b8212b8a`. Our first guess was that the others
+said too late that they were replaying, and having the first ask them changed nothing. The new primary detaches the old processes' sessions at once, so a copy
+that had caught up saw no crowd. It now remembers one. On the shared machine all three then began to serve in the same millisecond, 2.3 s after their start.
+
+A shorter backoff would add to the reconnections that compete with the replay. So a copy that is returning holds hellos, for up to 2 s, and welcomes them when it serves.
+In that run one copy held most of the players, 10,000 moves followed, and the restart took 8.0 s. Each now holds only its share. No run that counts has timed that.
+
+The profile shows why 3 s is out of reach. The copy with the oldest snapshot loads and replays for 2.2 s on one full thread. Meanwhile 250,000 actions pile up at the clients.
+They arrive with the views, the view threads fill, and calls are refused for seconds. Not tried: fetching a peer's fresher snapshot, and restoring views before taking calls.
+
+No election came in 35 s of healthy play. The loaded half hour has not been run.
 
 ## What is still in doubt
 

@@ -34,11 +34,50 @@ In run 3 no world moved twice in the faults. There were 514 moves in the faults,
 ## What is left
 
 - **The reboot.** With a zone gone, half the worlds need the rebooted node. In run 5 it took 1.9 s to stop and read some 450 MB of log, 0.4 s to make its copies, and 0.5 to 2.5 s to elect and seat 610 of them while all replayed. The rest is presumably the clients' back-off.
-  Reading that log at memory's speed and five flushes would take under 0.3 s. Putting off the replay until the seats are back is the next thing to try. No real machine reboots in 2 s.
+  Reading that log at memory's speed and five flushes would take under 0.3 s. Putting off the replay until the seats are back [was tried](#a-shorter-reboot-tried-and-not-adopted). No real machine reboots in 2 s.
 - **The cost of an action.** Two zones have 16 cores, and calm takes 13 to 17, so no p99 of 50 ms is possible in the faults. A quarter of the pace takes three quarters of the cores. The profile is flat: no function has 3%.
 - **Full size** did not get its players in within 30 s on the quiet machine: clients kept finding nodes silent. At half load the generator already filled its eight cores there.
 - **Twenty wrong views in run 3.** The four that were printed each lacked an offer whose 10 s should not have passed, and had the right locations. No other run had any.
   By reading, a peer's calendar reads late by its ping's delay, a new primary's clock starts as far behind as its executor and steps only to the earliest calendar, and so it steps forward later. [Both are now mended](world-time.md#delays-that-passed-for-slow-clocks), but the cause is not confirmed. The check now prints the offer's age.
+
+## A shorter reboot: tried and not adopted
+
+**These changes were not adopted as a set.** They are in [a patch](launch-night-reboot.patch), which applies to ee9af95d. The node came back sooner, but its players gained nothing.
+[Six launch nights](../runs/launch-night-at-20722a13.md) ran them together with [changes to failover](failover.md#on-a-quiet-machine-tried-and-not-adopted). The reboot's longest wait was 4.3 and 4.0 s against 3.7 and 4.4, with 980 and 13 misses against none.
+
+With a zone gone, half the worlds have two voters, and stand still until the rebooted one has its seat back. A profile of run 5's program showed where the time went:
+
+- Opening 460 MB of log took 2.1 s of one core. The guess had been reading. It was mostly searching and settling each world's tree of entries, and then page faults.
+- There were over two elections for each world. The rebooted copies stood as soon as they had loaded, split the vote, and won some that they then had to hand over.
+- Up to 70 executors' threads, the loads and two compilers shared the node's four cores with the threads that seat it.
+- Meanwhile each waiting copy on the survivors said hello every 40 ms to nobody. One such node's replicator took 0.6 cores with nearly all of its worlds stopped.
+
+Opening one folder with 426 MB of log, on four cores:
+
+| Design | Until it listens | And has made its copies |
+|---|---|---|
+| One thread | 1.75 and 1.82 s | 2.39 and 2.60 s |
+| No settling for appends and recaps; [threads read and decode, and one applies](launch-night-decoding-pipeline.patch) | 1.32 and 1.33 | 1.78 and 1.80 |
+| **Each thread decodes everything, and applies its own worlds** (one run, on busier cores) | 1.04 | 1.80 |
+
+The pipeline's last stage still took 0.8 s, a quarter of it in freeing what other threads had allocated. The third design decodes four times as much, passes nothing between threads, and is less code.
+
+Seconds from the kill, in one run each at half load, on a machine that was also building. The times are from the nodes' logs, since these runs were stopped before their final checks.
+
+| Program | Listens | Links are up | Half the worlds serve on the survivors | Elections for each world |
+|---|---|---|---|---|
+| Run 5's | 2.8 | 3.4 | 6.5 | About 2.5 |
+| With the newer failover, the pipeline, stand-ins that give way, silence while isolated, and seats before loads | 2.4 | 2.8 | 3.8 to 4.0 | About 1 |
+| With the third design, a cheaper search for fences, and machine code kept from 256 KiB | 1.9 | 2.2 | 2.6 to 3.1 | About 1 |
+
+So the time from links to service fell from 3.1 s to between 0.4 and 1.2. The changes within each row were not measured apart. **The target of 2 s is still missed.**
+
+One run of the last program was short enough to finish: 56 s, so that the rollout overlapped the faults and the zone returned 4 s after the reboot. It had no wrong answer, and lost nothing. The node listened after 1.4 s, and half the worlds served after 2.5.
+But **its players did worse than in run 5:** the longest wait was 12.3 s, with 38,600 misses. One survivor led 566 worlds, gave most of them up at once 9 s after the reboot, and the waits had not ended with the night.
+No older program has been run on that timetable, so we cannot say whether these changes are to blame. Giving way does put every lead on the survivors.
+
+**What the patch leaves.** Of the 1.9 s, about 0.5 is the death of the old process, and 1.2 the log, against a floor of 0.3. Opening keeps under two of the four cores busy. A log that gave each item's world and length would spare the repeated decoding.
+Refused clients' reconnections help to take 1.3 to 1.7 of each survivor's four cores. One module was still compiled, for 1.2 s, and 400 idle copies then saved snapshots at once. In both later runs a survivor gave up hundreds of leads at about 6 s, probably for stuttering, and some went to the node that was replaying.
 
 ## What a second reading found
 

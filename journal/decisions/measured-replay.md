@@ -40,6 +40,20 @@ At first the absent voter's position alone decided that. So during a repair the 
 
 Not built: a copy that finds its own replay slow could ask for a new snapshot. It would have to give up a sound state first, and in a cold start all three would.
 
+## A profile of a restart
+
+At full size a restart [took 20.8 s](../runs/other-games-at-426de64a.md), against 15, with the thread 76% busy. We profiled only a smaller one: 426de64a with `--gb 0.5 --players 2500`, on 16 cores of a busy machine.
+It took 4.7 s with the thread 55% busy, and the profile covers 4 s from 0.5 s in.
+
+| Thread | Samples, % | Of that thread's |
+|---|---|---|
+| Executor | 51 | The module's code 18%; `Tree::get` 15%; `get_each` 15%; `Tables::scan` 11% |
+| Heap | 29 | Mostly the kernel, clearing fresh pages |
+| Replicator and log | 15 | |
+
+The executor ran from the first sample, for three quarters of the time. So that restart is replay of the game's own reads, and not loading or compiling.
+By `w / (1 - u)`, 20.8 s at 76% is at most 5 s of replay, and calls that were about 10% cheaper would meet the target. That is a calculation, and nothing was tried.
+
 ## Memory: a miss
 
 The target is twice the rows. Eight jobs that each held a shard of 32 MiB looked like the cause, but shards of 8 MiB gained only about 0.1 to 0.2.

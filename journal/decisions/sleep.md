@@ -34,6 +34,20 @@ On 32 shared cores a copy took 89 KB, and 86 once the gateways' routes were boxe
 Half of a load's time was one `memcmp`: each key was compared with an empty lower bound, whose pointer leads to no page. Skipping it took waking from 4.8 to 2.5 s a GB, with three copies of 12-byte rows loading on one machine. The target is 1.
 A small world wakes in 14 ms (p99 23).
 
+## A first run at 20,000 worlds
+
+The changes that this section names were tried and not adopted at first, since they came with [a shorter reboot](launch-night.md#a-shorter-reboot-tried-and-not-adopted) that showed no gain. They are in [its patch](launch-night-reboot.patch), which applies to ee9af95d.
+[A later entry](many-worlds.md) builds on those to the count of matches, the scrape and the scenario, and changes the plan, readiness and trimming.
+
+One run of `idle-fleet --worlds 20000 --kb 10 --large 0 --at-once 64` made every world in 99 s. It was stopped 45 s later, before all had been seen asleep, so **none of the targets has been measured at this size.**
+
+- Making slowed from 305 a second to 130. At 14,000 worlds the replicators had 41% of the nodes' time, and the directory's executors 18%.
+- Over half of the latter went on counting the template's matches for each new one. The patch skips that unless the limit could be reached. The gain has not been measured.
+- The replicators' profile is flat, and is that of full reviews. By reading, a copy must trim its log before it sleeps, a node trims once in 4 ms, and every copy that is waiting wakes each time. Giving each its own moment has not been tried.
+- The disk was shared with builds. Each time that a node found it stalled, all of its 10,000 copies stopped serving, caught up and served again, with a line in the log for each step. That came to about 2,500 copies a second. Sleeping copies should be spared this.
+
+A scrape still has lines for each copy, though with the patch it allocates nothing to write one. The plan and `/v1/ready` still read every placement or copy. The patch's scenario times both probes, but no run has got that far.
+
 ## An accepted loss in a world that had slept
 
 The promise check found that such a world never served again, and that `recover` then offered to keep nothing. A copy that falls asleep snapshots its last entry, which is beyond the commit index that it has saved.

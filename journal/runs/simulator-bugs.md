@@ -596,3 +596,30 @@ Two more failures were the simulator's.
 | 3320821 | A wiped node answered from before what it once held | It had caught up, and gave the receipt of an SQL write that had run earlier. The check took that for a read. It now judges a write's receipt as it does a call's, by where the copy stands |
 | 734158 | Two quarantined copies never caught up | They were loading the third's snapshot as the 20 s ran out. That seed's tiny pieces and slow jobs made 969 jobs of writing and checking it, which took 16 s. Nothing was changed |
 | 884126 | An accepted loss forced two seats | The world had only those two, and the candidate was a learner about to be seated. The check probably counted that uncommitted change. Nothing was changed |
+
+## Four seeds that were left open
+
+| Seed | What it said | Cause | Scenario |
+|---|---|---|---|
+| 6100042 | A world stayed down | The product's. One voter was left, and the only other node was drained. From revision 6 such a node is seated, and is emptied again when another can take over | `two_voters_lost_beside_a_drained_node` |
+| 884126 | An accepted loss forced two seats | The check's. The winner's log ended in a joint change to three seats, which it had not applied. The check now compares with the seats that were in force, and still wants the same two nodes | `both_voters_wiped_as_a_third_is_seated` |
+| 5210535 | A world did not revive after an accepted loss | Probably the check's, which took a sleeping copy for a missing one. The seed's binary is gone, but its world had two primaries in the new era, and the scenario and seed 40008039 give the same message. Copies that sleep are now compared by the position and hashes with which they fell asleep | `world_sleeps_after_its_loss_is_accepted` |
+| 398 | A world gave up a seat too soon | The check's, and already mended by 9b4cdf7b, which that branch lacked. The node had been dead for 2.2 s, but its link was not needed when it ended, so the end went unreported | |
+
+A second reading found that the plan preferred a drained node in another zone to a sound one beside the survivor. Below revision 6 the directory passes over that order, so the world stayed down. A drained node now comes last.
+
+## Replication's seeds in the release's sweep
+
+None lost a write or gave a wrong answer.
+
+| Seeds | What they said | Cause | Now |
+|---|---|---|---|
+| 7720169 | A world stopped, and advised accepting a loss | Two copies were harmed, so it was right to stop. A sector went bad on node 1 at 16.52 s. A scrub reads only frames and found nothing, so the simulator took the node for mended at 16.67 s, and wiped node 5 at 17.07 s. At 17.45 s node 1's log grew into that sector, and the node restarted with a damaged log. That the cluster had grown from one founder was a wrong guess | Still fails. A known issue |
+| 40015115, 40036469, 40040685, 7360052 | A player was owed an answer after a poison input | The simulated operator's. Two voters had stopped, and the third node had a fixed binary but no seat. It does not volunteer while it is fenced or no voter bears it out, and the operator waited for it for ever. It now goes on to the remedy. A first mend gave up every such wait after 4 s, which would have hidden a stopped copy that never gets its seat back | Pass |
+| 40031107 | An order failed | The check's. A repeated request to join had the address from which its node had moved, and was rightly refused. That refusal alone is now excused | Passes |
+| 40016547, 40029689, 40044773 | A world needed a second voter | Probably the drained node above. The message is the same, and the first two ordered drains. The mend may also have reshuffled them | Pass |
+| 40008039, 40017048 | A world did not revive, with no copy awake | The check's, as above | Pass |
+| 40008610 | A world did not revive, though all three copies advanced | The check's. It wants them at one position at one instant, and a standby runs in batches. Comparing them at an earlier position would let a stuck copy pass, so nothing was changed | Still fails |
+| 40015126, 40044919 | A player was owed an answer or a view | The storm left one machine. Two were lost in turn, and the others had been retired or had never started. No world can then commit, but the check still wants progress | Still fail |
+| 40030031 | The cluster never began | The first founder's disk was put back to an image with another founding's id, probably of a `cluster init` that crashed before its flush. The others rightly refuse it, and say to move the folder aside. The simulated operator never does. Nothing had been committed | Still fails |
+| 40006355 | A world stayed at revision 1 | The product's. It fell asleep while a holder could not pledge, and nothing woke it afterwards. The long sweep found that cause, and 40020790, 40021185 and 40027252 give the same message | Mended with that sweep's other findings |
