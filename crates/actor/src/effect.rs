@@ -82,7 +82,7 @@ pub enum Effect {
     /// Makes an HTTP call, and keeps its promise whatever comes of it.
     Fetch(Box<crate::Fetch>),
     /// Sends one binary frame on a socket of the gateway that asks.
-    SendClient(ConnectionId, Vec<u8>),
+    SendClient(ConnectionId, crate::Rope),
     /// Sends a WebSocket ping on such a socket. The answer is a [`GatewayEvent::Pong`].
     PingClient(ConnectionId),
     /// Stops reading such a socket, or starts again. What has already been read may still come.

@@ -30,6 +30,7 @@ mod recipient;
 mod refusals;
 mod report;
 mod request;
+mod rope;
 mod status;
 pub mod survey;
 mod tally;
@@ -72,6 +73,7 @@ pub use request::{
     FleetRequest, ImportOptions, Publication, RecoveryRequest, Request, RequestKind, TokenRequest,
     Until,
 };
+pub use rope::Rope;
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};

@@ -25,7 +25,7 @@ use super::pacing::Pace;
 use super::progress::Progress;
 use super::queries::Queries;
 use super::signatures::Informed;
-use super::unsent::Unsent;
+use super::unsent::{FrameSize, Unsent};
 use super::unversioned::Unversioned;
 use super::view::View;
 use super::world_route::Parting;
@@ -314,7 +314,7 @@ impl Gateway {
         let since = &mut self.connections[slot].outbox.backlogged_since;
         *since = is_backlogged.then(|| since.unwrap_or(self.now));
         if !is_backlogged {
-            self.count_frame(slot, 0);
+            self.count_frame(slot, FrameSize::default());
         }
         self.hurry(slot);
         self.keep_sweeping();
@@ -362,12 +362,13 @@ impl Gateway {
             outbox, flow, id, ..
         } = &mut self.connections[slot];
         if let Some(frame) = outbox.take_frame(self.now) {
-            let bytes = frame.len();
+            let (bytes, shared) = (frame.len(), frame.shared_len());
             let needs_ping = flow.on_write(bytes, &self.process.config.tuning, self.now);
             self.effects.push(Effect::SendClient(*id, frame));
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));
-            self.count_frame(slot, bytes);
+            let own = bytes - shared;
+            self.count_frame(slot, FrameSize { own, shared });
             self.ask_postponed(slot);
         }
     }
@@ -391,15 +392,22 @@ impl Gateway {
     }
 
     fn merge_changes(&mut self, slot: usize, at_least_bytes: usize) {
-        let Connection { outbox, stage, .. } = &mut self.connections[slot];
-        if let Stage::Playing(player) = stage
+        let connection = &mut self.connections[slot];
+        if !connection.is_playing()
+            || !connection.outbox.is_worth_merging(at_least_bytes)
+            || !connection.reserve_to_unshare()
+        {
+            return;
+        }
+        if let Stage::Playing(player) = &connection.stage
             && let Some(catalog) = &self.routes.get(player.world).catalog
         {
-            outbox.merge(at_least_bytes, |delta| {
+            connection.outbox.merge(|delta| {
                 reached("node: a slow reader's updates are merged");
                 merge_delta(|query| player.view.table_of(query, catalog.schema()), delta)
             });
         }
+        connection.count_unsent();
     }
 
     /// Closes a connection whose outbox is full. That may hold part of an update, so none of it goes.

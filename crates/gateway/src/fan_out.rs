@@ -12,9 +12,41 @@ use reprise_types::{Answer, ErrorCode, Moment, Position, Sequence, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
-use super::outbox::Held;
+use super::connection::Connection;
+use super::outbox::{Held, Outbox};
+use super::unsent::share;
 use super::world_route::Watcher;
-use crate::limits::PREFETCHED_COPIES;
+use crate::limits::{PREFETCHED_COPIES, SHARED_CHANGE_DIVISOR};
+
+/// The slots of the connections that a batch's changes have reached.
+#[derive(Default)]
+struct Recipients {
+    now: Moment,
+    /// Those that had no room, and must be closed.
+    full: BTreeSet<usize>,
+    /// Those whose writes must be scheduled.
+    woken: Vec<usize>,
+}
+
+impl Recipients {
+    #[inline(always)]
+    fn give(
+        &mut self,
+        slot: usize,
+        connection: &mut Connection,
+        add: impl FnOnce(&mut Outbox) -> bool,
+    ) {
+        let is_refused = connection.outbox.len() >= SMALL_UNSENT_BYTES
+            && (self.full.contains(&slot) || connection.outgrows_room());
+        let outbox = &mut connection.outbox;
+        if is_refused || !outbox.has_room_for_changes() {
+            self.full.insert(slot);
+        } else if add(outbox) {
+            outbox.due = Some(self.now);
+            self.woken.push(slot);
+        }
+    }
+}
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
@@ -64,11 +96,17 @@ impl Gateway {
         changes: &FeedChanges,
     ) -> Vec<usize> {
         let watchers = &self.routes.get(world).lanes.get(lane).watchers;
-        let (mut full, mut woken) = (BTreeSet::new(), Vec::new());
+        let mut recipients = Recipients {
+            now: self.now,
+            ..Recipients::default()
+        };
+        let large_bytes = self.process.config.tuning.merge_bytes / SHARED_CHANGE_DIVISOR;
+        let is_large = |operations: &[u8]| operations.len() >= large_bytes;
 
         changes.iter().for_each(|(feed, _)| watchers.prefetch(feed));
         let mut copies = changes
             .iter()
+            .filter(|it| !is_large(it.1))
             .flat_map(|(feed, bytes)| watchers.of(feed).iter().map(move |it| (*it, bytes)));
         let mut next = Vec::with_capacity(PREFETCHED_COPIES);
 
@@ -84,18 +122,25 @@ impl Gateway {
             }
             for (watcher, operations) in next.drain(..) {
                 let slot = watcher.slot as usize;
-                let connection = &mut self.connections[slot];
-                let is_refused = connection.outbox.len() >= SMALL_UNSENT_BYTES
-                    && (full.contains(&slot) || connection.outgrows_room());
-                let outbox = &mut connection.outbox;
-                if is_refused || !outbox.has_room_for_changes() {
-                    full.insert(slot);
-                } else if outbox.add(position, watcher.query, operations) {
-                    outbox.due = Some(self.now);
-                    woken.push(slot);
-                }
+                recipients.give(slot, &mut self.connections[slot], |outbox| {
+                    outbox.add(position, watcher.query, operations)
+                });
             }
         }
+        for (feed, operations) in changes.iter().filter(|it| is_large(it.1)) {
+            let mut shared = None;
+            for watcher in watchers.of(feed) {
+                reached("node: a large change is shared by its watchers");
+                let shared = shared.get_or_insert_with(|| share(operations, &self.process.unsent));
+                let slot = watcher.slot as usize;
+                recipients.give(slot, &mut self.connections[slot], |outbox| {
+                    outbox.add_shared(position, watcher.query, shared.clone())
+                });
+            }
+        }
+        let Recipients {
+            full, mut woken, ..
+        } = recipients;
         woken.retain(|slot| !full.contains(slot));
         full.into_iter().for_each(|slot| self.overflow(slot));
         woken

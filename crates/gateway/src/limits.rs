@@ -60,6 +60,8 @@ pub(crate) const HEARTBEATS_PER_POLL: usize = 16;
 pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
 /// The same for what a gateway answers by itself, such as refusals.
 pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
+/// A change is shared by its watchers, and not copied for each, from one part in this many of `Tuning::merge_bytes`.
+pub(crate) const SHARED_CHANGE_DIVISOR: usize = 8;
 /// A client that keeps up is pinged at most this often in each `Tuning::merge_bytes` written to it.
 pub(crate) const PINGS_PER_MERGE_BYTES: usize = 4;
 /// It is pinged at least once in this many of those, and no more than as much again is written...

@@ -6,9 +6,10 @@
 
 use std::collections::VecDeque;
 
+use reprise_actor::Rope;
 use reprise_types::probe::planted;
 use reprise_types::protocol::{ServerMessage, delta};
-use reprise_types::{Moment, Position, QueryId, wire};
+use reprise_types::{Bytes, Moment, Position, QueryId, wire};
 use reprise_world::NoticeBody;
 
 use crate::limits::{MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES};
@@ -16,13 +17,13 @@ use crate::limits::{MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES};
 #[derive(Default)]
 pub(super) struct Outbox {
     /// Changes that bring the view from `told` to `position`.
-    delta: Vec<u8>,
+    delta: Rope,
     position: Position,
     told: Position,
     /// Messages that must follow those changes.
     after: Vec<u8>,
     /// Messages that come before them.
-    before: Vec<u8>,
+    before: Rope,
     /// When it is in the schedule for.
     pub due: Option<Moment>,
     pub last_write: Moment,
@@ -67,14 +68,31 @@ impl Outbox {
     #[inline]
     pub(super) fn add(&mut self, position: Position, query: QueryId, operations: &[u8]) -> bool {
         self.position = position;
-        delta::write_section(&mut self.delta, query, operations);
+        delta::write_section(self.delta.tail_mut(), query, operations);
+        self.due.is_none()
+    }
+
+    /// The same, for operations that are too large to copy for each watcher.
+    pub(super) fn add_shared(
+        &mut self,
+        position: Position,
+        query: QueryId,
+        operations: Bytes,
+    ) -> bool {
+        self.position = position;
+        // One section has nothing to be merged with.
+        if self.delta.is_empty() {
+            self.merged_bytes = operations.len();
+        }
+        delta::begin_section(self.delta.tail_mut(), query, operations.len());
+        self.delta.push_shared(operations);
         self.due.is_none()
     }
 
     /// Starts to fetch the memory that the next [`add`](Self::add) will write.
     #[inline]
     pub(super) fn prefetch(&mut self) {
-        let spare = self.delta.spare_capacity_mut();
+        let spare = self.delta.tail_mut().spare_capacity_mut();
         reprise_store::prefetch(&spare[..spare.len().min(32)]);
         reprise_store::prefetch(self);
     }
@@ -82,7 +100,7 @@ impl Outbox {
     /// Starts to fetch what the next frame will be made from.
     #[inline]
     pub(super) fn prefetch_contents(&self) {
-        reprise_store::prefetch(&self.delta[..]);
+        reprise_store::prefetch(self.delta.as_slice().unwrap_or_default());
     }
 
     /// Each query gets its own copy of a change, so a view can multiply it a thousand times.
@@ -153,34 +171,34 @@ impl Outbox {
     pub(super) fn say_at(&mut self, position: Position, message: &ServerMessage) {
         self.seal();
         let start = self.before.len();
-        wire::write(&mut self.before, message);
+        wire::write(self.before.tail_mut(), message);
         self.view_bytes = self.view_bytes.max(self.before.len() - start);
         (self.position, self.told) = (position, position);
     }
 
     /// The same, for a message that has been encoded once for many.
-    pub(super) fn write_at(&mut self, position: Position, message: &[u8]) {
+    pub(super) fn write_at(&mut self, position: Position, message: Bytes) {
         self.seal();
-        self.before.extend_from_slice(message);
+        self.before.push_shared(message);
         (self.position, self.told) = (position, position);
     }
 
     fn seal(&mut self) {
         if self.position > self.told {
-            ServerMessage::write_update(&mut self.before, self.position, &self.delta);
+            ServerMessage::begin_update(self.before.tail_mut(), self.position, self.delta.len());
+            self.before.append(&mut self.delta);
             self.told = self.position;
-            self.delta.clear();
             self.merged_bytes = 0;
         }
-        self.before.append(&mut self.after);
+        self.before.tail_mut().append(&mut self.after);
     }
 
     /// Takes everything as one frame, if there is anything.
-    pub(super) fn take_frame(&mut self, now: Moment) -> Option<Vec<u8>> {
-        self.before
-            .reserve(self.delta.len() + self.after.len() + 16);
+    pub(super) fn take_frame(&mut self, now: Moment) -> Option<Rope> {
+        let added_bytes = self.delta.tail_mut().len() + self.after.len() + 16;
+        self.before.tail_mut().reserve(added_bytes);
         self.seal();
-        self.delta.shrink_to(4096);
+        self.delta.tail_mut().shrink_to(4096);
         self.after.shrink_to(4096);
         self.due = None;
         self.last_write = now;
@@ -188,12 +206,14 @@ impl Outbox {
         Some(std::mem::take(&mut self.before)).filter(|frame| !frame.is_empty())
     }
 
-    /// Merges the changes if they have doubled since that was last done.
-    pub(super) fn merge(&mut self, at_least: usize, merge: impl FnOnce(&[u8]) -> Vec<u8>) {
-        if self.delta.len() > at_least.max(self.merged_bytes * 2) {
-            self.delta = merge(&self.delta);
-            self.merged_bytes = self.delta.len();
-        }
+    /// Whether the changes have doubled since they were last merged.
+    pub(super) fn is_worth_merging(&self, at_least: usize) -> bool {
+        self.delta.len() > at_least.max(self.merged_bytes * 2)
+    }
+
+    pub(super) fn merge(&mut self, merge: impl FnOnce(&[u8]) -> Vec<u8>) {
+        self.delta = merge(&self.delta.joined()).into();
+        self.merged_bytes = self.delta.len();
     }
 
     pub(super) fn is_scheduled(&self) -> bool {
@@ -204,9 +224,16 @@ impl Outbox {
         self.before.len() + self.delta.len() + self.after.len()
     }
 
-    /// The same, with what is held.
+    /// The part of that which other clients' outboxes may have too.
+    pub(super) fn shared_len(&self) -> usize {
+        self.before.shared_len() + self.delta.shared_len()
+    }
+
+    /// The rest, with what is held.
     pub(super) fn memory(&self) -> usize {
-        self.len() + self.held_bytes + self.held.len() * size_of::<(Position, Held)>()
+        self.len() - self.shared_len()
+            + self.held_bytes
+            + self.held.len() * size_of::<(Position, Held)>()
     }
 
     /// How far behind the client is. The answers that it waits for have bounds of their own.
@@ -239,7 +266,7 @@ mod tests {
         );
 
         assert!(outbox.release(Position(1)).is_none());
-        assert_eq!(outbox.take_frame(Moment(0)), None);
+        assert!(outbox.take_frame(Moment(0)).is_none());
         assert!(outbox.memory() >= 1000);
         assert!(!outbox.take_room_for_rows(1000, 1500));
 

@@ -63,7 +63,8 @@ impl Gateway {
         if is_behind && has_room && now >= last + PROGRESS_INTERVAL {
             reached("node: a slow reader is sent a pong alone");
             let pong = wire::encode(&ServerMessage::Pong);
-            self.effects.push(Effect::SendClient(connection.id, pong));
+            self.effects
+                .push(Effect::SendClient(connection.id, pong.into()));
         } else {
             self.say(slot, &ServerMessage::Pong);
         }

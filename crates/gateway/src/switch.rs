@@ -8,6 +8,7 @@ use reprise_types::{Position, WorldId, wire};
 use super::Gateway;
 use super::connection::{Connection, Stage};
 use super::signatures::reconnect;
+use super::unsent::share;
 
 fn message(switch: &Switch, is_kept: bool) -> Vec<u8> {
     wire::encode(&ServerMessage::Upgraded(Box::new(Upgraded {
@@ -56,7 +57,8 @@ impl Gateway {
         self.note_changed_reducers(world, switch);
         (self.routes.get(world)).adopt(switch.catalog_version, switch.catalog.clone());
         self.routes.get(world).lanes.reach(switch.position);
-        let [dropped, kept] = [false, true].map(|is_kept| message(switch, is_kept));
+        let [dropped, kept] =
+            [false, true].map(|is_kept| share(&message(switch, is_kept), &self.process.unsent));
 
         let players = self.connections.iter();
         let players = players.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
@@ -70,7 +72,7 @@ impl Gateway {
             if connection.player().view.carry_over(switch, lane) {
                 reached("node: a view is carried across an upgrade");
                 let outbox = &mut connection.outbox;
-                outbox.write_at(switch.position, &kept);
+                outbox.write_at(switch.position, kept.clone());
                 if !outbox.is_scheduled() {
                     self.schedule.soon(slot, outbox, self.now);
                 }
@@ -78,7 +80,7 @@ impl Gateway {
                 self.begin_view_change(slot);
             } else {
                 reached("node: a view is dropped by an upgrade");
-                connection.outbox.write_at(switch.position, &dropped);
+                connection.outbox.write_at(switch.position, dropped.clone());
                 self.drop_view(slot);
                 self.hurry(slot);
             }

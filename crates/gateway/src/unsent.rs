@@ -1,14 +1,15 @@
 //! Counting what waits for each client against the room that the node has for all of them.
 //!
 //! A view or an answer is refused if it does not fit. Changes cannot be, so a connection is closed
-//! once its share is [in the way](PoolPermit::is_in_the_way).
+//! once its share is [in the way](PoolPermit::is_in_the_way). A large change is kept and counted once, for all who
+//! watch it.
 
 use std::collections::VecDeque;
 
 use reprise_actor::Ticket;
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
-use reprise_limits::{Leaving, PoolPermit};
-use reprise_types::Moment;
+use reprise_limits::{Class, Leaving, MemoryPool, PoolPermit, ShareId};
+use reprise_types::{Bytes, Identity, Moment};
 
 use super::Gateway;
 use super::connection::{Connection, Stage};
@@ -18,7 +19,36 @@ use crate::limits::CLOSED_SOCKET_TIME;
 pub(super) struct Unsent {
     permit: PoolPermit,
     /// The last frame, which a full socket keeps whole until all of it has gone.
-    frame_bytes: usize,
+    frame: FrameSize,
+}
+
+/// The bytes of a frame that are its client's alone, and those that it shares.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FrameSize {
+    pub own: usize,
+    pub shared: usize,
+}
+
+/// Bytes that many clients wait for. They are counted until the last has been sent them.
+struct Shared {
+    bytes: Box<[u8]>,
+    _permit: PoolPermit,
+}
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Copies bytes once, for any number of outboxes. They leave the reserve of accounts alone, as a guest's do.
+pub(super) fn share(bytes: &[u8], pool: &MemoryPool) -> Bytes {
+    let mut permit = pool.open_share(ShareId::Identity(Identity::WORLD), Class::Guest);
+    permit.resize(bytes.len());
+    Bytes::from_owner(Shared {
+        bytes: bytes.into(),
+        _permit: permit,
+    })
 }
 
 /// What a gateway has handed to sockets, and must go on counting for a while.
@@ -32,11 +62,8 @@ pub(super) struct InSockets {
 
 impl Unsent {
     pub(super) fn new(permit: PoolPermit) -> Self {
-        let frame_bytes = 0;
-        Self {
-            permit,
-            frame_bytes,
-        }
+        let frame = FrameSize::default();
+        Self { permit, frame }
     }
 }
 
@@ -47,7 +74,7 @@ impl Connection {
             return false;
         };
         let asked_bytes = player.view.waiting_bytes() + player.queries.postponed_bytes();
-        let bytes = self.outbox.memory() + player.unsent.frame_bytes + asked_bytes;
+        let bytes = self.outbox.memory() + player.unsent.frame.own + asked_bytes;
         let (permit, counted) = (
             &mut player.unsent.permit,
             bytes - bytes % SMALL_UNSENT_BYTES,
@@ -58,7 +85,18 @@ impl Connection {
     }
 
     pub(super) fn is_in_the_way(&self) -> bool {
-        matches!(&self.stage, Stage::Playing(it) if it.unsent.permit.is_in_the_way())
+        let Stage::Playing(player) = &self.stage else {
+            return false;
+        };
+        let shared = self.outbox.shared_len() + player.unsent.frame.shared;
+        (player.unsent.permit).is_in_the_way_with(shared - shared % SMALL_UNSENT_BYTES)
+    }
+
+    /// Reserves room for a copy of its own of what it shares, until it is next counted. Says whether there was any.
+    pub(super) fn reserve_to_unshare(&mut self) -> bool {
+        let shared = self.outbox.shared_len();
+        let permit = &mut self.player().unsent.permit;
+        permit.try_resize(permit.bytes() + shared - shared % SMALL_UNSENT_BYTES)
     }
 
     /// Counts, and says whether it must be closed.
@@ -68,12 +106,12 @@ impl Connection {
 }
 
 impl Gateway {
-    pub(super) fn count_frame(&mut self, slot: usize, bytes: usize) {
+    pub(super) fn count_frame(&mut self, slot: usize, frame: FrameSize) {
         let connection = &mut self.connections[slot];
         if let Stage::Playing(player) = &mut connection.stage {
-            player.unsent.frame_bytes = bytes;
+            player.unsent.frame = frame;
             connection.count_unsent();
-            if bytes >= SMALL_UNSENT_BYTES {
+            if frame.own + frame.shared >= SMALL_UNSENT_BYTES {
                 self.in_sockets.written.push(connection.ticket);
                 self.keep_sweeping();
             }
@@ -86,7 +124,7 @@ impl Gateway {
             if let Some(slot) = self.slot_of(ticket)
                 && self.connections[slot].outbox.backlogged_since.is_none()
             {
-                self.count_frame(slot, 0);
+                self.count_frame(slot, FrameSize::default());
             }
         }
     }

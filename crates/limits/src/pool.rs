@@ -222,11 +222,16 @@ impl<K: Ord + Copy> PoolPermit<K> {
     /// Whether the pool has since become so full that its share holds more than is free. If such
     /// permits are given up, a hundred hoarders still leave a hundredth of the pool.
     pub fn is_in_the_way(&self) -> bool {
-        self.bytes > 0 && {
+        self.is_in_the_way_with(0)
+    }
+
+    /// The same, if it also keeps alive so many bytes that it shares with others, and that another permit counts.
+    pub fn is_in_the_way_with(&self, shared_bytes: usize) -> bool {
+        self.bytes + shared_bytes > 0 && self.class != Class::Owner && {
             let ledger = self.pool.lock();
             // Without this, making room for one would close all who came next until the first had gone.
             let leaving = ledger.leaving.min(ledger.limits.size / LEAVING_DIVISOR);
-            ledger.held_by(self.share) > ledger.free_for(self.class, leaving)
+            ledger.held_by(self.share) + shared_bytes > ledger.free_for(self.class, leaving)
         }
     }
 

@@ -42,7 +42,7 @@ pub use reprise_actor::{
     Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,
     ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job,
     Member, Now, OutsideRequest, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report,
-    Request, RequestKind, Role, Severity, Shortfall, Stopwatch, ToGateway, ToReplicator,
+    Request, RequestKind, Role, Rope, Severity, Shortfall, Stopwatch, ToGateway, ToReplicator,
     TokenRequest, Tuning, Until, ViewActorId, ViewEvent, WaitingWrites, date_of_key, dated_key,
     metrics, survey,
 };

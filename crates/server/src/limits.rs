@@ -34,8 +34,6 @@ pub(crate) const PRECISE_WAIT: Duration = Duration::from_millis(2);
 pub(crate) const SOCKETS_PER_TURN: usize = 256;
 /// What one read takes from a socket.
 pub(crate) const READ_BYTES: usize = 64 << 10;
-/// What a thread keeps of the buffer in which it frames messages.
-pub(crate) const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// Connections that may wait to be accepted. The system may allow fewer.
 pub(crate) const LISTEN_BACKLOG: i32 = 65_535;
 /// The pause after failing to accept, as when there are no file descriptors left.

@@ -16,6 +16,7 @@ const MOST_SEEDS: u64 = 2000;
 const RARE_PATHS: &[&str] = &[
     "client: an invitation is taken up",
     "node: a copy takes a short turn",
+    "node: a large change is shared by its watchers",
     "node: an attestation waits for company",
     "disk: padding is written ahead of the log",
     "disk: a log that ends in padding is read",

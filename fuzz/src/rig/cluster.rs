@@ -173,7 +173,10 @@ impl Cluster {
                 next.push(Effect::Replicator(ReplicatorEvent::Flushed { write }));
             }
             Effect::Run(job) => next = job.run(),
-            Effect::SendClient(connection, frame) => self.frames.push((connection, Some(frame))),
+            Effect::SendClient(connection, frame) => {
+                let frame = frame.joined().into_owned();
+                self.frames.push((connection, Some(frame)));
+            }
             Effect::PingClient(_) | Effect::PauseClient(..) => {}
             Effect::CloseClient(connection) => self.frames.push((connection, None)),
             Effect::Respond(id, response) => {

@@ -70,7 +70,7 @@ impl Simulation {
             }
             Effect::Fetch(fetch) => self.fetch(node, *fetch)?,
             Effect::SendClient(connection, frame) => {
-                self.send_to_player(node, connection, frame)?
+                self.send_to_player(node, connection, frame.joined().into_owned())?
             }
             Effect::PingClient(connection) => self.ping_player(connection),
             Effect::PauseClient(connection, is_paused) => self.pause_socket(connection, is_paused),

@@ -68,8 +68,15 @@ impl<'a> Operation<'a> {
 /// Appends one query's operations to a delta.
 #[inline]
 pub fn write_section(delta: &mut Vec<u8>, query: QueryId, operations: &[u8]) {
+    begin_section(delta, query, operations.len());
+    delta.extend_from_slice(operations);
+}
+
+/// Appends what comes before a section's operations, which take `length` bytes.
+#[inline]
+pub fn begin_section(delta: &mut Vec<u8>, query: QueryId, length: usize) {
     write_length(delta, query.0.into());
-    pack_bytes(delta, operations);
+    write_length(delta, length as u64);
 }
 
 /// Each section of a delta.

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::rows_hash::RowsHash;
-use crate::data::pack_bytes;
 use crate::input::{Claim, Invocation};
 use crate::limits::MAX_COLUMNS;
 use crate::schema::check::check_type;
@@ -212,9 +211,15 @@ impl ServerMessage {
 
     /// Appends an `Update` without first making one, which would copy the delta.
     pub fn write_update(out: &mut Vec<u8>, position: Position, delta: &[u8]) {
+        Self::begin_update(out, position, delta.len());
+        out.extend_from_slice(delta);
+    }
+
+    /// Appends what comes before an update's delta, which takes `length` bytes.
+    pub fn begin_update(out: &mut Vec<u8>, position: Position, length: usize) {
         out.push(1);
         write_length(out, position.0);
-        pack_bytes(out, delta);
+        write_length(out, length as u64);
     }
 }
 

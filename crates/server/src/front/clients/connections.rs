@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::{io, mem};
 
-use reprise_node::{ConnectionId, GatewayEvent};
+use reprise_node::{ConnectionId, GatewayEvent, Rope};
 use reprise_types::Moment;
 use rustc_hash::FxHashMap;
 use tungstenite::protocol::frame::coding::OpCode;
 
 use super::Upgraded;
+use super::outgoing::Outgoing;
 use super::websocket::{self, Decoder, Message};
 use crate::front::http::Seat;
 use crate::limits;
@@ -35,6 +36,7 @@ struct Shared {
 struct Connection {
     id: ConnectionId,
     socket: Socket,
+    outgoing: Outgoing,
     decoder: Decoder,
     stage: Stage,
     /// Whether the gateway wants no more from it for now.
@@ -92,6 +94,7 @@ impl Connections {
         let connection = Connection {
             id,
             socket: socket.secure(upgraded.tls),
+            outgoing: Outgoing::default(),
             decoder: Decoder::default(),
             stage: Stage::Open,
             is_paused: false,
@@ -148,13 +151,12 @@ impl Connections {
     }
 
     /// A ping that follows the message shares its write, which costs far more than the bytes in it.
-    pub(super) fn send(&mut self, id: ConnectionId, message: &[u8], adds_ping: bool) {
-        let frames = [(websocket::BINARY, message), (websocket::PING, &[])];
-        self.send_frames(id, &frames[..=usize::from(adds_ping)]);
+    pub(super) fn send(&mut self, id: ConnectionId, message: Rope, adds_ping: bool) {
+        self.send_message(id, websocket::BINARY, message, adds_ping);
     }
 
     pub(super) fn ping(&mut self, id: ConnectionId) {
-        self.send_frames(id, &[(websocket::PING, &[])]);
+        self.send_message(id, websocket::PING, Rope::default(), false);
     }
 
     pub(super) fn pause(&mut self, id: ConnectionId) {
@@ -173,10 +175,10 @@ impl Connections {
         }
     }
 
-    fn send_frames(&mut self, id: ConnectionId, frames: &[(OpCode, &[u8])]) {
+    fn send_message(&mut self, id: ConnectionId, opcode: OpCode, payload: Rope, adds_ping: bool) {
         self.with(id, |connection, shared| match connection.stage {
             Stage::Closing => Ok(()),
-            _ => connection.send_all(frames, shared),
+            _ => connection.send_message(opcode, payload, adds_ping, shared),
         });
     }
 
@@ -251,28 +253,50 @@ impl Connection {
     }
 
     fn send(&mut self, opcode: OpCode, payload: &[u8], shared: &mut Shared) -> io::Result<()> {
-        self.send_all(&[(opcode, payload)], shared)
+        self.send_message(opcode, payload.to_vec().into(), false, shared)
     }
 
-    fn send_all(&mut self, frames: &[(OpCode, &[u8])], shared: &mut Shared) -> io::Result<()> {
-        if self.socket.unsent_bytes() > limits::CLIENT_BACKLOG_BYTES {
+    fn send_message(
+        &mut self,
+        opcode: OpCode,
+        payload: Rope,
+        adds_ping: bool,
+        shared: &mut Shared,
+    ) -> io::Result<()> {
+        if self.unsent_bytes() > limits::CLIENT_BACKLOG_BYTES {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        let was_backlogged = self.is_backlogged();
-        shared.write_buffer.clear();
-        shared.write_buffer.shrink_to(limits::WRITE_BUFFER_BYTES);
-        for &(opcode, payload) in frames {
-            match self.wants_pieces && payload.len() > limits::PIECE_BYTES {
-                true => {
-                    websocket::write_pieces(&mut shared.write_buffer, payload, limits::PIECE_BYTES)
-                }
-                false => websocket::write_frame(&mut shared.write_buffer, opcode, payload),
+        let (was_backlogged, buffer) = (self.is_backlogged(), &mut shared.write_buffer);
+        // Nearly every message is small, and need not be queued.
+        let is_small = |it: &&[u8]| it.len() <= limits::PIECE_BYTES && self.outgoing.is_empty();
+        if let Some(payload) = payload.as_slice().filter(is_small) {
+            buffer.clear();
+            websocket::write_frame(buffer, opcode, payload);
+            if adds_ping {
+                websocket::write_frame(buffer, websocket::PING, &[]);
             }
+            self.socket.send(buffer)?;
+        } else {
+            self.outgoing.push(opcode, payload, self.wants_pieces);
+            if adds_ping {
+                self.outgoing.push(websocket::PING, Rope::default(), false);
+            }
+            self.fill_socket(buffer)?;
         }
-        self.socket.send(&shared.write_buffer)?;
 
         if self.is_backlogged() && !was_backlogged {
             self.report_backlog(shared);
+        }
+        Ok(())
+    }
+
+    /// Afterwards either the socket is full, or nothing waits for it.
+    fn fill_socket(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        while !self.is_backlogged() && !self.outgoing.is_empty() {
+            buffer.clear();
+            self.outgoing
+                .take(buffer, limits::CLIENT_UNSENT_BYTES as usize);
+            self.socket.send(buffer)?;
         }
         Ok(())
     }
@@ -281,14 +305,20 @@ impl Connection {
         if ready.can_write && self.is_backlogged() {
             let (connection, unsent_bytes) = (self.id, self.socket.unsent_bytes());
             self.socket.resume()?;
+            let has_drained = self.socket.unsent_bytes() < unsent_bytes;
+            self.fill_socket(&mut shared.write_buffer)?;
             if !self.is_backlogged() {
                 self.report_backlog(shared);
                 self.finish_if_closing()?;
-            } else if self.socket.unsent_bytes() < unsent_bytes {
+            } else if has_drained {
                 shared.news.push(GatewayEvent::Draining { connection });
             }
         }
         Ok(())
+    }
+
+    fn unsent_bytes(&self) -> usize {
+        self.socket.unsent_bytes() + self.outgoing.bytes()
     }
 
     fn finish_if_closing(&self) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! A gateway, as a part of a shard. It owns some of the players' sockets, and answers some of the HTTP requests.
 
 mod connections;
+mod outgoing;
 #[cfg(test)]
 mod tests;
 mod websocket;
@@ -200,7 +201,7 @@ impl GatewayPart {
                     let is_its_ping =
                         |next: &_| matches!(next, Effect::PingClient(it) if *it == connection);
                     let adds_ping = effects.next_if(is_its_ping).is_some();
-                    self.connections.send(connection, &bytes, adds_ping);
+                    self.connections.send(connection, bytes, adds_ping);
                 }
                 Effect::PingClient(connection) => self.connections.ping(connection),
                 Effect::PauseClient(connection, true) => self.connections.pause(connection),

@@ -159,7 +159,7 @@ fn a_client_that_breaks_the_rules_is_told_why() {
         let event = server.next();
         assert!(matches!(event, GatewayEvent::Violation { error, .. } if error.code == code));
 
-        server.connections.send(ID, b"why", false);
+        server.connections.send(ID, b"why".to_vec().into(), false);
         server.connections.close(ID);
         assert_eq!(client.read().unwrap(), Message::binary("why"));
         assert!(client.read().unwrap().is_close());
@@ -170,8 +170,8 @@ fn a_client_that_breaks_the_rules_is_told_why() {
 fn a_slow_reader_is_reported_and_loses_nothing() {
     let (mut server, mut client) = connect();
     let large = vec![7; 12 << 20];
-    server.connections.send(ID, &large, false);
-    server.connections.send(ID, b"after", false);
+    server.connections.send(ID, large.clone().into(), false);
+    server.connections.send(ID, b"after".to_vec().into(), false);
     assert!(server.next_backlog());
 
     let reader = thread::spawn(move || ([(); 2].map(|()| client.read().unwrap()), client));
@@ -182,7 +182,7 @@ fn a_slow_reader_is_reported_and_loses_nothing() {
 #[test]
 fn a_ping_that_rides_on_a_write_comes_after_its_message_and_is_answered() {
     let (mut server, mut client) = connect();
-    server.connections.send(ID, &[7], true);
+    server.connections.send(ID, vec![7].into(), true);
 
     assert_eq!(client.read().unwrap(), Message::binary(vec![7]));
     assert!(client.read().unwrap().is_ping());

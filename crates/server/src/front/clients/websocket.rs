@@ -109,22 +109,13 @@ pub(super) fn write_frame(out: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
     out.extend_from_slice(payload);
 }
 
-/// Writes a binary frame as several small messages, so that a browser sees it arrive.
-pub(super) fn write_pieces(out: &mut Vec<u8>, mut payload: &[u8], piece_bytes: usize) {
-    while !payload.is_empty() {
-        let (piece, rest) = payload.split_at(payload.len().min(piece_bytes));
-        write_header(out, BINARY, piece.len() + 1);
-        out.push(if rest.is_empty() {
-            LAST_PIECE
-        } else {
-            EARLIER_PIECE
-        });
-        out.extend_from_slice(piece);
-        payload = rest;
-    }
+/// Writes what comes before `length` bytes of a binary frame that goes as several small messages.
+pub(super) fn begin_piece(out: &mut Vec<u8>, length: usize, is_last: bool) {
+    write_header(out, BINARY, length + 1);
+    out.push(if is_last { LAST_PIECE } else { EARLIER_PIECE });
 }
 
-fn write_header(out: &mut Vec<u8>, opcode: OpCode, length: usize) {
+pub(super) fn write_header(out: &mut Vec<u8>, opcode: OpCode, length: usize) {
     let header = FrameHeader {
         opcode,
         ..FrameHeader::default()
