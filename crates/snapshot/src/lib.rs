@@ -169,6 +169,13 @@ impl Snapshot {
         self.encoded.len() as u64 + self.manifest.packs.values().sum::<u64>()
     }
 
+    /// About what its rows and indexes weigh in memory. Rows that have changed since their shard was last written
+    /// whole are taken to be like the others.
+    pub fn loaded_bytes(&self) -> u64 {
+        let [game, _receipts] = &self.manifest.stores;
+        game.tables.iter().map(|it| it.loaded_bytes()).sum()
+    }
+
     fn new(manifest: Manifest, encoded: Bytes, proof: Proof) -> Self {
         Self {
             pieces: transfer::pieces(&manifest).into(),

@@ -63,6 +63,24 @@ pub(super) struct Shard {
     pub(super) layers: Vec<Blob>,
 }
 
+impl TableRecord {
+    pub(super) fn loaded_bytes(&self) -> u64 {
+        let raw_bytes = |blob: &Blob| blob.iter().map(|it| u64::from(it.raw_bytes)).sum::<u64>();
+        let of_index = |shards: &Vec<Shard>| {
+            let all: u64 = shards.iter().flat_map(|it| &it.layers).map(raw_bytes).sum();
+            let bases: u64 = shards
+                .iter()
+                .flat_map(|it| it.layers.first())
+                .map(raw_bytes)
+                .sum();
+            let entries: u128 = shards.iter().map(|it| u128::from(it.base_entries)).sum();
+            let scaled = (u128::from(bases) * u128::from(self.rows)).checked_div(entries);
+            scaled.map_or(all, |it| it.min(all.into()) as u64)
+        };
+        self.indexes.iter().map(of_index).sum()
+    }
+}
+
 impl Manifest {
     pub(super) fn encode(&self) -> Bytes {
         let mut bytes = [&MAGIC[..], &self.version.to_be_bytes()].concat();

@@ -13,7 +13,7 @@ fn start() -> Stage {
 }
 
 /// Unlike a request to the world, a scrape does not wake it.
-fn is_asleep(stage: &Stage, node: usize, world: &str) -> bool {
+pub(crate) fn is_asleep(stage: &Stage, node: usize, world: &str) -> bool {
     let page = stage.metrics(node, &stage.token).unwrap_or_default();
     page.contains(&format!("reprise_world_asleep{{world=\"{world}\"}} 1"))
 }

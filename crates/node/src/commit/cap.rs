@@ -15,7 +15,9 @@ use reprise_types::probe::planted;
 use reprise_types::{Features, Moment, WorldId};
 
 use crate::host::context::Context;
-use crate::limits::{CAP_AHEAD_FREE_BYTES, CAP_AHEAD_INTERVAL, WORLD_BYTES_PER_FREE_BYTE};
+use crate::limits::{
+    CAP_AHEAD_FREE_BYTES, CAP_AHEAD_INTERVAL, COPY_BYTES, WORLD_BYTES_PER_FREE_BYTE,
+};
 use crate::peers::reports::Memory;
 
 /// Decides the cap, on a world's primary.
@@ -100,6 +102,15 @@ impl Capper {
         self.highest_reserve = Some(before.max(reserve));
         Some(lowered.max(LEAST_CAP_BYTES))
     }
+}
+
+/// If the world is capped, what each voter must have left for it to be loaded and have its cap lifted.
+pub(crate) fn free_bytes_to_lift(progress: &Progress) -> Option<u64> {
+    let reserve = progress.partial_index_reserve;
+    let bytes = progress.bytes + reserve.unwrap_or(0);
+    let spare =
+        (bytes / WORLD_BYTES_PER_FREE_BYTE).max(reserve.map_or(0, |_| CAP_AHEAD_FREE_BYTES));
+    progress.cap_bytes.map(|_| COPY_BYTES + bytes + spare)
 }
 
 /// What an upgrade's drafts and indexes of visible rows may come to. Even on a full node, a small one can be made.

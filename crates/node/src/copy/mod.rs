@@ -7,6 +7,7 @@ pub(crate) mod ending;
 mod extent;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
+mod making_room;
 mod matches;
 mod messages;
 pub(crate) mod moves;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use reprise_actor::{Effect, Mail, Progress};
 use reprise_replication::Log;
 use reprise_types::input::{Batch, Check};
+use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId, Position, Revision, Timestamp, WorldId};
@@ -18,6 +19,8 @@ use reprise_wal::{Asleep, Entry, RecordBody};
 
 use super::WorldCopy;
 use crate::backup::has_no_input;
+use crate::commit::cap::{free_bytes_to_lift, least_of_voters};
+use crate::commit::revisions::Reviser;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
 use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
@@ -31,6 +34,8 @@ pub(crate) struct Sleep {
     position: Option<Position>,
     /// The log's last entry at that time, and since when it had been the last.
     quiet: (LogIndex, Moment),
+    /// From when no one will have used its state for a while, if nothing happens. It may then be asked to make room.
+    unused_from: Option<Moment>,
     /// The rows that it had when it last fell asleep.
     bytes: u64,
     /// Whether the shell has let go of its executor and view actors, with their queues.
@@ -61,7 +66,12 @@ struct Summary {
     through: EntryId,
     since: Moment,
     next_timer: Option<Timestamp>,
+    /// The directory's revision when the copy last had a chance to follow it.
     revision: Revision,
+    /// The world's own revision, if it could not follow.
+    held_revision: Option<Revision>,
+    /// If the world is capped, the room at which that can end.
+    free_bytes_to_lift: Option<u64>,
     /// When it wakes even if nothing has happened, for whatever upkeep has become due.
     until: Moment,
 }
@@ -77,8 +87,24 @@ impl Summary {
             since: now,
             next_timer: record.next_timer,
             revision: Revision::NEWEST,
+            held_revision: None,
+            free_bytes_to_lift: None,
             until: now,
         })
+    }
+
+    /// Has a primary wake once it can raise the revision or lift the cap. Neither gives it a turn, so it polls.
+    fn await_upkeep(&mut self, context: &mut Context<'_>) {
+        let can_rise = (self.held_revision)
+            .is_some_and(|it| Reviser::default().advance(it, context).is_some());
+        let has_room = (self.free_bytes_to_lift)
+            .is_some_and(|needed| least_of_voters(context, |it| it.free_bytes) >= Some(needed));
+        if can_rise || has_room {
+            (self.held_revision, self.free_bytes_to_lift) = (None, None);
+            self.until = self.until.min(next_turn_to_wake(context));
+        } else if self.free_bytes_to_lift.is_some() {
+            context.wake_after(context.tuning().node_lost);
+        }
     }
 }
 
@@ -103,6 +129,18 @@ impl Sleep {
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
     }
+
+    fn set_bytes(&mut self, bytes: u64, context: &mut Context<'_>) {
+        let sleepers = &mut context.host.fullness.sleepers;
+        sleepers.remove(&(self.bytes, context.world));
+        // Smaller ones fit in the room that a cap leaves.
+        sleepers.extend((bytes > LEAST_CAP_BYTES).then_some((bytes, context.world)));
+        self.bytes = bytes;
+    }
+
+    pub(super) fn unused_from(&self) -> Option<Moment> {
+        self.unused_from
+    }
 }
 
 impl WorldCopy {
@@ -119,7 +157,7 @@ impl WorldCopy {
             return self.sleep.used_at = Some(context.now());
         };
         reached("node: a copy starts asleep");
-        self.sleep.bytes = record.bytes;
+        self.sleep.set_bytes(record.bytes, context);
         self.sleep.phase = Phase::Asleep(Summary {
             until: next_turn_to_wake(context),
             ..summary
@@ -129,7 +167,7 @@ impl WorldCopy {
     /// A client has sent the world something.
     pub(super) fn on_use(&mut self, context: &mut Context<'_>) {
         self.matches.on_use();
-        self.sleep.used_at = Some(context.now());
+        (self.sleep.used_at, self.sleep.unused_from) = (Some(context.now()), None);
         self.wake(context);
     }
 
@@ -153,6 +191,11 @@ impl WorldCopy {
             self.sleep.quiet.1 = context.now();
             context.again();
         }
+    }
+
+    /// The rows that it would load, if it is asleep.
+    pub(crate) fn sleeping_bytes(&self) -> Option<u64> {
+        self.sleep.is_asleep().then_some(self.sleep.bytes)
     }
 
     /// Whether it is asleep and would serve. Nothing about it then changes until it is given a turn.
@@ -196,6 +239,9 @@ impl WorldCopy {
             summary.revision = summary.revision.max(revision);
             summary.until = summary.until.min(next_turn_to_wake(context));
         }
+        if self.group.is_primary() {
+            summary.await_upkeep(context);
+        }
         let log = self.group.log();
         let has_entries = !log.contains(summary.through)
             || log
@@ -203,6 +249,14 @@ impl WorldCopy {
                 .any(must_be_run);
         if !has_entries && self.group.commit() > summary.through.index {
             summary.through = log.at(self.group.commit()).unwrap_or(summary.through);
+        }
+        let (loads, memory_bytes) = (
+            &context.host.fullness.loads,
+            context.config().machine.memory_bytes,
+        );
+        if context.now() >= summary.until && !loads.has_spare_room(self.sleep.bytes, memory_bytes) {
+            reached("node: a copy's upkeep waits for memory");
+            summary.until = next_turn_to_wake(context) + context.tuning().node_lost;
         }
         self.sleep.phase = Phase::Asleep(summary);
 
@@ -233,6 +287,7 @@ impl WorldCopy {
 
     /// Ends the turn of a copy that is not asleep.
     pub(super) fn review_sleep(&mut self, context: &mut Context<'_>) {
+        self.sleep.unused_from = None;
         if let Phase::Waking(_, until) = self.sleep.phase {
             let has_failed = !self.delivery.is_running() && !self.state_manager.is_loading();
             if !self.is_serving() && !has_failed && !context.has_come(until) {
@@ -247,6 +302,8 @@ impl WorldCopy {
             self.on_mail(from, mail, context);
             context.again();
         }
+        self.sleep.unused_from = self.review_use(context);
+        self.make_room(context);
         if !self.is_serving() || !self.is_idle(context) {
             return;
         }
@@ -270,15 +327,16 @@ impl WorldCopy {
         }
     }
 
-    fn is_idle(&mut self, context: &mut Context<'_>) -> bool {
+    /// From when the state counts as unused, unless the world has players, work or a timer that is near.
+    fn review_use(&mut self, context: &mut Context<'_>) -> Option<Moment> {
+        let idle_time = idle_time(context).filter(|_| self.delivery.is_running())?;
+        let is_serving = self.is_serving();
         let (progress, sleep, now) = (self.delivery.progress(), &mut self.sleep, context.now());
-        let Some(idle_time) = idle_time(context) else {
-            return false;
-        };
-        let has_moved = sleep
-            .position
-            .replace(progress.position)
-            .is_some_and(|it| it != progress.position);
+        let has_moved = is_serving
+            && sleep
+                .position
+                .replace(progress.position)
+                .is_some_and(|it| it != progress.position);
         if has_moved || !progress.processes.is_empty() {
             sleep.used_at = Some(now);
         }
@@ -286,23 +344,35 @@ impl WorldCopy {
         if sleep.quiet.0 != last {
             sleep.quiet = (last, now);
         }
-        // One that was woken only for upkeep waits just for that to end.
-        let quiet_until = sleep.quiet.1 + idle_time.min(context.tuning().node_lost);
-        let idle_from = sleep
+        let from = sleep
             .used_at
-            .map_or(quiet_until, |it| quiet_until.max(it + idle_time));
-        if !progress.processes.is_empty() || !context.has_come(idle_from) {
+            .map_or(sleep.quiet.1, |it| it.max(sleep.quiet.1))
+            + idle_time.min(context.tuning().node_lost);
+        let near = idle_time + load_time(progress.bytes, context);
+        let is_unused = progress.processes.is_empty()
+            && progress.index >= self.group.commit()
+            && !next_timer(progress).is_some_and(|due| is_within(near, due, context))
+            && !self.has_work_pending();
+        is_unused.then_some(from)
+    }
+
+    fn is_idle(&mut self, context: &mut Context<'_>) -> bool {
+        let Some((idle_time, unused_from)) = idle_time(context).zip(self.sleep.unused_from) else {
+            return false;
+        };
+        // One that was woken only for upkeep waits just for that to end, as does one whose memory is wanted.
+        let used_at =
+            (self.sleep.used_at).filter(|_| context.host.fullness.loads.first().is_none());
+        if !context.has_come(used_at.map_or(unused_from, |it| unused_from.max(it + idle_time))) {
             return false;
         }
 
-        let near = idle_time + load_time(progress.bytes, context);
+        let (progress, last) = (self.delivery.progress(), self.group.last_index());
         let checks = &progress.checks;
         progress.index == last
             && checks.agreed == Some(progress.position)
             && checks.owed.is_none()
             && !checks.is_invalidation_owed
-            && !next_timer(progress).is_some_and(|due| is_within(near, due, context))
-            && !self.has_work_pending()
             && !self.needs_state(context)
             && !self.finisher.is_asked()
             && self.reads.is_empty()
@@ -314,7 +384,7 @@ impl WorldCopy {
         self.group.save_commit(context);
         reached("node: a copy falls asleep");
         let progress = self.delivery.progress();
-        self.sleep.bytes = progress.bytes;
+        self.sleep.set_bytes(progress.bytes, context);
         self.sleep.has_secrets = progress.outside.secret_names().next().is_some();
         let record = Asleep {
             through: self.group.log().last(),
@@ -327,6 +397,9 @@ impl WorldCopy {
             since: context.now(),
             next_timer: record.next_timer,
             revision: progress.revision.max(context.host.directory.revision()),
+            held_revision: Some(progress.revision)
+                .filter(|&it| it < context.host.directory.revision()),
+            free_bytes_to_lift: free_bytes_to_lift(progress),
             until: context.now() + context.jitter(LONGEST_SLEEP),
         });
         self.state_manager.unload(&mut self.delivery, context);

@@ -8,6 +8,7 @@ pub(crate) mod context;
 pub(crate) mod deletions;
 pub(crate) mod directory_reads;
 pub(crate) mod freezes;
+pub(crate) mod load_queue;
 pub(crate) mod lost;
 pub(crate) mod stutter;
 pub(crate) mod writes;
@@ -88,6 +89,9 @@ pub(crate) struct Host {
 pub(crate) struct Fullness {
     pub memory: Option<Memory>,
     pub measure_at: Moment,
+    pub loads: load_queue::LoadQueue,
+    /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
+    pub sleepers: BTreeSet<(u64, WorldId)>,
 }
 
 impl Host {

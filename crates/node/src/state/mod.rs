@@ -62,6 +62,8 @@ use crate::peers::message::{Message, SnapshotMessage};
 pub(crate) struct StateManager {
     /// `None` while the executor has a state.
     restore: Option<Restore>,
+    /// The memory that was reserved for the executor's state.
+    reserved_bytes: u64,
     saver: Saver,
     auditor: Auditor,
     snapshot_store: SnapshotStore,
@@ -137,6 +139,7 @@ impl StateManager {
     pub(crate) fn new() -> Self {
         Self {
             restore: Some(Restore::new(Need::ANY)),
+            reserved_bytes: 0,
             saver: Saver::default(),
             auditor: Auditor::default(),
             snapshot_store: SnapshotStore::default(),
@@ -382,6 +385,7 @@ impl StateManager {
             Restored::Outdated(revision) => self.refuse(revision, delivery, context),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
+                self.reserved_bytes = restore.reserved_bytes;
                 delivery.restore(world, snapshot.as_ref(), self.suspicion.take(), context);
                 self.saver = Saver::from(snapshot.clone());
                 self.snapshot_store.start_from(snapshot);

@@ -40,6 +40,8 @@ pub(super) struct Restore {
     pub(super) newest_proven: LogIndex,
     /// Whether one of those lacks only a commit to vouch for it, and so will do once this copy is a forced primary.
     awaits_commit: bool,
+    /// The memory that has been reserved for the rows that are being loaded.
+    pub(super) reserved_bytes: u64,
 }
 
 enum Step {
@@ -51,6 +53,8 @@ enum Step {
     Choosing(Vec<Snapshot>),
     Fetching(Box<Fetch>),
     Outdated(Revision),
+    /// The node has no room for this one's rows, which weigh so much.
+    AwaitingMemory(Snapshot, u64),
     Reading(LogIndex, Option<Box<Load>>, Shards),
     Assembling(LogIndex, Pending<Result<(Box<World>, Snapshot), String>>),
 }
@@ -93,6 +97,7 @@ impl Restore {
             is_retry: false,
             newest_proven: LogIndex(0),
             awaits_commit: false,
+            reserved_bytes: 0,
             step: Step::Waiting(Moment(i64::MIN)),
         }
     }
@@ -112,7 +117,17 @@ impl Restore {
                  if none is away, `reprise recover --accept-loss` goes back to the last state that can be run"
             }
             Step::Fetching(_) => "this copy is fetching a snapshot from a peer",
+            Step::AwaitingMemory(..) => {
+                "this node has no memory to load the world until another sleeps; if that lasts, add a node or memory"
+            }
             _ => "this copy is loading its snapshot",
+        }
+    }
+
+    pub(super) fn awaited_bytes(&self) -> Option<u64> {
+        match self.step {
+            Step::AwaitingMemory(_, bytes) => Some(bytes),
+            _ => None,
         }
     }
 
@@ -123,6 +138,7 @@ impl Restore {
         let is_on_course = match self.step {
             // Two jobs must not set one snapshot aside.
             Step::Fetching(_) | Step::SettingAside(..) => true,
+            Step::AwaitingMemory(ref snapshot, _) => snapshot.label().index >= base,
             Step::Reading(index, ..) | Step::Assembling(index, _) => index >= base,
             _ => false,
         };
@@ -258,6 +274,22 @@ impl Restore {
                 None => {}
             },
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
+            &mut Step::AwaitingMemory(ref snapshot, bytes) => {
+                let (world, memory_bytes) = (context.world, context.config().machine.memory_bytes);
+                let loads = &mut context.host.fullness.loads;
+                if world != WorldId::DIRECTORY && !loads.reserve(world, bytes, memory_bytes) {
+                    reached("node: a copy waits for memory");
+                    return None;
+                }
+                let (load, jobs) = Load::new(context.folder(), snapshot.clone());
+                self.step = Step::Reading(
+                    snapshot.label().index,
+                    Some(Box::new(load)),
+                    Shards::new(jobs),
+                );
+                self.reserved_bytes = bytes;
+                return self.advance(sources, may_think_again, context);
+            }
             Step::Reading(index, load, shards) => {
                 let index = *index;
                 match shards.advance(context.tuning().load_jobs, context)? {
@@ -386,8 +418,8 @@ impl Restore {
         reached("node: a snapshot is loaded");
         let (label, revision) = (snapshot.label(), snapshot.revision());
         self.step = if context.config().can_run(revision) || planted("load-newer-snapshot") {
-            let (load, jobs) = Load::new(context.folder(), snapshot);
-            Step::Reading(label.index, Some(Box::new(load)), Shards::new(jobs))
+            let bytes = snapshot.loaded_bytes();
+            Step::AwaitingMemory(snapshot, bytes)
         } else {
             reached("node: a snapshot is of too new a revision");
             Step::Outdated(revision)
@@ -401,6 +433,7 @@ impl Restore {
         let world = context.world;
         context.report(Report::SnapshotFailed { world, problem });
 
+        self.reserved_bytes = 0;
         let is_first = index.is_some_and(|index| self.failed.insert(index));
         self.relapses = self.relapses.saturating_add(u32::from(!is_first));
         let wait = match is_first {

@@ -96,6 +96,11 @@ impl Saver {
         !matches!(self.step, Step::Idle)
     }
 
+    /// Whether it is at a step that needs no other copy.
+    pub(super) fn is_writing(&self) -> bool {
+        !matches!(self.step, Step::Idle | Step::Freezing(_))
+    }
+
     pub(super) fn is_tidying(&self) -> bool {
         matches!(self.step, Step::Tidying(_))
     }

@@ -48,6 +48,20 @@ impl StateManager {
         self.rebuild(Need::ANY, delivery, context);
     }
 
+    /// The memory that it waits for, to load a snapshot.
+    pub(crate) fn awaited_bytes(&self) -> Option<u64> {
+        self.restore.as_ref()?.awaited_bytes()
+    }
+
+    /// The memory that it has reserved, for the state that it has or is loading.
+    pub(crate) fn reserved_bytes(&self) -> u64 {
+        (self.restore.as_ref()).map_or(self.reserved_bytes, |it| it.reserved_bytes)
+    }
+
+    pub(crate) fn is_saving(&self) -> bool {
+        self.saver.is_writing()
+    }
+
     /// Lends and scrubs the snapshot of a copy that is asleep.
     pub(crate) fn keep_snapshots(&mut self, delivery: &Delivery, context: &mut Context<'_>) {
         self.snapshot_store

@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
-use reprise_types::{Identity, Moment};
+use reprise_types::{Identity, Moment, WorldId};
 
 use crate::copy::WorldCopy;
-use crate::host::Fullness;
+use crate::host::load_queue::Claim;
 use crate::limits::{
     COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
     MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
@@ -49,10 +49,59 @@ impl Replicator {
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
 
-    pub(crate) fn measure_fullness(&mut self, now: Moment) {
+    fn largest_sleeper_bytes(&mut self) -> u64 {
+        let sleepers = &mut self.host.fullness.sleepers;
+        let is_current = |&(bytes, world): &(u64, WorldId)| {
+            self.copies.get(&world).and_then(|it| it.sleeping_bytes()) == Some(bytes)
+        };
+        if sleepers.len() > self.copies.len() {
+            sleepers.retain(is_current);
+        }
+        while sleepers.last().is_some_and(|it| !is_current(it)) {
+            sleepers.pop_last();
+        }
+        sleepers.last().map_or(0, |it| it.0)
+    }
+
+    /// Gives a turn to each copy that may load its rows, or must make room. Returns the memory to count for rows: what
+    /// is loaded, or if that is more, what is in use and the largest of the other worlds. So any one can always be woken.
+    fn review_loads(&mut self, largest_sleeper: u64, now: Moment) -> u64 {
+        let worlds = self.active.iter().filter(|&&it| it != WorldId::DIRECTORY);
+        let claims =
+            Vec::from_iter(worlds.filter_map(|&it| Some((it, self.copies.get(&it)?.claim(now)))));
         let config = &self.host.process.config;
+        let (memory_bytes, patience) = (
+            config.machine.memory_bytes,
+            config.tuning.request_timeout * 2,
+        );
+        let turns = self
+            .host
+            .fullness
+            .loads
+            .review(&claims, memory_bytes, patience, now);
+        if !turns.is_empty() {
+            self.woken.extend(turns);
+            self.turns_due_at = Some(now);
+        }
+
+        let (mut in_use, mut unused, mut largest) =
+            (self.directory_copy().used_bytes(), 0, largest_sleeper);
+        for (_, claim) in claims {
+            match claim {
+                Claim::None => {}
+                Claim::Waiting(bytes) => largest = largest.max(bytes),
+                Claim::InUse(bytes) => in_use += bytes,
+                Claim::Unused(bytes) => unused += bytes,
+            }
+        }
+        in_use + unused.max(largest)
+    }
+
+    pub(crate) fn measure_fullness(&mut self, now: Moment) {
         if now >= self.host.fullness.measure_at {
-            let rows: u64 = self.active_copies().map(|copy| copy.used_bytes()).sum();
+            let largest_sleeper = self.largest_sleeper_bytes();
+            let rows = self.review_loads(largest_sleeper, now);
+            let config = &self.host.process.config;
             let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
@@ -65,16 +114,16 @@ impl Replicator {
             (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
             let largest = self.active_copies().map(|copy| copy.used_bytes()).max();
-            let free_bytes = free_bytes.min(self.disk_room.for_growth(largest.unwrap_or(0)));
-            self.host.fullness = Fullness {
-                memory: Some(Memory {
-                    free_bytes,
-                    spare_bytes,
-                }),
-                measure_at: now
-                    + config.tuning.peer_retry
-                        * (1 + self.active.len() / COPIES_MEASURED_PER_RETRY) as u32,
-            };
+            let free_bytes = free_bytes.min(
+                self.disk_room
+                    .for_growth(largest.unwrap_or(0).max(largest_sleeper)),
+            );
+            self.host.fullness.memory = Some(Memory {
+                free_bytes,
+                spare_bytes,
+            });
+            let rounds = 1 + self.active.len() / COPIES_MEASURED_PER_RETRY;
+            self.host.fullness.measure_at = now + config.tuning.peer_retry * rounds as u32;
         }
     }
 }

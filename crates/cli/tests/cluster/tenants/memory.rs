@@ -1,0 +1,144 @@
+//! Plain use that would take a node far past its memory, if each client or world were served by itself.
+
+use std::sync::mpsc;
+use std::thread;
+
+use reprise_harness::Response;
+use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
+use reprise_types::{QueryId, RequestId, wire};
+use serde_json::json;
+
+use super::{ask, peak_megabytes};
+use crate::rig::{NODES, Socket, Stage, assert_says, wait_until};
+use crate::sleep::is_asleep;
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_large_change_reaches_every_watcher_and_is_held_only_once() {
+    const WATCHERS: usize = 200;
+    let stage = Stage::with("mischief");
+    let (sender, subscribed) = mpsc::channel();
+    let watch = |sender: mpsc::Sender<()>| {
+        let mut socket = Socket::welcomed(&stage, 0);
+        socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
+            request: RequestId(1),
+            add: vec![(QueryId(1), "SELECT * FROM score".into())],
+            remove: Vec::new(),
+            resume_from: None,
+        })));
+        loop {
+            for message in socket.receive() {
+                match message {
+                    ServerMessage::Subscribed { .. } => sender.send(()).unwrap(),
+                    ServerMessage::Update { delta, .. } if !delta.is_empty() => return delta.len(),
+                    ServerMessage::Closing(error) => panic!("{error}"),
+                    _ => {}
+                }
+            }
+        }
+    };
+
+    thread::scope(|scope| {
+        let senders = std::iter::repeat_n(sender, WATCHERS);
+        let watchers = Vec::from_iter(senders.map(|it| scope.spawn(|| watch(it))));
+        assert_eq!(subscribed.iter().take(WATCHERS).count(), WATCHERS);
+        let before = peak_megabytes(&stage, 0);
+
+        stage.add_scores(0..6000);
+
+        for watcher in watchers {
+            assert!(watcher.join().unwrap() > 3_000_000);
+        }
+        let growth = peak_megabytes(&stage, 0) - before;
+        assert!(growth < 250, "600 MB of updates took {growth} MB");
+    });
+}
+
+/// Adds 10 MB of letters.
+fn grow(stage: &Stage, world: &str, step: u64) -> Response {
+    let (recipient, text) = ("0".repeat(32), "x".repeat(50_000));
+    let row = |id| json!({"id": step * 200 + id, "recipient": recipient, "text": text}).to_string();
+    let (request, rows) = (
+        format!("POST worlds/{world}/import/letter"),
+        String::from_iter((1..=200).map(row)),
+    );
+    ask(stage, &stage.token, &request, rows.as_bytes())
+}
+
+fn wait_for_sleep(stage: &Stage, world: &str) {
+    wait_until("every copy to sleep", || {
+        NODES.iter().all(|&node| is_asleep(stage, node, world))
+    });
+}
+
+/// The rows that a node has in memory.
+fn loaded_megabytes(stage: &Stage, node: usize) -> u64 {
+    let page = stage.metrics(node, &stage.token).unwrap_or_default();
+    let rows = page
+        .lines()
+        .filter(|it| it.starts_with("reprise_world_memory_bytes") && it.contains("\"rows\""));
+    rows.map(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
+        .sum::<u64>()
+        >> 20
+}
+
+#[test]
+fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaired() {
+    let worlds = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let mut stage = Stage::start(
+        "mischief",
+        &worlds,
+        &["--memory-mb=50", "--sleep-after-ms=1000"],
+    );
+    for world in worlds {
+        grow(&stage, world, 0).success().unwrap();
+        wait_for_sleep(&stage, world);
+    }
+    stage.kill(2).unwrap();
+    stage.wipe(2).unwrap();
+    stage.restart(2).unwrap();
+
+    let (stage, mut most) = (&stage, 0);
+    thread::scope(|scope| {
+        let visit = |(place, world)| {
+            scope.spawn(move || {
+                let call =
+                    |node| stage.call(node, world, "write", &json!({"text": "hi"}), Some("key"));
+                stage.insist([place % NODES.len()], call).success().unwrap();
+                stage.wait_until_ready(2);
+                wait_for_sleep(stage, world);
+            })
+        };
+        let visits = Vec::from_iter(worlds.into_iter().enumerate().map(visit));
+        while !visits.iter().all(|it| it.is_finished()) {
+            most = NODES
+                .iter()
+                .map(|&it| loaded_megabytes(stage, it))
+                .fold(most, u64::max);
+            thread::sleep(std::time::Duration::from_millis(50));
+        }
+    });
+    assert!((9..=45).contains(&most), "a node loaded {most} MB of rows");
+}
+
+#[test]
+fn a_world_cannot_grow_into_the_room_that_a_sleeping_one_needs_to_wake() {
+    let stage = Stage::start(
+        "mischief",
+        &["old", "new"],
+        &["--memory-mb=60", "--sleep-after-ms=1000"],
+    );
+    for step in 0..3 {
+        grow(&stage, "old", step).success().unwrap();
+    }
+    wait_for_sleep(&stage, "old");
+    (0..2).for_each(|step| _ = grow(&stage, "new", step));
+
+    let mut answer = json!(null);
+    wait_until("the cap", || {
+        let call = |node| stage.call(node, "new", "write", &json!({"text": "hi"}), None);
+        answer = stage.insist([0], call).body;
+        answer.get("error").is_some()
+    });
+    assert_says(answer, "nearly full");
+}

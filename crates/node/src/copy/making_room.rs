@@ -1,0 +1,40 @@
+//! A copy's part in its node's [queue for memory](crate::host::load_queue).
+
+use reprise_types::Moment;
+use reprise_types::probe::reached;
+
+use super::WorldCopy;
+use crate::host::context::Context;
+use crate::host::load_queue::Claim;
+
+impl WorldCopy {
+    pub(crate) fn claim(&self, now: Moment) -> Claim {
+        if let Some(bytes) = self.state_manager.awaited_bytes() {
+            return Claim::Waiting(bytes);
+        }
+        // An executor tells its state's size only some time after it has been given it.
+        let bytes = match self.used_bytes() {
+            0 => self.state_manager.reserved_bytes(),
+            bytes => bytes,
+        };
+        match self.sleep.unused_from() {
+            _ if bytes == 0 => Claim::None,
+            Some(from) if from <= now => Claim::Unused(bytes),
+            _ => Claim::InUse(bytes),
+        }
+    }
+
+    /// Drops the state of an unused copy that cannot fall asleep, if a world before it in the queue needs the room.
+    /// It is then loaded again in its turn, as after a restart.
+    pub(super) fn make_room(&mut self, context: &mut Context<'_>) {
+        let first = context.host.fullness.loads.first();
+        if first.is_some_and(|it| it < context.world)
+            && let Some(from) = self.sleep.unused_from()
+            && context.has_come(from + context.tuning().node_lost)
+            && !self.state_manager.is_saving()
+        {
+            reached("node: a copy that cannot sleep drops its state to make room");
+            self.state_manager.unload(&mut self.delivery, context);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Which copies may load their rows, on a node that holds more sleeping worlds than fit in its memory.
+//!
+//! A copy reserves room before it reads its snapshot, and waits if there is none. While one waits, the copies that no
+//! one is using fall asleep early. But a copy can fall asleep only once another voter has run its last entries, and
+//! that one may be waiting for room too. So all nodes serve the lowest world id first, and an unused copy with a higher
+//! id that cannot fall asleep [drops its state](crate::copy) and joins the queue. The lowest of all then gets its
+//! room everywhere.
+
+use std::time::Duration;
+
+use reprise_directory::WORLDS_MEMORY_PERCENT;
+use reprise_types::{Moment, WorldId};
+
+use crate::limits::{LEAST_LOAD_ROOM_BYTES, MOST_LOADED_PERCENT};
+
+/// What a copy has of the node's memory, or wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Claim {
+    None,
+    /// It waits for this much.
+    Waiting(u64),
+    /// It is loading, or its world is being played.
+    InUse(u64),
+    /// It could give this back.
+    Unused(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct LoadQueue {
+    /// As last measured, with what has been reserved since.
+    loaded_bytes: u64,
+    /// The first copy that would fit once the unused ones have gone. Later ones do not pass it.
+    first: Option<WorldId>,
+    /// Since when copies have waited and none has been let in.
+    stuck_since: Option<Moment>,
+    /// Whether that has lasted so long that worlds may have more than their usual part of the memory.
+    is_overdue: bool,
+}
+
+impl LoadQueue {
+    /// Reserves room for a copy's rows, and says whether there was any.
+    pub(crate) fn reserve(&mut self, world: WorldId, bytes: u64, memory_bytes: u64) -> bool {
+        let may_load = self.first.is_none_or(|first| world <= first)
+            && fits(self.loaded_bytes, bytes, self.room(memory_bytes));
+        if may_load {
+            self.loaded_bytes += bytes;
+            self.stuck_since = None;
+        }
+        may_load
+    }
+
+    /// Whether a copy can wake for its upkeep, and leave the worlds that are being played room to grow.
+    pub(crate) fn has_spare_room(&self, bytes: u64, memory_bytes: u64) -> bool {
+        self.first.is_none() && fits(self.loaded_bytes, bytes, usual_room(memory_bytes) / 8 * 7)
+    }
+
+    /// The copy for whose sake the unused ones must go.
+    pub(crate) fn first(&self) -> Option<WorldId> {
+        self.first
+    }
+
+    /// Takes each copy's claim, in the order of their ids. Returns those that should have a turn, to load or to go.
+    pub(crate) fn review(
+        &mut self,
+        claims: &[(WorldId, Claim)],
+        memory_bytes: u64,
+        patience: Duration,
+        now: Moment,
+    ) -> Vec<WorldId> {
+        let (mut in_use, mut unused_bytes, mut unused, mut waiting) =
+            (0, 0, Vec::new(), Vec::new());
+        for &(world, claim) in claims {
+            match claim {
+                Claim::None => {}
+                Claim::Waiting(bytes) => waiting.push((world, bytes)),
+                Claim::InUse(bytes) => in_use += bytes,
+                Claim::Unused(bytes) => {
+                    unused_bytes += bytes;
+                    unused.push(world);
+                }
+            }
+        }
+        (self.loaded_bytes, self.first) = (in_use + unused_bytes, None);
+        self.stuck_since = (!waiting.is_empty()).then(|| self.stuck_since.unwrap_or(now));
+        self.is_overdue = (self.stuck_since).is_some_and(|since| now >= since + patience);
+
+        let (room, mut turns) = (self.room(memory_bytes), Vec::new());
+        for (world, bytes) in waiting {
+            if fits(in_use + unused_bytes, bytes, room) {
+                in_use += bytes;
+                turns.push(world);
+            } else if fits(in_use, bytes, room) {
+                self.first = Some(world);
+                turns.extend(unused);
+                break;
+            }
+        }
+        turns
+    }
+
+    fn room(&self, memory_bytes: u64) -> u64 {
+        match self.is_overdue {
+            true => usual_room(memory_bytes).max(memory_bytes / 100 * MOST_LOADED_PERCENT),
+            false => usual_room(memory_bytes),
+        }
+    }
+}
+
+fn usual_room(memory_bytes: u64) -> u64 {
+    (memory_bytes / 100 * WORLDS_MEMORY_PERCENT).max(LEAST_LOAD_ROOM_BYTES)
+}
+
+/// A world that would be alone is always loaded, since nothing could make more room for it.
+fn fits(loaded_bytes: u64, bytes: u64, room: u64) -> bool {
+    loaded_bytes == 0 || loaded_bytes + bytes <= room
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Claim::{InUse, Unused, Waiting};
+    use super::*;
+
+    const GB: u64 = 1_000_000_000;
+    const MEMORY: u64 = 100 * GB;
+
+    /// Worlds are numbered from 0.
+    fn review(queue: &mut LoadQueue, claims: &[Claim], second: u32) -> Vec<u64> {
+        let claims = Vec::from_iter((0..).map(WorldId).zip(claims.iter().copied()));
+        let now = Moment(0) + Duration::from_secs(1) * second;
+        let turns = queue.review(&claims, MEMORY, Duration::from_secs(10), now);
+        turns.into_iter().map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn unused_copies_make_room_for_the_first_that_waits_and_no_later_one_takes_it() {
+        let mut queue = LoadQueue::default();
+        let claims = [
+            InUse(30 * GB),
+            Waiting(30 * GB),
+            Unused(30 * GB),
+            Waiting(GB),
+        ];
+
+        assert_eq!(review(&mut queue, &claims, 0), [2]);
+        assert!(!queue.reserve(WorldId(3), GB, MEMORY) && !queue.has_spare_room(GB, MEMORY));
+
+        assert_eq!(review(&mut queue, &claims[..2], 1), [1]);
+        assert!(queue.reserve(WorldId(1), 30 * GB, MEMORY));
+        assert!(!queue.reserve(WorldId(2), 30 * GB, MEMORY));
+    }
+
+    #[test]
+    fn a_copy_that_cannot_fit_holds_up_no_other_and_gets_the_last_of_the_memory_only_late() {
+        let mut queue = LoadQueue::default();
+        let claims = [
+            InUse(60 * GB),
+            Waiting(40 * GB),
+            Waiting(20 * GB),
+            Waiting(GB),
+        ];
+
+        assert_eq!(review(&mut queue, &claims, 0), [3]);
+        assert_eq!(review(&mut queue, &claims[..3], 10), [2]);
+    }
+}
