@@ -265,7 +265,12 @@ impl Simulation {
             self.checker.ledger.voters(world),
         );
         let process = self.machines[primary.0 as usize - 1].process.as_ref()?;
-        let copies = reprise_directory::copies_of(self.directory(), world);
+        // A directory that is down for good may have committed a removal of which the primary never hears.
+        let directory = match self.storm.has_felled_directory {
+            true => self.copy(primary, WorldId::DIRECTORY).map(|it| it.tables()),
+            false => None,
+        };
+        let copies = reprise_directory::copies_of(directory.unwrap_or(self.directory()), world);
         let has_only_voters = copies.iter().all(|it| voters.contains(&it.node));
         (process.waiting_writes.is_batching() && has_only_voters).then_some(primary)
     }

@@ -16,8 +16,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use reprise_node::{Effect, Job, Now, ReplicatorEvent, ViewActorId};
-use reprise_types::{Moment, NodeId, WorldId, probe};
-use reprise_world::World;
+use reprise_types::{Moment, NodeId, Position, WorldId, probe};
+use reprise_world::{Hashes, World};
 
 pub(crate) use self::audit::proven_snapshots;
 pub(crate) use self::lifecycle::Ending;
@@ -166,15 +166,21 @@ impl Simulation {
     }
 
     /// How far a node's copy has run, whether it is awake or asleep.
-    pub(crate) fn position_at(
-        &self,
-        node: NodeId,
-        world: WorldId,
-    ) -> Option<reprise_types::Position> {
+    pub(crate) fn position_at(&self, node: NodeId, world: WorldId) -> Option<Position> {
         let process = self.machines[node.0 as usize - 1].process.as_ref()?;
         self.copy(node, world)
             .map(World::position)
             .or(process.asleep_at(world))
+    }
+
+    /// The position and hashes of a node's copy of a forfeit world, whether it is awake or asleep.
+    pub(crate) fn forfeit_state(&self, node: NodeId, world: WorldId) -> Option<(Position, Hashes)> {
+        let process = self.machines[node.0 as usize - 1].process.as_ref()?;
+        let last = process.last_states.get(&world).copied();
+        let awake = self
+            .copy(node, world)
+            .map(|it| (it.position(), it.hashes()));
+        awake.or(last.filter(|it| Some(it.0) == process.asleep_at(world)))
     }
 
     /// Has something happen inside a node's present process.
@@ -318,6 +324,11 @@ impl Simulation {
         match (catch_if(is_tainted, run), address) {
             (Ok(()), Address::Executor(world)) => {
                 let is_replaced = old_state.is_some() && state(self) != old_state;
+                if self.checker.ledger.is_forfeit(world)
+                    && let Some(state) = self.forfeit_state(node, world)
+                {
+                    self.process(node).last_states.insert(world, state);
+                }
                 self.watch_copy(node, world, is_replaced)?
             }
             (Ok(()), _) => {}

@@ -8,8 +8,9 @@ use reprise_node::{
     Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now, Pass,
     Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId, Position, WorldId};
 use reprise_wal::Log;
+use reprise_world::Hashes;
 
 use super::writer::Writer;
 use crate::agenda::Fifo;
@@ -22,6 +23,8 @@ pub(crate) struct Process {
     maker: ViewActors,
     /// Counts each world's executors, since mail for one that has been replaced is lost with it.
     generations: BTreeMap<WorldId, u32>,
+    /// The last state that it has had of each forfeit world. A copy that sleeps has none to show.
+    pub(super) last_states: BTreeMap<WorldId, (Position, Hashes)>,
     /// Only what passes between the same two actors keeps its order.
     channels: BTreeMap<(Address, Address), Fifo>,
     pub(super) writer: Writer,
@@ -139,7 +142,7 @@ macro_rules! with_seat {
 }
 
 impl Process {
-    pub(crate) fn asleep_at(&self, world: WorldId) -> Option<reprise_types::Position> {
+    pub(crate) fn asleep_at(&self, world: WorldId) -> Option<Position> {
         self.replicator.actor.asleep_at(world)
     }
 
@@ -148,6 +151,7 @@ impl Process {
             replicator: Seat::new(node.replicator),
             gateways: node.gateways.into_iter().map(Seat::new).collect(),
             executors: BTreeMap::new(),
+            last_states: BTreeMap::new(),
             view_actors: BTreeMap::new(),
             maker: node.view_actors,
             generations: BTreeMap::new(),

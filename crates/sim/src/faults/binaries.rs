@@ -18,7 +18,7 @@ use crate::simulation::{Event, Simulation};
 #[derive(Clone, Copy)]
 pub(crate) struct Binary {
     /// What its next process will run.
-    installed: Revision,
+    pub(super) installed: Revision,
     /// What its latest does.
     running: Revision,
     /// The newest that any has.

@@ -143,10 +143,8 @@ impl Simulation {
         let mut worlds = self.checker.worlds().filter(|it| ledger.is_forfeit(it.0));
         worlds.find_map(|(world, _)| {
             let state = |&node: &NodeId| {
-                let copy = self
-                    .copy(node, world)
-                    .filter(|_| ledger.has_revived(node, world));
-                copy.map(|it| (it.position(), it.hashes()))
+                let state = self.forfeit_state(node, world);
+                state.filter(|_| ledger.has_revived(node, world))
             };
             let states: Vec<_> = self.listed_voters(world).iter().map(state).collect();
             let agree = states.iter().all(|it| it.is_some() && *it == states[0]);

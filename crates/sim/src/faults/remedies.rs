@@ -57,6 +57,11 @@ impl Simulation {
             .pop()
             .filter(|_| poison.fixed.is_empty());
         let (world, rewinder) = (poison.world, &poison.rewinder);
+        // A copy that alone has run the input is not seated until a voter can bear it out.
+        let is_third_fixed = reprise_directory::placement(self.directory(), world)
+            .into_iter()
+            .flat_map(|it| it.goal)
+            .any(|it| !voters.contains(&it) && poison.fixed.contains(&it));
         match (poison.has_a_fix, is_calm, canary) {
             _ if rewinder.is_done() => return Ok(()),
             _ if rewinder.has_begun() => {
@@ -67,7 +72,7 @@ impl Simulation {
             }
             _ if voters.len() < 2 || self.checker.ledger.is_deleted(world) => return Ok(()),
             // The third must get its seat back.
-            _ if voters.len() == 2 => {}
+            _ if voters.len() == 2 && !(is_calm && is_third_fixed) => {}
             (true, true, _) if is_cured && rewinder.has_fenced => self.set_fence(world, false)?,
             (true, true, _) if is_cured => return Ok(()),
             (true, true, _) => self.swap_binary(node),

@@ -250,7 +250,13 @@ impl Simulation {
         if let Some(checked) = self.check_match_refusal(error) {
             return checked;
         }
+        // A request to join that was held up has the address from which its node has since moved.
+        let is_late_join = directory::nodes(self.directory()).any(|it| {
+            let words = format!("the node at {} is named `{}`", it.url, it.name);
+            it.peer != it.name && error.message.starts_with(&words)
+        });
         let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
+            || is_late_join
             || error.code.is_transient()
             || error.code == ErrorCode::NonceRequired && self.excuse_nonce_refusal()
             || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use reprise_types::input::{Action, Attempt, Keyed, Packing, Throttled};
 use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
-use reprise_types::{ErrorCode, Features, Identity, Schema, Timestamp, probe};
+use reprise_types::write::{Statement, Write};
+use reprise_types::{ErrorCode, Features, Identity, Schema, Signature, Timestamp, probe};
 use reprise_world::limits::HORIZON_STEP;
 use reprise_world::{attempt_of, hash_of_action};
 
@@ -144,7 +145,7 @@ impl Model {
                     Action::Sent {
                         packing: Packing::Write(write),
                         ..
-                    } => self.write(&write.sql),
+                    } => self.write(write),
                     Action::Sent {
                         packing: staged @ Packing::Staged { .. },
                         ..
@@ -153,7 +154,7 @@ impl Model {
                         unreachable!("no client asks for it")
                     }
                 };
-                if fate == Fate::NotRun(ErrorCode::OutdatedClient) {
+                if leaves_no_receipt(&keyed.action, &fate) {
                     return self.step.told.push((keyed.origin, Told::Answered(fate)));
                 }
                 if is_unkeyed && Features::at(self.revision).unkeyed_calls_keep_one_bit {
@@ -173,10 +174,31 @@ impl Model {
         self.step.told.push((keyed.origin, Told::Answered(fate)));
     }
 
+    /// Whether an upgrade has changed one of a write's tables since a gateway planned it.
+    /// Such a write must not run, and must leave no receipt, so that it can be planned again.
+    fn has_stale_plan(&self, write: &Write) -> bool {
+        let schema = self.state.schema();
+        let has_changed = |name: &str, planned: Signature| {
+            let table = schema.table_id(name).map(|id| schema.table(id));
+            table.map(Signature::of_table) != Some(planned)
+        };
+        let is_stale = |statement: &Statement| {
+            let mut subqueries = statement.subqueries.iter();
+            has_changed(&statement.table, statement.signature)
+                || subqueries.any(|it| has_changed(&it.table, it.signature))
+        };
+        self.upgrades > 0 && write.statements.iter().any(is_stale)
+    }
+
     /// The game's model reads the text, so the plan that was logged is checked too.
-    fn write(&mut self, sql: &str) -> Fate {
+    fn write(&mut self, write: &Write) -> Fate {
+        if self.has_stale_plan(write) {
+            probe::reached("sim: an upgrade overtakes a write by SQL");
+            return Fate::NotRun(ErrorCode::Unavailable);
+        }
         let mut after = self.state.clone();
-        let counts: Option<Vec<u64>> = sql
+        let counts: Option<Vec<u64>> = write
+            .sql
             .split(';')
             .map(|it| self.game.write(&mut after, it))
             .collect();
@@ -264,4 +286,10 @@ fn refused(keyed: &Keyed) -> Keyed {
         *packing = Packing::NoLongerFit(ErrorCode::KeyExpired.because(""));
     }
     keyed
+}
+
+/// A receipt of these refusals would refuse the attempt that is to follow.
+fn leaves_no_receipt(action: &Action, fate: &Fate) -> bool {
+    *fate == Fate::NotRun(ErrorCode::OutdatedClient)
+        || action.write().is_some() && *fate == Fate::NotRun(ErrorCode::Unavailable)
 }

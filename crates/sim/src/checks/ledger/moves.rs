@@ -271,8 +271,13 @@ impl Ledger {
             describe_seats(forced),
             describe(backers)
         );
-        let keeps_every_seat =
-            before.voters.len() == 2 && before.voters.nodes().all(|it| forced.names(it));
+        // The winner commits a change that its log ends in, but chose the seats before that was in force.
+        let is_pending = self.copies[&(node, world)].written.applied < before.at.index;
+        let seats = match is_pending && before.is_joint() {
+            true => before.outgoing,
+            false => before.voters,
+        };
+        let keeps_every_seat = seats.len() == 2 && seats.nodes().all(|it| forced.names(it));
         require!(
             ThreeCopies,
             forced.voters.len() == 3

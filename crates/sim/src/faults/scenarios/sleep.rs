@@ -102,7 +102,33 @@ impl Simulation {
         })
     }
 
-    fn put_a_world_to_sleep(&mut self) -> Checked<(WorldId, Position)> {
+    /// The survivor has missed an input. No one plays in the world, so it does not stay awake to be compared.
+    pub(super) fn world_sleeps_after_its_loss_is_accepted(&mut self) -> Checked {
+        let (world, before) = self.put_a_world_to_sleep()?;
+        self.play()?;
+        let cast @ [a, b, behind] = self.cast(world);
+        self.sever(behind, &[a, b]);
+        let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
+        self.deliver(a, Mail::Replicator(ReplicatorEvent::Local(world, input)));
+        self.until("the input", |it| it.position_at(a, world) > Some(before))?;
+        self.harm_regardless(Fault::Wipe, a);
+        self.harm_regardless(Fault::Wipe, b);
+        self.mend(behind, &[a, b]);
+
+        self.storm.has_overstepped = true;
+        self.run_for(ms(1000))?;
+        self.write_off_what_holds_worlds_up();
+        self.until("the world to go on, and to sleep", |it| {
+            cast.iter().all(|&node| {
+                let sleeps =
+                    it.copy(node, world).is_none() && it.position_at(node, world) > Some(before);
+                sleeps && it.checker.ledger.is_forfeit(world)
+            })
+        })?;
+        self.finish()
+    }
+
+    pub(super) fn put_a_world_to_sleep(&mut self) -> Checked<(WorldId, Position)> {
         self.settings.tuning.sleep_after = Some(ms(1000));
         self.gather()?;
         let find = |it: &Self| directory::find(it.directory(), NAME).map(|row| row.id);
