@@ -117,6 +117,8 @@ pub struct Tuning {
     pub advance_bytes: usize,
     /// The memory that a view actor's mirror may take for each feed, beyond its share of the world.
     pub mirror_bytes_per_feed: usize,
+    /// However little memory a node is said to have, it loads this many bytes of rows at once.
+    pub least_loaded_bytes: u64,
     /// How much is kept for a client that is not reading before its updates are merged.
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
@@ -220,6 +222,7 @@ impl Default for Tuning {
             planning_work: 32 << 10,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,
+            least_loaded_bytes: 16 << 20,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,

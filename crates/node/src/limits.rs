@@ -296,7 +296,5 @@ pub(crate) const UNSCHEDULED_OUTCOME_INTERVAL: Duration = Duration::from_millis(
 pub(crate) const LEAST_KNOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// Knocks wait in a paused process's queue of connections, so they grow this seldom.
 pub(crate) const MOST_KNOCK_INTERVAL: Duration = Duration::from_secs(5);
-/// However little memory a node is said to have, it loads this many bytes of rows at once.
-pub(crate) const LEAST_LOAD_ROOM_BYTES: u64 = 16 << 20;
 /// How much of a node's memory rows may take, if a world could otherwise not be loaded at all.
 pub(crate) const MOST_LOADED_PERCENT: u64 = 90;

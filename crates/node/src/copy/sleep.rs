@@ -23,6 +23,7 @@ use crate::commit::cap::{free_bytes_to_lift, least_of_voters};
 use crate::commit::revisions::Reviser;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
+use crate::host::load_queue::LoadLimits;
 use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
 
 #[derive(Default)]
@@ -250,11 +251,11 @@ impl WorldCopy {
         if !has_entries && self.group.commit() > summary.through.index {
             summary.through = log.at(self.group.commit()).unwrap_or(summary.through);
         }
-        let (loads, memory_bytes) = (
+        let (loads, limits) = (
             &context.host.fullness.loads,
-            context.config().machine.memory_bytes,
+            LoadLimits::of(context.config()),
         );
-        if context.now() >= summary.until && !loads.has_spare_room(self.sleep.bytes, memory_bytes) {
+        if context.now() >= summary.until && !loads.has_spare_room(self.sleep.bytes, limits) {
             reached("node: a copy's upkeep waits for memory");
             summary.until = next_turn_to_wake(context) + context.tuning().node_lost;
         }

@@ -8,10 +8,11 @@
 
 use std::time::Duration;
 
+use reprise_actor::Config;
 use reprise_directory::WORLDS_MEMORY_PERCENT;
 use reprise_types::{Moment, WorldId};
 
-use crate::limits::{LEAST_LOAD_ROOM_BYTES, MOST_LOADED_PERCENT};
+use crate::limits::MOST_LOADED_PERCENT;
 
 /// What a copy has of the node's memory, or wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,26 @@ pub(crate) enum Claim {
     InUse(u64),
     /// It could give this back.
     Unused(u64),
+}
+
+/// What a node's loaded rows may come to.
+#[derive(Clone, Copy)]
+pub(crate) struct LoadLimits {
+    usual_bytes: u64,
+    /// If a world could otherwise not be loaded at all.
+    most_bytes: u64,
+}
+
+impl LoadLimits {
+    pub(crate) fn of(config: &Config) -> Self {
+        let part = |percent: u64| {
+            (config.machine.memory_bytes / 100 * percent).max(config.tuning.least_loaded_bytes)
+        };
+        Self {
+            usual_bytes: part(WORLDS_MEMORY_PERCENT),
+            most_bytes: part(MOST_LOADED_PERCENT),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -39,9 +60,9 @@ pub(crate) struct LoadQueue {
 
 impl LoadQueue {
     /// Reserves room for a copy's rows, and says whether there was any.
-    pub(crate) fn reserve(&mut self, world: WorldId, bytes: u64, memory_bytes: u64) -> bool {
+    pub(crate) fn reserve(&mut self, world: WorldId, bytes: u64, limits: LoadLimits) -> bool {
         let may_load = self.first.is_none_or(|first| world <= first)
-            && fits(self.loaded_bytes, bytes, self.room(memory_bytes));
+            && fits(self.loaded_bytes, bytes, self.room(limits));
         if may_load {
             self.loaded_bytes += bytes;
             self.stuck_since = None;
@@ -50,8 +71,8 @@ impl LoadQueue {
     }
 
     /// Whether a copy can wake for its upkeep, and leave the worlds that are being played room to grow.
-    pub(crate) fn has_spare_room(&self, bytes: u64, memory_bytes: u64) -> bool {
-        self.first.is_none() && fits(self.loaded_bytes, bytes, usual_room(memory_bytes) / 8 * 7)
+    pub(crate) fn has_spare_room(&self, bytes: u64, limits: LoadLimits) -> bool {
+        self.first.is_none() && fits(self.loaded_bytes, bytes, limits.usual_bytes / 8 * 7)
     }
 
     /// The copy for whose sake the unused ones must go.
@@ -63,7 +84,7 @@ impl LoadQueue {
     pub(crate) fn review(
         &mut self,
         claims: &[(WorldId, Claim)],
-        memory_bytes: u64,
+        limits: LoadLimits,
         patience: Duration,
         now: Moment,
     ) -> Vec<WorldId> {
@@ -84,7 +105,7 @@ impl LoadQueue {
         self.stuck_since = (!waiting.is_empty()).then(|| self.stuck_since.unwrap_or(now));
         self.is_overdue = (self.stuck_since).is_some_and(|since| now >= since + patience);
 
-        let (room, mut turns) = (self.room(memory_bytes), Vec::new());
+        let (room, mut turns) = (self.room(limits), Vec::new());
         for (world, bytes) in waiting {
             if fits(in_use + unused_bytes, bytes, room) {
                 in_use += bytes;
@@ -98,16 +119,12 @@ impl LoadQueue {
         turns
     }
 
-    fn room(&self, memory_bytes: u64) -> u64 {
+    fn room(&self, limits: LoadLimits) -> u64 {
         match self.is_overdue {
-            true => usual_room(memory_bytes).max(memory_bytes / 100 * MOST_LOADED_PERCENT),
-            false => usual_room(memory_bytes),
+            true => limits.most_bytes,
+            false => limits.usual_bytes,
         }
     }
-}
-
-fn usual_room(memory_bytes: u64) -> u64 {
-    (memory_bytes / 100 * WORLDS_MEMORY_PERCENT).max(LEAST_LOAD_ROOM_BYTES)
 }
 
 /// A world that would be alone is always loaded, since nothing could make more room for it.
@@ -121,7 +138,10 @@ mod tests {
     use super::*;
 
     const GB: u64 = 1_000_000_000;
-    const MEMORY: u64 = 100 * GB;
+    const MEMORY: LoadLimits = LoadLimits {
+        usual_bytes: 75 * GB,
+        most_bytes: 90 * GB,
+    };
 
     /// Worlds are numbered from 0.
     fn review(queue: &mut LoadQueue, claims: &[Claim], second: u32) -> Vec<u64> {

@@ -24,6 +24,7 @@ use super::fetch::{Fetch, Terms};
 use super::need::{Goal, Need};
 use super::shards::Shards;
 use crate::host::context::Context;
+use crate::host::load_queue::LoadLimits;
 use crate::limits::{HOPELESS_LOADS, MAX_UNFLUSHED_BYTES};
 use crate::peers::message::{Message, SnapshotMessage};
 
@@ -275,9 +276,9 @@ impl Restore {
             },
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             &mut Step::AwaitingMemory(ref snapshot, bytes) => {
-                let (world, memory_bytes) = (context.world, context.config().machine.memory_bytes);
+                let (world, limits) = (context.world, LoadLimits::of(context.config()));
                 let loads = &mut context.host.fullness.loads;
-                if world != WorldId::DIRECTORY && !loads.reserve(world, bytes, memory_bytes) {
+                if world != WorldId::DIRECTORY && !loads.reserve(world, bytes, limits) {
                     reached("node: a copy waits for memory");
                     return None;
                 }

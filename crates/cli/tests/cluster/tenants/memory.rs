@@ -15,11 +15,10 @@ use crate::sleep::is_asleep;
 #[test]
 #[cfg(target_os = "linux")]
 fn a_large_change_reaches_every_watcher_and_is_held_only_once() {
-    const WATCHERS: usize = 200;
+    const WATCHERS: usize = 300;
     let stage = Stage::with("mischief");
     let (sender, subscribed) = mpsc::channel();
-    let watch = |sender: mpsc::Sender<()>| {
-        let mut socket = Socket::welcomed(&stage, 0);
+    let watch = |mut socket: Socket, sender: mpsc::Sender<()>| {
         socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
             request: RequestId(1),
             add: vec![(QueryId(1), "SELECT * FROM score".into())],
@@ -38,30 +37,29 @@ fn a_large_change_reaches_every_watcher_and_is_held_only_once() {
         }
     };
 
-    thread::scope(|scope| {
-        let senders = std::iter::repeat_n(sender, WATCHERS);
-        let watchers = Vec::from_iter(senders.map(|it| scope.spawn(|| watch(it))));
-        assert_eq!(subscribed.iter().take(WATCHERS).count(), WATCHERS);
-        let before = peak_megabytes(&stage, 0);
+    let join = |sender| {
+        let socket = Socket::welcomed(&stage, 0);
+        thread::spawn(move || watch(socket, sender))
+    };
+    let watchers = Vec::from_iter(std::iter::repeat_n(sender, WATCHERS).map(join));
+    assert_eq!(subscribed.iter().take(WATCHERS).count(), WATCHERS);
+    let before = peak_megabytes(&stage, 0);
 
-        stage.add_scores(0..6000);
+    stage.add_scores(0..3500);
 
-        for watcher in watchers {
-            assert!(watcher.join().unwrap() > 3_000_000);
-        }
-        let growth = peak_megabytes(&stage, 0) - before;
-        assert!(growth < 250, "600 MB of updates took {growth} MB");
-    });
+    for watcher in watchers {
+        assert!(watcher.join().unwrap() > 1_750_000);
+    }
+    let growth = peak_megabytes(&stage, 0) - before;
+    assert!(growth < 250, "525 MB of updates took {growth} MB");
 }
 
-/// Adds 10 MB of letters.
+/// Adds 2 MB of letters.
 fn grow(stage: &Stage, world: &str, step: u64) -> Response {
     let (recipient, text) = ("0".repeat(32), "x".repeat(50_000));
-    let row = |id| json!({"id": step * 200 + id, "recipient": recipient, "text": text}).to_string();
-    let (request, rows) = (
-        format!("POST worlds/{world}/import/letter"),
-        String::from_iter((1..=200).map(row)),
-    );
+    let row = |id| json!({"id": step * 40 + id, "recipient": recipient, "text": text}).to_string();
+    let request = format!("POST worlds/{world}/import/letter");
+    let rows = String::from_iter((1..=40).map(row));
     ask(stage, &stage.token, &request, rows.as_bytes())
 }
 
@@ -91,7 +89,9 @@ fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaire
         &["--memory-mb=50", "--sleep-after-ms=1000"],
     );
     for world in worlds {
-        grow(&stage, world, 0).success().unwrap();
+        for step in 0..5 {
+            grow(&stage, world, step).success().unwrap();
+        }
         wait_for_sleep(&stage, world);
     }
     stage.kill(2).unwrap();
@@ -128,11 +128,11 @@ fn a_world_cannot_grow_into_the_room_that_a_sleeping_one_needs_to_wake() {
         &["old", "new"],
         &["--memory-mb=60", "--sleep-after-ms=1000"],
     );
-    for step in 0..3 {
+    for step in 0..15 {
         grow(&stage, "old", step).success().unwrap();
     }
     wait_for_sleep(&stage, "old");
-    (0..2).for_each(|step| _ = grow(&stage, "new", step));
+    (0..9).for_each(|step| _ = grow(&stage, "new", step));
 
     let mut answer = json!(null);
     wait_until("the cap", || {

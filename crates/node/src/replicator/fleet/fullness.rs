@@ -7,7 +7,7 @@ use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment, WorldId};
 
 use crate::copy::WorldCopy;
-use crate::host::load_queue::Claim;
+use crate::host::load_queue::{Claim, LoadLimits};
 use crate::limits::{
     COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
     MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
@@ -70,15 +70,12 @@ impl Replicator {
         let claims =
             Vec::from_iter(worlds.filter_map(|&it| Some((it, self.copies.get(&it)?.claim(now)))));
         let config = &self.host.process.config;
-        let (memory_bytes, patience) = (
-            config.machine.memory_bytes,
-            config.tuning.request_timeout * 2,
-        );
+        let (limits, patience) = (LoadLimits::of(config), config.tuning.request_timeout * 2);
         let turns = self
             .host
             .fullness
             .loads
-            .review(&claims, memory_bytes, patience, now);
+            .review(&claims, limits, patience, now);
         if !turns.is_empty() {
             self.woken.extend(turns);
             self.turns_due_at = Some(now);

@@ -1,12 +1,17 @@
-//! Scenarios in which a world falls asleep before its upkeep can be done, and must wake for it with no client's help.
+//! Scenarios in which sleeping worlds must wake: for their upkeep, or with too little memory for all.
 
+use reprise_node::{Publication, ReplicatorEvent, RequestKind, ToReplicator};
+use reprise_types::input::Input;
 use reprise_types::{NodeId, Revision, WorldId};
+use serde_json::json;
 
 use super::script::ms;
-use crate::checks::Checked;
-use crate::cluster::Ending;
+use crate::caravans::call;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::{Ending, Mail};
 use crate::faults::{Binary, Fault};
 use crate::simulation::Simulation;
+use crate::workloads::modules;
 
 impl Simulation {
     /// A voter is rolled back from just after the directory's revision rises, until the world has gone back to sleep.
@@ -38,6 +43,87 @@ impl Simulation {
 
         self.restart_with(replica, Revision::NEWEST);
         self.until("the world's revision to rise", |it| is_newest(it, world))
+    }
+
+    /// Each node has room for one world. They wake different ones, and none can sleep again until a second node has run it.
+    pub(super) fn sleeping_worlds_take_turns_in_memory(&mut self) -> Checked {
+        self.settings.tuning.sleep_after = Some(ms(1000));
+        self.settings.tuning.least_loaded_bytes = 0;
+        self.settings.make_room_for(modules::named("caravan").len());
+        self.gather()?;
+        let worlds = [
+            self.stock("idle-1")?,
+            self.stock("idle-2")?,
+            self.stock("idle-3")?,
+        ];
+        let nodes = Vec::from_iter(self.settings.node_ids());
+        let is_asleep = |it: &Self, world| {
+            let position = it.checker.history(world).ok().map(|it| it.position());
+            (nodes.iter()).all(|&node| {
+                it.copy(node, world).is_none() && it.position_at(node, world) == position
+            })
+        };
+        for world in worlds {
+            self.until("the world to sleep", |it| is_asleep(it, world))?;
+        }
+
+        nodes.iter().for_each(|&node| self.resize(node, 1));
+        self.run_for(ms(100))?;
+        let is_overfull = |it: &Self| {
+            let loaded = |node| {
+                worlds
+                    .iter()
+                    .filter(move |&&world| it.copy(node, world).is_some())
+            };
+            nodes.iter().any(|&node| loaded(node).count() > 1)
+        };
+        for is_visited in [false, true] {
+            if is_visited {
+                for (&node, world) in nodes.iter().zip(worlds) {
+                    let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
+                    self.deliver(node, Mail::Replicator(ReplicatorEvent::Local(world, input)));
+                }
+                self.until("a world to wake", |it| {
+                    !worlds.iter().all(|&world| is_asleep(it, world))
+                })?;
+            }
+            for world in worlds {
+                self.until("the world to sleep again", |it| {
+                    is_overfull(it) || is_asleep(it, world)
+                })?;
+                require!(
+                    Promise::Upkeep,
+                    !is_overfull(self),
+                    "a node has loaded more rows than it has memory for"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a world that has some rows, and nothing to do.
+    fn stock(&mut self, name: &str) -> Checked<WorldId> {
+        for _ in 0..60 {
+            let is_published = self.caravan(name).is_some_and(|it| it.1.is_published());
+            let publication = Publication {
+                module: modules::named("caravan"),
+                ..Publication::default()
+            };
+            match is_published {
+                _ if self.has_crates(name) => break,
+                true => self.ask_caravan(name, call("stock", &json!({"first": 0, "count": 20}))),
+                false => self.ask_caravan(name, RequestKind::Publish(publication)),
+            }
+            self.run_for(ms(1000))?;
+        }
+        require!(
+            Promise::Upkeep,
+            self.has_crates(name),
+            "{name} is never stocked"
+        );
+        Ok(reprise_directory::find(self.directory(), name)
+            .expect("it has rows")
+            .id)
     }
 
     fn restart_with(&mut self, node: NodeId, revision: Revision) {
