@@ -50,6 +50,8 @@ impl LoadLimits {
 pub(crate) struct LoadQueue {
     /// As last measured, with what has been reserved since.
     loaded_bytes: u64,
+    /// What loading should leave free, so that no world is capped for it.
+    margin_bytes: u64,
     /// The first copy that would fit once the unused ones have gone. Later ones do not pass it.
     first: Option<WorldId>,
     /// Since when copies have waited and none has been let in.
@@ -78,6 +80,10 @@ impl LoadQueue {
     /// The copy for whose sake the unused ones must go.
     pub(crate) fn first(&self) -> Option<WorldId> {
         self.first
+    }
+
+    pub(crate) fn set_margin(&mut self, bytes: u64) {
+        self.margin_bytes = bytes;
     }
 
     /// Takes each copy's claim, in the order of their ids. Returns those that should have a turn, to load or to go.
@@ -122,8 +128,12 @@ impl LoadQueue {
     fn room(&self, limits: LoadLimits) -> u64 {
         match self.is_overdue {
             true => limits.most_bytes,
-            false => limits.usual_bytes,
+            false => self.usual_room(limits),
         }
+    }
+
+    fn usual_room(&self, limits: LoadLimits) -> u64 {
+        limits.usual_bytes.saturating_sub(self.margin_bytes)
     }
 }
 
@@ -167,6 +177,21 @@ mod tests {
         assert_eq!(review(&mut queue, &claims[..2], 1), [1]);
         assert!(queue.reserve(WorldId(1), 30 * GB, MEMORY));
         assert!(!queue.reserve(WorldId(2), 30 * GB, MEMORY));
+    }
+
+    #[test]
+    fn a_copy_waits_rather_than_have_the_worlds_that_are_being_played_capped() {
+        let mut queue = LoadQueue::default();
+        queue.set_margin(10 * GB);
+
+        assert_eq!(
+            review(
+                &mut queue,
+                &[InUse(50 * GB), Unused(10 * GB), Waiting(10 * GB)],
+                0
+            ),
+            [1]
+        );
     }
 
     #[test]

@@ -102,8 +102,7 @@ fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaire
     thread::scope(|scope| {
         let visit = |(place, world)| {
             scope.spawn(move || {
-                let call =
-                    |node| stage.call(node, world, "write", &json!({"text": "hi"}), Some("key"));
+                let call = |node| stage.call(node, world, "context", &json!({}), Some("key"));
                 stage.insist([place % NODES.len()], call).success().unwrap();
                 stage.wait_until_ready(2);
                 wait_for_sleep(stage, world);

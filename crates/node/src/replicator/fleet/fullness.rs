@@ -11,6 +11,7 @@ use crate::host::load_queue::{Claim, LoadLimits};
 use crate::limits::{
     COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
     MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 use crate::peers::reports::Memory;
 use crate::replicator::Replicator;
@@ -69,29 +70,29 @@ impl Replicator {
         let worlds = self.active.iter().filter(|&&it| it != WorldId::DIRECTORY);
         let claims =
             Vec::from_iter(worlds.filter_map(|&it| Some((it, self.copies.get(&it)?.claim(now)))));
-        let config = &self.host.process.config;
-        let (limits, patience) = (LoadLimits::of(config), config.tuning.request_timeout * 2);
-        let turns = self
-            .host
-            .fullness
-            .loads
-            .review(&claims, limits, patience, now);
+        let (mut in_use, mut unused, mut largest) = (self.directory_copy().used_bytes(), 0, 0);
+        for &(_, claim) in &claims {
+            match claim {
+                Claim::None => {}
+                Claim::Waiting(bytes) => largest = largest.max(bytes),
+                Claim::InUse(bytes) => (in_use, largest) = (in_use + bytes, largest.max(bytes)),
+                Claim::Unused(bytes) => unused += bytes,
+            }
+        }
+
+        let (config, loads) = (&self.host.process.config, &mut self.host.fullness.loads);
+        loads.set_margin(largest_sleeper + largest / WORLD_BYTES_PER_FREE_BYTE);
+        let turns = loads.review(
+            &claims,
+            LoadLimits::of(config),
+            config.tuning.request_timeout,
+            now,
+        );
         if !turns.is_empty() {
             self.woken.extend(turns);
             self.turns_due_at = Some(now);
         }
-
-        let (mut in_use, mut unused, mut largest) =
-            (self.directory_copy().used_bytes(), 0, largest_sleeper);
-        for (_, claim) in claims {
-            match claim {
-                Claim::None => {}
-                Claim::Waiting(bytes) => largest = largest.max(bytes),
-                Claim::InUse(bytes) => in_use += bytes,
-                Claim::Unused(bytes) => unused += bytes,
-            }
-        }
-        in_use + unused.max(largest)
+        in_use + unused.max(largest_sleeper)
     }
 
     pub(crate) fn measure_fullness(&mut self, now: Moment) {
