@@ -1,6 +1,5 @@
 //! What follows from the cluster's secret: the key that signs tokens, and the secrets of a confined reader.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +23,8 @@ pub struct NodeSecrets {
     pub token: String,
     /// Those of a rotation.
     pub also_accepted: Option<OtherSecrets>,
+    /// See [`Authenticator::former_sealing_keys`](reprise_auth::Authenticator::former_sealing_keys).
+    pub former_sealing_keys: Vec<[u8; 32]>,
     /// For tokens' signatures.
     pub keys: Keys,
     /// Whose they are, if they are a confined reader's.
@@ -57,7 +58,7 @@ impl NodeSecrets {
     /// Reads either the cluster's [`Secrets`] or a reader's.
     pub fn read(path: &Path) -> Result<Self> {
         let read = || {
-            let json: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
+            let json = crate::settings::read_json(path)?;
             anyhow::Ok(match json.get("reader") {
                 Some(_) => Self::of_reader(serde_json::from_value(json)?),
                 None => Self::whole(serde_json::from_value(json)?),
@@ -71,6 +72,7 @@ impl NodeSecrets {
             cluster: secrets.cluster(),
             secret: secrets.secret,
             also_accepted: secrets.also_accepted(),
+            former_sealing_keys: secrets.former_sealing_keys(),
             keys: Keys::Signing(Arc::new(SigningKey::of(&secrets.secret))),
             token: secrets.token,
             reader: None,
@@ -86,6 +88,7 @@ impl NodeSecrets {
                 secret: it.link_key,
                 admin_token: String::new(),
             }),
+            former_sealing_keys: Vec::new(),
             reader: Some(secrets.reader.clone()),
             keys: Keys::Confined(Arc::new(secrets)),
         }

@@ -97,6 +97,10 @@ impl World {
             let problem = "the session belongs to someone else";
             return Ok(Err(ErrorCode::Forbidden.because(problem)));
         }
+        if session.presence.is_revoked() {
+            let problem = "the game has ended this session";
+            return Ok(Err(ErrorCode::Forbidden.because(problem)));
+        }
         if attach.attachment <= session.attachment {
             return Ok(repeated(session, attach));
         }
@@ -107,6 +111,7 @@ impl World {
         }
 
         let mut session = self.sessions.take(id);
+        let was_present = session.presence.is_present();
         let admitted = match session.presence {
             Presence::Attached(displaced) => {
                 probe::reached("world: a connection was displaced");
@@ -114,7 +119,9 @@ impl World {
                 Ok(())
             }
             Presence::Awaited { .. } => Ok(()),
-            Presence::Ended { .. } => unreachable!("it was taken for gone"),
+            Presence::Ended { .. } | Presence::Revoking { .. } | Presence::Revoked { .. } => {
+                unreachable!("it was taken for gone")
+            }
             Presence::Absent { .. } => {
                 probe::reached("world: a player came back after leaving");
                 self.connect(id, attach, out)?
@@ -124,10 +131,34 @@ impl World {
         session.attachment = attach.attachment;
         if admitted.is_ok() {
             session.presence = Presence::Attached(attach.origin);
-            session.account = self.game.account.as_deref().map(KeptAccount::new);
+            if self.takes_account(&session, was_present, out)? {
+                session.account = self.game.account.as_deref().map(KeptAccount::new);
+            }
         }
         self.sessions.insert(session);
         Ok(admitted.map(|()| id))
+    }
+
+    /// Whether a resumed session gives up its account for the one that its new connection has brought.
+    fn takes_account(
+        &mut self,
+        session: &Session,
+        was_present: bool,
+        out: &mut Output,
+    ) -> Result<bool, HostFault> {
+        if !Features::at(self.revision()).sessions_keep_accounts || session.account.is_none() {
+            return Ok(true);
+        }
+        // A gateway that has yet to hear of the module brings none.
+        if self.game.account.is_none() || self.game.account == session.account() {
+            return Ok(false);
+        }
+        // `connect` has not run for a player who never left, and no reducer may see an account that it would refuse.
+        Ok(!was_present
+            || self
+                .game
+                .admit_caller(session.identity, &mut self.clock, out)?
+                .is_ok())
     }
 
     fn is_short_of_room(&self, attach: &Attach, has_room: fn(&Holdings, Identity) -> bool) -> bool {
@@ -212,6 +243,7 @@ impl World {
     /// Carries out what the input's transactions ordered. The game hears of each leaving in a later
     /// tick, since ticks are what bound the work of many disconnects.
     pub(super) fn end_sessions(&mut self, out: &mut Output) {
+        let remembers = Features::at(self.revision()).remembers_ended_sessions;
         for (Ending { player, reason }, spared) in std::mem::take(&mut self.game.endings) {
             if Features::at(self.revision()).ends_absent_sessions {
                 let absent = self
@@ -220,7 +252,10 @@ impl World {
                     .filter(|&id| Some(id) != spared);
                 for id in absent.collect::<Vec<_>>() {
                     probe::reached("world: the game ended an absent session");
-                    self.sessions.take(id);
+                    let session = self.sessions.take(id);
+                    if let (true, Presence::Absent { until }) = (remembers, session.presence) {
+                        self.sessions.insert(session.revoked(until));
+                    }
                 }
             }
             let open = self
@@ -234,8 +269,10 @@ impl World {
                     let error = ErrorCode::Forbidden.because(&reason);
                     out.tell(origin, NoticeBody::Detached(error));
                 }
-                session.presence = Presence::Ended {
-                    at: self.clock.time,
+                let at = self.clock.time;
+                session.presence = match remembers {
+                    true => Presence::Revoking { at },
+                    false => Presence::Ended { at },
                 };
                 self.sessions.insert(session);
             }
