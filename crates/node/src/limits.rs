@@ -298,3 +298,5 @@ pub(crate) const LEAST_KNOCK_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const MOST_KNOCK_INTERVAL: Duration = Duration::from_secs(5);
 /// How much of a node's memory rows may take, if a world could otherwise not be loaded at all.
 pub(crate) const MOST_LOADED_PERCENT: u64 = 90;
+/// Rows that a copy has dropped count for this long, in which a job frees them and the heap gives their pages back.
+pub(crate) const FREEING_TIME: Duration = Duration::from_secs(2);

@@ -6,13 +6,14 @@
 //! id that cannot fall asleep [drops its state](crate::copy) and joins the queue. The lowest of all then gets its
 //! room everywhere.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::Config;
 use reprise_directory::WORLDS_MEMORY_PERCENT;
 use reprise_types::{Moment, WorldId};
 
-use crate::limits::MOST_LOADED_PERCENT;
+use crate::limits::{FREEING_TIME, MOST_LOADED_PERCENT};
 
 /// What a copy has of the node's memory, or wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +51,8 @@ impl LoadLimits {
 pub(crate) struct LoadQueue {
     /// As last measured, with what has been reserved since.
     loaded_bytes: u64,
+    /// The parts of that which copies have dropped, and when each should have been freed.
+    freeing: VecDeque<(Moment, u64)>,
     /// What loading should leave free, so that no world is capped for it.
     margin_bytes: u64,
     /// The first copy that would fit once the unused ones have gone. Later ones do not pass it.
@@ -107,6 +110,7 @@ impl LoadQueue {
                 }
             }
         }
+        unused_bytes += self.still_to_free(in_use + unused_bytes, now);
         (self.loaded_bytes, self.first) = (in_use + unused_bytes, None);
         self.stuck_since = (!waiting.is_empty()).then(|| self.stuck_since.unwrap_or(now));
         self.is_overdue = (self.stuck_since).is_some_and(|since| now >= since + patience);
@@ -123,6 +127,16 @@ impl LoadQueue {
             }
         }
         turns
+    }
+
+    /// What has been dropped too lately to be free, now that copies have `claimed_bytes`.
+    fn still_to_free(&mut self, claimed_bytes: u64, now: Moment) -> u64 {
+        let total = |parts: &VecDeque<(Moment, u64)>| parts.iter().map(|it| it.1).sum::<u64>();
+        let dropped = (self.loaded_bytes - total(&self.freeing)).saturating_sub(claimed_bytes);
+        self.freeing.retain(|&(until, _)| now < until);
+        self.freeing
+            .extend((dropped > 0).then_some((now + FREEING_TIME, dropped)));
+        total(&self.freeing)
     }
 
     fn room(&self, limits: LoadLimits) -> u64 {
@@ -174,7 +188,11 @@ mod tests {
         assert_eq!(review(&mut queue, &claims, 0), [2]);
         assert!(!queue.reserve(WorldId(3), GB, MEMORY) && !queue.has_spare_room(GB, MEMORY));
 
-        assert_eq!(review(&mut queue, &claims[..2], 1), [1]);
+        assert!(
+            review(&mut queue, &claims[..2], 1).is_empty(),
+            "it is not free yet"
+        );
+        assert_eq!(review(&mut queue, &claims[..2], 3), [1]);
         assert!(queue.reserve(WorldId(1), 30 * GB, MEMORY));
         assert!(!queue.reserve(WorldId(2), 30 * GB, MEMORY));
     }
