@@ -211,10 +211,6 @@ features! {
     /// A world may be a template, and matches be made from it.
     matches: 6,
 
-    // Nodes and seats.
-
-    /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.
-    notes_outlast_restarts: 7,
     // The archive.
 
     /// The archive records each world's cluster, settings and end, and each node's heartbeat.
