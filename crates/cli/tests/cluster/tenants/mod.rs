@@ -12,6 +12,7 @@ mod hidden;
 mod holding;
 mod importing;
 mod large_modules;
+mod memory;
 mod modules;
 mod reads;
 mod receipts;

@@ -4,13 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
-use reprise_types::{Identity, Moment};
+use reprise_types::{Identity, Moment, WorldId};
 
 use crate::copy::WorldCopy;
-use crate::host::Fullness;
+use crate::host::load_queue::{Claim, LoadLimits};
 use crate::limits::{
     COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
     MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 use crate::peers::reports::Memory;
 use crate::replicator::Replicator;
@@ -49,10 +50,56 @@ impl Replicator {
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
 
+    fn largest_sleeper_bytes(&mut self) -> u64 {
+        let sleepers = &mut self.host.fullness.sleepers;
+        let is_current = |&(bytes, world): &(u64, WorldId)| {
+            self.copies.get(&world).and_then(|it| it.sleeping_bytes()) == Some(bytes)
+        };
+        if sleepers.len() > self.copies.len() {
+            sleepers.retain(is_current);
+        }
+        while sleepers.last().is_some_and(|it| !is_current(it)) {
+            sleepers.pop_last();
+        }
+        sleepers.last().map_or(0, |it| it.0)
+    }
+
+    /// Gives a turn to each copy that may load its rows, or must make room. Returns the memory to count for rows: what
+    /// is loaded, or if that is more, what is in use and the largest of the other worlds. So any one can always be woken.
+    fn review_loads(&mut self, largest_sleeper: u64, now: Moment) -> u64 {
+        let worlds = self.active.iter().filter(|&&it| it != WorldId::DIRECTORY);
+        let claims =
+            Vec::from_iter(worlds.filter_map(|&it| Some((it, self.copies.get(&it)?.claim(now)))));
+        let (mut in_use, mut unused, mut largest) = (self.directory_copy().used_bytes(), 0, 0);
+        for &(_, claim) in &claims {
+            match claim {
+                Claim::None => {}
+                Claim::Waiting(bytes) => largest = largest.max(bytes),
+                Claim::InUse(bytes) => (in_use, largest) = (in_use + bytes, largest.max(bytes)),
+                Claim::Unused(bytes) => unused += bytes,
+            }
+        }
+
+        let (config, loads) = (&self.host.process.config, &mut self.host.fullness.loads);
+        loads.set_margin(largest_sleeper + largest / WORLD_BYTES_PER_FREE_BYTE);
+        let turns = loads.review(
+            &claims,
+            LoadLimits::of(config),
+            config.tuning.request_timeout,
+            now,
+        );
+        if !turns.is_empty() {
+            self.woken.extend(turns);
+            self.turns_due_at = Some(now);
+        }
+        in_use + unused.max(largest_sleeper)
+    }
+
     pub(crate) fn measure_fullness(&mut self, now: Moment) {
-        let config = &self.host.process.config;
         if now >= self.host.fullness.measure_at {
-            let rows: u64 = self.active_copies().map(|copy| copy.used_bytes()).sum();
+            let largest_sleeper = self.largest_sleeper_bytes();
+            let rows = self.review_loads(largest_sleeper, now);
+            let config = &self.host.process.config;
             let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
@@ -65,16 +112,16 @@ impl Replicator {
             (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
             let largest = self.active_copies().map(|copy| copy.used_bytes()).max();
-            let free_bytes = free_bytes.min(self.disk_room.for_growth(largest.unwrap_or(0)));
-            self.host.fullness = Fullness {
-                memory: Some(Memory {
-                    free_bytes,
-                    spare_bytes,
-                }),
-                measure_at: now
-                    + config.tuning.peer_retry
-                        * (1 + self.active.len() / COPIES_MEASURED_PER_RETRY) as u32,
-            };
+            let free_bytes = free_bytes.min(
+                self.disk_room
+                    .for_growth(largest.unwrap_or(0).max(largest_sleeper)),
+            );
+            self.host.fullness.memory = Some(Memory {
+                free_bytes,
+                spare_bytes,
+            });
+            let rounds = 1 + self.active.len() / COPIES_MEASURED_PER_RETRY;
+            self.host.fullness.measure_at = now + config.tuning.peer_retry * rounds as u32;
         }
     }
 }
