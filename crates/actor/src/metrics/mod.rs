@@ -4,6 +4,7 @@
 //! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.
 
 mod copy;
+mod creations;
 mod lanes;
 mod outside;
 mod whereabouts;
@@ -58,6 +59,7 @@ pub struct Metrics {
     /// A meter lasts as long as its copy does.
     copies: Mutex<BTreeMap<WorldId, Weak<CopyMeter>>>,
     directory: Mutex<Option<DirectorySnapshot>>,
+    creations: Mutex<creations::Creations>,
 }
 
 impl Metrics {
@@ -106,15 +108,26 @@ impl Metrics {
             .ok_or_else(|| unknown_world(name))
     }
 
+    /// Notes the newest world that the replicator has heard of, and whether its directory serves.
+    pub fn on_newest_world(&self, world: WorldId, is_current: bool, now: Moment) {
+        lock(&self.creations).on_listed(world, is_current, now);
+    }
+
     /// Fails unless every copy that this node should have is serving, and has any seat that is meant for it.
-    /// Until then it is not safe to stop another node.
-    pub fn check_ready(&self, config: &Config) -> Result<(), Error> {
+    /// Until then it is not safe to stop another node. Worlds that are being made or deleted do not count.
+    pub fn check_ready(&self, config: &Config, now: Moment) -> Result<(), Error> {
         let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
         let here = directory::copies_on(directory.tables(), config.node);
-        for world in here.iter().map(|it| it.world).chain([WorldId::DIRECTORY]) {
+        let last_started = lock(&self.creations).last_started(now);
+        let started = here
+            .iter()
+            .map(|it| it.world)
+            .filter(|&it| last_started.is_none_or(|last| it <= last));
+        for world in started.chain([WorldId::DIRECTORY]) {
             let copy = copies.get(&world).ok_or_else(starting)?;
             let placement = || directory::placement(directory.tables(), world);
             let message = match copy.refusal() {
+                Some(reason) if reason == crate::ENDED => continue,
                 Some(reason) => format!("world {world} is not served here: {reason}"),
                 None if !copy.votes()
                     && placement().is_some_and(|it| it.goal.contains(&config.node)) =>

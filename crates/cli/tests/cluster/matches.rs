@@ -72,6 +72,43 @@ fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
 }
 
 #[test]
+fn a_node_is_ready_while_a_match_is_being_deleted() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena --expire-after 1");
+    let get = |path: &str| stage.http(0, "GET", path, &stage.token, b"").unwrap();
+    let mut keys = 0..;
+
+    // A busy machine may miss the second for which an ended match is listed.
+    wait_until("a node to be ready beside an ended match", || {
+        let key = keys.next().unwrap().to_string();
+        _ = create(&stage, &stage.token, &key);
+        let status = || get(&format!("worlds/arena--{key}/status"));
+        let has_ended = || status().body["refusal"] == reprise_node::ENDED;
+        wait_until("it to end", || has_ended() || status().status == 404);
+        get("ready").status == 200 && has_ended()
+    });
+}
+
+#[test]
+fn a_match_is_filled_once_its_templates_quota_is_lifted() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.add_scores(0..2000);
+    stage.order("world template arena --expire-after 0");
+    let set_quota = |method, query| {
+        let path = format!("worlds/arena/quota{query}");
+        let ask = |it| stage.http(it, method, &path, &stage.token, b"");
+        stage.insist([0], ask).success().unwrap();
+    };
+    set_quota("PUT", "?bytes=1000");
+    let refused = stage.http(0, "PUT", "worlds/arena/matches/one", &stage.token, b"");
+    assert_ne!(refused.unwrap().status, 200);
+
+    set_quota("DELETE", "");
+
+    find("the match", || create(&stage, &stage.token, "one").ok());
+}
+
+#[test]
 fn players_make_matches_only_on_the_owners_terms() {
     let stage = Stage::start("mischief", &["arena", "arena--taken"], &[]);
     let [ann, bob, cat] = [0, 1, 2].map(|node| Player::starting_at(&stage, node).token.clone());

@@ -33,6 +33,9 @@ fn a_rewind_refuses_another_clusters_folder() {
     let refusal = output(rewind.arg(folder.path())).unwrap_err();
 
     assert_says(refusal, "another world of that name");
+    let mut delete = poisoning.stage.command();
+    let refusal = output(delete.args(["world", "delete", "poisoned", "--yes"])).unwrap_err();
+    assert_says(refusal, "cannot tell what it has to deliver");
     poisoning.stage.order("world delete poisoned --yes --force");
 }
 

@@ -39,9 +39,11 @@ impl Running {
             .world
             .template(self.process.config.tuning.message_bytes)
             .ok_or("it has no module")?;
-        let quota = (room.quota_bytes != self.world.default_quota_bytes())
-            .then_some(Action::SetQuota(room.quota_bytes));
-        Ok(quota
+        // An earlier attempt may have left the match a quota that the template no longer has.
+        let own = room
+            .quota_bytes
+            .filter(|&it| Some(it) != self.world.default_quota_bytes());
+        Ok([Action::SetQuota(own)]
             .into_iter()
             .chain(steps.map(Action::Restore))
             .collect())

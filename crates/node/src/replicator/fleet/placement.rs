@@ -48,6 +48,9 @@ impl Replicator {
         }
         if let Some(old) = self.host.directory.update(directory) {
             self.host.are_links_stale = true;
+            let newest = directory::newest_world(self.host.directory.tables());
+            let is_current = self.directory_copy().is_serving();
+            (self.host.process.metrics).on_newest_world(newest, is_current, now.steady);
             self.controller.on_listed(now.steady, &self.host);
             if self.placement.fresh_from.is_some() {
                 let changed = directory::changed_worlds(old.tables(), self.host.directory.tables());

@@ -52,7 +52,9 @@ impl Front {
             Probe::Alive => _ = self.health(visit).await,
             Probe::Ready => {
                 self.health(visit).await?;
-                self.gauges.actors.check_ready(&self.config)?;
+                self.gauges
+                    .actors
+                    .check_ready(&self.config, clock::now().steady)?;
             }
         }
         Ok(respond(200, &json!({"node": self.config.name})))

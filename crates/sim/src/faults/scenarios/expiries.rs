@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::matches::EXPIRY;
 use super::script::ms;
+use crate::backups::Backups;
 use crate::caravans::{NAMES, call, order};
 use crate::checks::{Checked, Promise, require};
 use crate::faults::Fault;
@@ -102,6 +103,17 @@ impl Simulation {
             "a match is announced as it ends"
         );
         self.finish()
+    }
+
+    /// It could not complete its archive, so it must not begin to end.
+    pub(super) fn match_is_due_while_the_archive_fails(&mut self) -> Checked {
+        self.backups = Some(Backups::reliable(ms(500), self.dice.fork()));
+        let game = self.play()?;
+        let outage = self.now()..self.now() + EXPIRY * 5;
+        (self.backups.iter_mut()).for_each(|it| it.fail(outage.clone(), 1));
+        let world = self.open_a_match(game)?;
+        self.stays(world, EXPIRY * 3)?;
+        self.finish_after_expiry(world)
     }
 
     fn open_a_trading_match(&mut self) -> Checked<WorldId> {

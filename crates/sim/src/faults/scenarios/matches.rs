@@ -7,6 +7,7 @@ use reprise_node::FleetRequest;
 use reprise_types::{Position, WorldId};
 
 use super::script::ms;
+use crate::caravans::{NAMES, call};
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Address, Ending};
 use crate::faults::Fault;
@@ -97,6 +98,41 @@ impl Simulation {
             Promise::Progress,
             std::collections::BTreeSet::from_iter(voters.concat()).len() == 9,
             "the scenario's worlds share a node: {voters:?}"
+        );
+        self.until_expired(world)?;
+        self.finish()
+    }
+
+    /// A replica serves the empty match, and has yet to run the entries that fill it when a call comes.
+    pub(super) fn match_is_called_at_a_slow_replica(&mut self) -> Checked {
+        let [template, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        for node in self.settings.node_ids() {
+            self.machine(node).hung.push(Address::Executor(template));
+        }
+        let world = self.begin_a_match(template, NAMES[0])?;
+        self.run_for(ms(200))?;
+        self.release_hung_actors();
+        let [_, replica, _] = self.cast(world);
+        self.machine(replica).hung.push(Address::Executor(world));
+        self.until("the match to open", |it| {
+            it.checker.history(world).is_ok_and(|it| it.is_open())
+        })?;
+
+        let stock = call("stock", &serde_json::json!({"first": 0, "count": 0}));
+        self.ask_caravan_at(replica, &directory::match_name(NAMES[0], "a"), stock);
+        self.run_for(ms(30))?;
+        self.release_hung_actors();
+        self.run_for(ms(1000))?;
+
+        let answer = self
+            .caravans
+            .as_ref()
+            .and_then(|it| it.answers.get(&replica));
+        require!(
+            Promise::Progress,
+            matches!(answer, Some(Ok(_))),
+            "a call to an open match is answered {answer:?}"
         );
         self.until_expired(world)?;
         self.finish()
