@@ -224,3 +224,26 @@ fn an_import_in_doubt_outwaits_a_long_failover() {
 
     assert_says(output(command.arg(file.path())).unwrap(), "at position 7");
 }
+
+#[test]
+fn an_export_fails_if_a_column_is_renamed_between_its_rows_and_its_header() {
+    let node = pretend(|line| match line.starts_with("GET") {
+        true => (
+            200,
+            r#"{"tables":[{"name":"player","columns":{"clan":"option<string>"}}]}"#,
+        ),
+        false => (200, r#"{"rows":[{"guild":"Owls"}]}"#),
+    });
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command.args([
+        "export",
+        "player",
+        "--plain",
+        "--format=csv",
+        "--world=game",
+        "--url",
+        &node,
+    ]);
+
+    assert_says(output(&mut command).unwrap_err(), "export it again");
+}

@@ -550,3 +550,25 @@ fn a_part_of_an_import_omits_nothing_from_its_answer() {
     );
     assert_eq!(part.success().unwrap().get("omitted"), None);
 }
+
+#[test]
+fn a_csharp_query_names_a_variant_as_its_world_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let module = r#"import { t, table } from "@reprise/module";
+        table("lobby", { columns: { id: t.u32, mode: t.enum("Free", "_1v1") }, key: "id", public: true });"#;
+    let program = r#"class Program { static void Main() {
+        var world = new Bindings.World(new Reprise.Options("game", new[] { System.Environment.GetEnvironmentVariable("NODE") }));
+        System.Console.WriteLine(world.Tables.Lobby.Where(it => it.Mode.Eq(Bindings.LobbyMode.Item_1v1)));
+        System.Environment.Exit(0);
+    } }"#;
+    let script = r#""$0" new game --language typescript && echo "$1" > game/src/index.ts && echo "$2" > Main.cs &&
+        "$0" generate game --language csharp --out bindings && mcs Main.cs '-recurse:bindings/*.cs' && mono Main.exe"#;
+    let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script, env!("CARGO_BIN_EXE_reprise"), module, program]);
+    shell.env("NODE", format!("http://{}", node.local_addr().unwrap()));
+    let tools = crate::rig::repository("node_modules");
+    std::os::unix::fs::symlink(tools, folder.path().join("node_modules")).unwrap();
+
+    assert_says(output(shell.current_dir(&folder)).unwrap(), "= '_1v1'");
+}
