@@ -136,6 +136,9 @@ impl World {
 
         let (caller, until) = ((session.identity, id), self.clock.receipt_expiry());
         let account = session.account();
+        // What a template's player sends as they leave is sent by the template, and not again by each match.
+        let outside =
+            (session.presence == super::restore::INHERITED).then(|| self.game.outside.clone());
         if session.presence.is_revoked() {
             self.sessions.insert(session.revoked(until));
         } else if !session.presence.has_ended() {
@@ -145,6 +148,9 @@ impl World {
         let ran = self
             .game
             .disconnect(caller, account, &mut self.clock, out)?;
+        if let Some(outside) = outside {
+            self.game.outside = outside;
+        }
         Ok(ran.work_us)
     }
 }
