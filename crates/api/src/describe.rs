@@ -1,6 +1,7 @@
 //! The JSON of the HTTP API's answers.
 
 use reprise_directory as directory;
+use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
@@ -40,7 +41,10 @@ pub(crate) fn import(answered: &Answer) -> Result<Json, Error> {
 }
 
 pub(crate) fn logs(since: Position, position: Position, lines: &[LogLine]) -> Json {
-    json!({"since": since, "position": position, "lines": lines})
+    // If all that the copy keeps was asked for, then so may have been what it has let go.
+    let oldest_kept = lines.iter().nth_back(MAX_KEPT_LOG_LINES - 1);
+    let dropped = oldest_kept.map(|it| it.position);
+    json!({"since": since, "dropped": dropped, "position": position, "lines": lines})
 }
 
 pub(crate) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {

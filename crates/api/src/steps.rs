@@ -467,6 +467,7 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | FailedTimers { .. }
                 | Publish(_)
                 | RequestKind::Outside { .. }
+                | RequestKind::Logs { .. }
         ),
     }
 }

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 /// Asking the game to let its reader in counts as this many for each nominal microsecond.
 pub(crate) const ROWS_PER_WORK_US: usize = 10;
-/// The module's log lines that a copy remembers.
-pub(crate) const MAX_LOG_LINES: usize = 4096;
 /// The changes and notices that an executor gathers before it hands them over, after a rest...
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
 /// ...and the most that it ever does.

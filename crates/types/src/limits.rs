@@ -37,6 +37,8 @@ pub const fn time_to_compile(module_bytes: usize) -> Duration {
 
 /// A WebSocket message from a client.
 pub const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
+/// The lines of a module's log that a copy keeps.
+pub const MAX_KEPT_LOG_LINES: usize = 4096;
 /// The text of a query.
 pub const MAX_SQL_BYTES: usize = 16 << 10;
 /// Live queries on one connection.

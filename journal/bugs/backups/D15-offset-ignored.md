@@ -6,6 +6,6 @@
 
 **Fix.** An offset that is not zero is refused, as it already was without a fraction.
 
-**Test.** `a_time_with_an_offset_is_refused_even_if_it_has_a_fraction`, in `cli/src/past/mod.rs`.
+**Test.** `a_time_with_an_offset_is_honoured_even_if_it_has_a_fraction`, in `cli/src/past/mod.rs`. Offsets have been honoured since [B701](../queries/B701-offset-dropped.md).
 
 **Cost.** None.

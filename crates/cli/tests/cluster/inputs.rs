@@ -572,3 +572,34 @@ fn a_csharp_query_names_a_variant_as_its_world_does() {
 
     assert_says(output(shell.current_dir(&folder)).unwrap(), "= '_1v1'");
 }
+
+#[test]
+fn a_follower_of_the_log_never_goes_back_and_is_told_of_a_gap() {
+    let stage = Stage::with("mischief");
+    let player = crate::rig::Player::starting_at(&stage, 0);
+    let logs = |node: usize, after: u64| {
+        let path = format!("worlds/mischief/logs?after={after}");
+        find("the log", || {
+            stage
+                .http(node, "GET", &path, &stage.token, &[])
+                .ok()?
+                .success()
+                .ok()
+        })
+    };
+
+    let mut position = 0;
+    for turn in 0..60 {
+        let answer = stage
+            .attempt("mutter", json!({"text": "a"}))
+            .success()
+            .unwrap();
+        position = answer["position"].as_u64().unwrap();
+        assert!(logs(turn % 3, position)["position"].as_u64() >= Some(position));
+    }
+    assert_eq!(logs(0, 0)["dropped"], Json::Null);
+
+    // Each call logs four lines.
+    (0..1030).for_each(|_| player.run("mutter", &("b".to_owned(),)));
+    assert!(logs(0, position)["dropped"].as_u64() > Some(position));
+}

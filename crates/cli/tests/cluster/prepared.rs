@@ -169,7 +169,7 @@ fn sql_with_a_nul_in_it_is_refused_and_not_cut_short() {
 
 #[test]
 fn a_write_that_may_yet_commit_is_not_reported_as_refused() {
-    let (mut stage, _) = bank();
+    let (stage, _) = bank();
     // A primary that has already missed its replicas refuses the write outright.
     let error = find("a write in doubt", || {
         let primary = stage.leader();

@@ -5,11 +5,11 @@ use reprise_actor::{
     UnauditedDirectory,
 };
 use reprise_snapshot::Label;
+use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::probe::reached;
 use reprise_types::{Features, Guarded, LogLevel, Moment, WorldId};
 
 use super::Running;
-use crate::limits::MAX_LOG_LINES;
 use crate::offenders;
 
 impl Running {
@@ -150,7 +150,7 @@ impl Running {
     fn keep_logs(&mut self) {
         self.logs.extend(self.output.logs.drain(..));
         // A staged publish looks for errors, so no amount of chatter may push out the last.
-        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_KEPT_LOG_LINES));
         if let Some(error) = dropped
             .filter(|it| it.level == LogLevel::Error)
             .max_by_key(|it| it.position)
