@@ -14,8 +14,8 @@ pub(crate) struct Model {
     /// The rows first.
     structs: Vec<Shape>,
     enums: Vec<Shape>,
-    /// Those of the enums with which a reducer may fail.
-    errors: Vec<String>,
+    /// Those of the enums with which a reducer may fail, each with the name that the module gives it.
+    errors: BTreeMap<String, String>,
     tables: Vec<TableModel>,
     events: Vec<TableModel>,
     reducers: Vec<ReducerModel>,
@@ -99,7 +99,9 @@ impl Model {
         names.reducer = None;
         let errors = errors
             .iter()
-            .filter_map(|(name, variants)| name_errors(name, variants, &mut names))
+            .filter_map(|(name, variants)| {
+                Some((name_errors(name, variants, &mut names)?, name.clone()))
+            })
             .collect();
         let mut speller = Speller { dialect, names };
 

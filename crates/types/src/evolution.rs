@@ -5,7 +5,10 @@
 
 use crate::limits::MAX_TYPE_DEPTH;
 use crate::ty::variant;
-use crate::{Bytes, Data, Field, Malformed, Reader, Reducer, Type, Value, write_length};
+use crate::{
+    Bytes, Data, Field, Malformed, Reader, Reducer, Schema, Table, Trigger, Type, Value,
+    write_length,
+};
 
 /// Whether each value of `old` has an equal in `new`: numbers are no narrower, and new fields are optional.
 /// It decides whether an upgrade is accepted, so a change to it needs a new revision.
@@ -49,7 +52,36 @@ pub fn can_read(old: &Type, new: &Type) -> bool {
     }
 }
 
-/// Whether `new` may hold a whole number that `old` cannot. The types must pass [`can_read`].
+/// The first of the `known` columns whose type one of the schema's migration functions changes, if a client knows
+/// the table as that function takes it. Such a column's values may mean something else now, whatever its type.
+pub fn converted_column<'a>(
+    known: &'a [Field],
+    live: &Table,
+    schema: &Schema,
+) -> Option<&'a Field> {
+    let takes_known = |function: &Reducer| match &function.parameters[..] {
+        [
+            Field {
+                name,
+                ty: Type::Struct(takes),
+            },
+        ] if function.trigger == Trigger::Migration => {
+            *name == live.name && known.iter().all(|it| takes.contains(it))
+        }
+        _ => false,
+    };
+    let is_retyped = |it: &&Field| {
+        live.columns
+            .iter()
+            .any(|now| now.name == it.name && now.ty != it.ty)
+    };
+    known
+        .iter()
+        .find(is_retyped)
+        .filter(|_| schema.reducers.iter().any(takes_known))
+}
+
+/// Whether `new` may hold a number that `old` cannot. The types must pass [`can_read`].
 pub fn may_overflow(old: &Type, new: &Type) -> bool {
     match (old, new) {
         (Type::Option(old), Type::Option(new)) | (Type::List(old), Type::List(new)) => {
@@ -58,7 +90,7 @@ pub fn may_overflow(old: &Type, new: &Type) -> bool {
         (Type::Struct(old), Type::Struct(new)) | (Type::Enum(old), Type::Enum(new)) => {
             paired(old, new).any(|(old, new)| old.is_some_and(|it| may_overflow(&it.ty, &new.ty)))
         }
-        _ => old != new && *old != Type::F32,
+        _ => old != new,
     }
 }
 
@@ -144,20 +176,42 @@ pub fn project(
     value: &mut Reader<'_>,
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
+    narrow::<true>(old, new, value, out)
+}
+
+/// The same, but a float that is too large becomes infinite. Receipts are made with it, so a change to it needs a
+/// new revision.
+pub fn project_saturating(
+    old: &Type,
+    new: &Type,
+    value: &mut Reader<'_>,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    narrow::<false>(old, new, value, out)
+}
+
+fn narrow<const CHECKS_FLOATS: bool>(
+    old: &Type,
+    new: &Type,
+    value: &mut Reader<'_>,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
     match (old, new) {
-        (Type::Option(to), Type::Option(from)) | (Type::List(to), Type::List(from)) => {
-            (0..copy_count(new, value, out)?).try_for_each(|_| project(to, from, value, out))
-        }
-        (Type::Struct(old), Type::Struct(new)) => {
-            paired(old, new).try_for_each(|(old, new)| project_part(old, new, value, out))
-        }
+        (Type::Option(to), Type::Option(from)) | (Type::List(to), Type::List(from)) => (0
+            ..copy_count(new, value, out)?)
+            .try_for_each(|_| narrow::<CHECKS_FLOATS>(to, from, value, out)),
+        (Type::Struct(old), Type::Struct(new)) => paired(old, new)
+            .try_for_each(|(old, new)| narrow_part::<CHECKS_FLOATS>(old, new, value, out)),
         (Type::Enum(old), Type::Enum(new)) => {
             let tag = value.byte()?;
             out.push(tag);
-            project_part(old.get(usize::from(tag)), variant(new, tag)?, value, out)
+            narrow_part::<CHECKS_FLOATS>(old.get(usize::from(tag)), variant(new, tag)?, value, out)
         }
         (Type::F32, Type::F64) => {
             let float = f64::unpack(value)?;
+            if CHECKS_FLOATS && float.is_finite() && (float as f32).is_infinite() {
+                return Err(OVERFLOW);
+            }
             // As in `widen`, every copy must get the same NaN.
             let bits = if float.is_nan() {
                 0x7fc0 << 16
@@ -189,14 +243,14 @@ pub fn translate(
     reader.finish().map(|()| out.into())
 }
 
-fn project_part(
+fn narrow_part<const CHECKS_FLOATS: bool>(
     old: Option<&Field>,
     new: &Field,
     value: &mut Reader<'_>,
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
     match old {
-        Some(old) => project(&old.ty, &new.ty, value, out),
+        Some(old) => narrow::<CHECKS_FLOATS>(&old.ty, &new.ty, value, out),
         None => new.ty.take(value).map(drop),
     }
 }
@@ -329,7 +383,7 @@ mod tests {
         let (old, new) = (ty("{a: u8, b: f32}"), ty("{a: i64, b: f64}"));
         let read = |a: i64| translate(project, &old, &new, &(a, 0.1_f64).to_packed());
 
-        assert!(may_overflow(&old, &new) && !may_overflow(&Type::F32, &Type::F64));
+        assert!(may_overflow(&old, &new) && may_overflow(&Type::F32, &Type::F64));
         assert_eq!(read(255), Ok((255_u8, 0.1_f32).to_packed().into()));
         assert_eq!([read(256), read(-1)], [Err(OVERFLOW), Err(OVERFLOW)]);
     }

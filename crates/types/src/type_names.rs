@@ -27,6 +27,8 @@ pub struct Vocabulary {
 
 /// The message of a reducer that fails with a variant which holds a value: `TooPoor(5) #00000005`. People read
 /// what is in the brackets, and bindings read the packed value after it. Any other variant is only its name.
+///
+/// If two enums have a variant of one name, the brackets begin with the enum: `TooPoor(BankError;5) #00000005`.
 pub fn write_refusal(variant: &str, shown: &str, packed: &[u8]) -> String {
     packed
         .iter()
@@ -35,12 +37,25 @@ pub fn write_refusal(variant: &str, shown: &str, packed: &[u8]) -> String {
         })
 }
 
-/// The packed value in such a message, if it is of this variant.
+/// The packed value in such a message, if it is of this variant, which may be given as `BankError.TooPoor`.
 pub fn read_refusal(message: &str, variant: &str) -> Option<Vec<u8>> {
-    let digits = match message.strip_prefix(variant)? {
-        "" => "",
-        rest => rest.strip_prefix('(')?.rsplit_once(") #")?.1,
+    let (family, variant) = variant
+        .split_once('.')
+        .map_or((None, variant), |it| (Some(it.0), it.1));
+    let (shown, digits) = match message.strip_prefix(variant)? {
+        "" => ("", ""),
+        rest => rest.strip_prefix('(')?.rsplit_once(") #")?,
     };
+    let label = shown
+        .split_once(';')
+        .map(|it| it.0)
+        .filter(|it| is_word(it));
+    if label
+        .zip(family)
+        .is_some_and(|(label, family)| label != family)
+    {
+        return None;
+    }
     let byte = |place| u8::from_str_radix(digits.get(place..place + 2)?, 16).ok();
     (0..digits.len()).step_by(2).map(byte).collect()
 }

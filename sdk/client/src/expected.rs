@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_types::evolution::{
-    can_read, can_widen, may_overflow, parse_type, project, translate, widen,
+    can_read, can_widen, converted_column, may_overflow, parse_type, project, translate, widen,
 };
 use reprise_types::{Bytes, Error, ErrorCode, Field, Reducer, Schema, Table, TableId, Type};
 
@@ -37,10 +37,11 @@ pub struct Shape {
 }
 
 impl Expected {
-    pub(crate) fn check_table(&self, table: &Table) -> Result<(), Error> {
+    pub(crate) fn check_table(&self, table: &Table, schema: &Schema) -> Result<(), Error> {
         let shape = self.tables.iter().find(|shape| shape.table == table.name);
         shape.map_or(Ok(()), |shape| {
             shape.places_in(&table.columns)?;
+            shape.check_conversion(schema)?;
             check_key(shape.key.iter().copied(), table)
         })
     }
@@ -127,6 +128,28 @@ pub(crate) fn growable(description: &str) -> Option<Type> {
 }
 
 impl Shape {
+    /// Fails if a migration function has converted one of its columns since the bindings were written.
+    pub(crate) fn check_conversion(&self, schema: &Schema) -> Result<(), Error> {
+        let Some(live) = schema.table_id(self.table).map(|id| schema.table(id)) else {
+            return Ok(());
+        };
+        let field = |(name, ty): &(&str, &str)| {
+            Some(Field::new(
+                name,
+                parse_type(&ty.replace(MORE_VARIANTS, ""))?,
+            ))
+        };
+        let known = Vec::from_iter(self.columns.iter().filter_map(field));
+        converted_column(&known, live, schema).map_or(Ok(()), |Field { name, ty }| {
+            let now = "converted by a migration".to_owned();
+            compare(
+                &format!("{}.{name}", self.table),
+                &ty.to_string(),
+                Some(now),
+            )
+        })
+    }
+
     /// Where each of its columns is among these.
     pub(crate) fn places_in(&self, live: &[Field]) -> Result<Vec<usize>, Error> {
         let place = |&(name, ty): &(&str, &str)| {

@@ -117,7 +117,7 @@ namespace Reprise
             var found = new TaskCompletionSource<PackedRows>();
             Fetch(query, query, freshness, found);
             session.SendRequests();
-            return query.Unpack(await found.Task);
+            return query.Unpack(await found.Task, session.Schema);
         }
 
         /// <summary>Runs any <c>SELECT</c> once.</summary>

@@ -44,13 +44,16 @@ namespace Reprise
     public static class Refusal
     {
         /// <summary>The message is the variant's name, or else as in <c>TooPoor(5) #00000005</c>, which ends in the packed value.</summary>
+        /// <remarks>The variant may be given as <c>BankError.TooPoor</c>. If two enums have it, the brackets begin as in <c>BankError;</c>.</remarks>
         public static bool TryRead<T>(RepriseException error, string variant, Func<Reader, T> read, out T value)
         {
             value = default(T);
             if (error?.Code != ErrorCode.ReducerFailed) return false;
-            var match = Regex.Match(error.Message, @"\A(\w+)(?:\(.*\) #([0-9a-f]{2})*)?\z", RegexOptions.Singleline);
-            if (match.Groups[1].Value != variant) return false;
-            var packed = match.Groups[2].Captures.Cast<Capture>().Select(it => Convert.ToByte(it.Value, 16));
+            var match = Regex.Match(error.Message, @"\A(\w+)(?:\((?:(\w+);)?.*\) #([0-9a-f]{2})*)?\z", RegexOptions.Singleline);
+            var path = variant.Split('.');
+            if (match.Groups[1].Value != path.Last()) return false;
+            if (match.Groups[2].Success && path.Length > 1 && match.Groups[2].Value != path[0]) return false;
+            var packed = match.Groups[3].Captures.Cast<Capture>().Select(it => Convert.ToByte(it.Value, 16));
             var reader = new Reader(packed.ToArray());
             try { value = read(reader); }
             catch (Exception) { return false; }

@@ -112,9 +112,10 @@ namespace Reprise
             return found.Rows.Where(seen.Add).Take(clauses.Limit ?? int.MaxValue).ToList();
         }
 
-        internal IReadOnlyList<TRow> Unpack(PackedRows found)
+        internal IReadOnlyList<TRow> Unpack(PackedRows found, Schema schema)
         {
             var layout = shape.Within(found.Columns);
+            shape.CheckConversion(schema);
             var rows = EachOnce(found).Select(row => layout.Project(Layout.Split(found.Columns, row)));
             return rows.Select(row => read(new Reader(row))).ToList();
         }

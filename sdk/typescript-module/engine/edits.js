@@ -237,6 +237,16 @@ export const EDITS = {
     return replace(source, statement, `int first_scope = s->cur_func->scope_count;\n${edited}`);
   },
 
+  // So does a `return`, since the `finally` that it runs may carry on with the function.
+  returning(source) {
+    const place = '                /* execute the "finally" block */\n';
+    return replace(
+      source,
+      place,
+      `close_scopes(s, s->cur_func->scope_level, top->scope_level);\n${place}`,
+    );
+  },
+
   // A function has its steps, and the place among them of the step for each instruction.
   interpreter: (source) =>
     replace(

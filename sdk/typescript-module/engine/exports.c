@@ -105,10 +105,36 @@ NATIVE(native_encode_text) {
     return bytes;
 }
 
+// Counts the first bytes that could be one character in UTF-8, or a run of ASCII. Returns whether they are.
+static bool take_character(const uint8_t *bytes, size_t length, size_t *taken) {
+    uint8_t lead = bytes[0];
+    if (lead < 0x80) {
+        for (*taken = 1; *taken < length && bytes[*taken] < 0x80; ++*taken) {
+        }
+        return true;
+    }
+    size_t needed = lead < 0xc2 || lead > 0xf4 ? 0 : lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4;
+    uint8_t least = lead == 0xe0 ? 0xa0 : lead == 0xf0 ? 0x90 : 0x80;
+    uint8_t most = lead == 0xed ? 0x9f : lead == 0xf4 ? 0x8f : 0xbf;
+    for (*taken = 1; *taken < needed && *taken < length; ++*taken, least = 0x80, most = 0xbf)
+        if (bytes[*taken] < least || bytes[*taken] > most)
+            break;
+    return *taken == needed;
+}
+
 NATIVE(native_decode_text) {
     size_t length;
     const uint8_t *bytes = JS_GetUint8Array(ctx, &length, argv[0]);
-    return bytes ? JS_NewStringLen(ctx, (const char *)bytes, length) : JS_EXCEPTION;
+    if (!bytes)
+        return JS_EXCEPTION;
+    // QuickJS is lenient, so each broken sequence is replaced first, as the Encoding Standard says.
+    uint32_t start = call.output.length;
+    for (size_t place = 0, taken; place < length; place += taken) {
+        bool is_whole = take_character(bytes + place, length - place, &taken);
+        append_span(is_whole ? (Span){bytes + place, taken} : (Span){(const uint8_t *)"\ufffd", 3});
+    }
+    Span text = take_output(start);
+    return JS_NewStringLen(ctx, (const char *)text.bytes, text.length);
 }
 
 // (name, row, indexes, autoColumn)

@@ -4,6 +4,7 @@ import { engine } from "./engine.js";
 import { explain, misfit, show } from "./messages.js";
 import { WriteError } from "./refusals.js";
 import type { Declared, TableDeclaration } from "./registry.js";
+import { TextDecoder, TextEncoder } from "./text.js";
 
 function logger(level: number): (...values: unknown[]) => void {
   return (...values) => {
@@ -19,32 +20,29 @@ function refuseWrite(
   return new WriteError(declaration.name, declaration.indexes[index ?? -1]?.name);
 }
 
-/** Libraries expect these two. They know only UTF-8, and whole texts. */
-class TextEncoder {
-  readonly encoding = "utf-8";
+/** QuickJS has these methods, but would pass over their locale and options. Each takes so many other arguments. */
+const LOCALE_METHODS: [prototype: object, names: string[], others: number][] = [
+  [Date.prototype, ["toLocaleString", "toLocaleDateString", "toLocaleTimeString"], 0],
+  [Number.prototype, ["toLocaleString"], 0],
+  [BigInt.prototype, ["toLocaleString"], 0],
+  [Array.prototype, ["toLocaleString"], 0],
+  [String.prototype, ["toLocaleLowerCase", "toLocaleUpperCase"], 0],
+  [String.prototype, ["localeCompare"], 1],
+];
 
-  encode(text = ""): Uint8Array {
-    return engine.encodeText(String(text).toWellFormed());
+function refuseLocales(prototype: object, name: string, others: number): void {
+  const plain = Reflect.get(prototype, name);
+  function value(this: unknown, ...given: unknown[]): unknown {
+    if (given[others] !== undefined || given[others + 1] !== undefined) {
+      throw new RangeError(`a module has no \`Intl\`, so \`${name}\` takes no locale or options`);
+    }
+    return Reflect.apply(plain, this, given);
   }
+  Object.defineProperty(prototype, name, { value, writable: true, configurable: true });
 }
 
-class TextDecoder {
-  readonly encoding = "utf-8";
-
-  constructor(label = "utf-8", options?: { fatal?: boolean }) {
-    if (!/^utf-?8$/i.test(label) || options?.fatal) {
-      throw new RangeError("a module's `TextDecoder` reads only UTF-8, and cannot be `fatal`");
-    }
-  }
-
-  decode(
-    bytes: Uint8Array | ArrayBuffer = new Uint8Array(),
-    options?: { stream?: boolean },
-  ): string {
-    if (options?.stream) throw new RangeError("a module's `TextDecoder` cannot `stream`");
-    const text = engine.decodeText(bytes instanceof ArrayBuffer ? new Uint8Array(bytes) : bytes);
-    return (text.startsWith("\ufeff") ? text.slice(1) : text).toWellFormed();
-  }
+for (const [prototype, names, others] of LOCALE_METHODS) {
+  for (const name of names) refuseLocales(prototype, name, others);
 }
 
 const [debug, info, warn, error] = [0, 1, 2, 3].map(logger);

@@ -29,6 +29,9 @@ export function sweep(
   if (cursorColumn === undefined || dueColumn === undefined) {
     throw new TypeError(`\`${name}\` is not a job: give it a \`due\` and a \`cursor\` column`);
   }
+  if (!over?.declaration?.indexes.length) {
+    throw new TypeError("`sweep` takes a whole table; to visit some of its rows, test each one");
+  }
   if (!(sliceRows >= 1)) throw new RangeError("a sweep must visit some rows in each slice");
 
   let reached = keyIn(job[cursorColumn] as Uint8Array);

@@ -4,6 +4,12 @@ import { engine } from "./engine.js";
 import { checkDeclaration, registry } from "./registry.js";
 import { type Fields, type Infer, isUnit, t, type Type } from "./types.js";
 
+/** A node cuts a longer message, and with it the value. */
+const MAX_MESSAGE_BYTES = 2048;
+
+/** For each name of a variant, how many enums have it. */
+const namesakes = new Map<string, number>();
+
 /** What `fail` and `ensure` throw. Anything else that a reducer throws is reported as a bug, with its line. */
 export const Refusal: new (message: string) => Error = engine.Refusal;
 
@@ -31,20 +37,31 @@ export function refusals(name: string, ...given: (string | Fields)[]): object {
     typeof it === "string" ? [[it, t.unit]] : Object.entries(it),
   );
   registry.errors.push([name, variants]);
-  const message = ([variant, type]: [string, Type]) =>
-    isUnit(type) ? variant : (value: unknown) => writeRefusal(variant, type, value);
-  return Object.fromEntries(variants.map((it) => [it[0], message(it)]));
+  for (const [variant] of variants) namesakes.set(variant, (namesakes.get(variant) ?? 0) + 1);
+  // An enum that is declared later may have a variant of the same name, so no message is made before it is used.
+  const property = ([variant, type]: [string, Type]): [string, PropertyDescriptor] => {
+    const write = (value?: unknown) => writeRefusal(name, variant, type, value);
+    return [variant, { enumerable: true, ...(isUnit(type) ? { get: write } : { value: write }) }];
+  };
+  return Object.defineProperties({}, Object.fromEntries(variants.map(property)));
 }
 
 /** As `write_refusal` of `crates/types` does: the value for people, and then packed for bindings. */
-function writeRefusal(variant: string, type: Type, value: unknown): string {
-  const packed = Array.from(engine.pack(variant, type, value), (it) =>
-    it.toString(16).padStart(2, "0"),
-  );
-  const shown = JSON.stringify(value, (_, it: unknown) =>
+function writeRefusal(family: string, variant: string, type: Type, value: unknown): string {
+  const label = (namesakes.get(variant) ?? 0) > 1 ? `${family};` : "";
+  if (isUnit(type)) return label ? `${variant}(${label}) #` : variant;
+
+  const packed = engine.pack(variant, type, value);
+  const json = JSON.stringify(value, (_, it: unknown) =>
     typeof it === "bigint" ? String(it) : it,
   );
-  return `${variant}(${[...shown].slice(0, 200).join("")}) #${packed.join("")}`;
+  const start = `${variant}(${[...(label + json)].slice(0, 200).join("")}) #`;
+  if (engine.encodeText(start).length + 2 * packed.length > MAX_MESSAGE_BYTES) {
+    throw new RangeError(
+      `the value of \`${family}.${variant}\` takes ${packed.length} bytes, and an error has room for about 900`,
+    );
+  }
+  return start + Array.from(packed, (it) => it.toString(16).padStart(2, "0")).join("");
 }
 
 /** A write that was refused. It changed nothing, so the reducer may catch it and carry on. */

@@ -206,6 +206,11 @@ function declareRows(name: string, options: AnyOptions): TableDeclaration {
   if (due === undefined && (every ?? cursor) !== undefined) {
     throw new TypeError(`\`${name}\` needs a \`due\` column to go with \`every\` or \`cursor\``);
   }
+  if (due !== undefined && Object.hasOwn(indexes, due) && String(indexes[due]) !== due) {
+    throw new TypeError(
+      `the index \`${due}\` of \`${name}\` is that of its due times; give yours another name`,
+    );
+  }
   const plain = due === undefined ? indexes : { ...indexes, [due]: due };
   return {
     ...declaration,

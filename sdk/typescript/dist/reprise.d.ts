@@ -220,6 +220,8 @@ declare class RowSet {
 	set schema(schema: TableSchema | undefined);
 	/** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
 	checkFit(columns: Field[]): Narrower | undefined;
+	/** Throws if a migration function takes the table as the bindings know it, and changes a column's type. */
+	checkConversion({ tables, reducers }: Schema): void;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
 	checkKey(key: Field[]): void;
 	/** The rows that have these values. */
@@ -440,7 +442,8 @@ export declare function createMatch(options: MatchOptions): Promise<Match>;
 /**
  * For bindings: the variant with which a reducer failed, if it is one of the enum that is described.
  * The message is the variant's name, or else as in `TooPoor(5) #00000005`, which ends in the packed value.
+ * If another enum has such a variant too, the brackets begin with the enum's name and a semicolon.
  */
-export declare function readRefusal(error: unknown, description: string): unknown;
+export declare function readRefusal(error: unknown, description: string, family?: string): unknown;
 
 export {};

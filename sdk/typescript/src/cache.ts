@@ -179,6 +179,7 @@ export class Cache {
     if (!table) throw malformed("a query reads a table that the schema lacks");
     const shown = this.table(table.name);
     const narrow = shown.checkFit(table.columns);
+    shown.checkConversion(this.schema);
     shown.checkKey(table.indexes[0]?.columns ?? []);
     const result = this.#results.get(sql);
     if (result) result.schema = table;

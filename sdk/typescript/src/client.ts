@@ -120,7 +120,9 @@ export class Client {
   query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
     return Query.fetch(query, async (sql) => {
       const found = await this.sql(sql, freshness);
-      const narrow = this.#cache.table(query.table).checkFit(found.columns);
+      const table = this.#cache.table(query.table);
+      const narrow = table.checkFit(found.columns);
+      table.checkConversion(this.schema);
       if (narrow) found.rows.forEach(narrow);
       return found;
     });

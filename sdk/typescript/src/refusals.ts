@@ -8,10 +8,13 @@ import { unpack } from "./wire/values.js";
 /**
  * For bindings: the variant with which a reducer failed, if it is one of the enum that is described.
  * The message is the variant's name, or else as in `TooPoor(5) #00000005`, which ends in the packed value.
+ * If another enum has such a variant too, the brackets begin with the enum's name and a semicolon.
  */
-export function readRefusal(error: unknown, description: string): unknown {
+export function readRefusal(error: unknown, description: string, family?: string): unknown {
   if (!(error instanceof RepriseError) || error.code !== "reducer_failed") return undefined;
-  const [, name, digits = ""] = /^(\w+)(?:\(.*\) #((?:[0-9a-f]{2})*))?$/s.exec(error.message) ?? [];
+  const [, name, label, digits = ""] =
+    /^(\w+)(?:\((?:(\w+);)?.*\) #((?:[0-9a-f]{2})*))?$/s.exec(error.message) ?? [];
+  if (label && family && label !== family) return undefined;
   const type = parse(description);
   const number = "fields" in type ? type.fields.findIndex((it) => it.name === name) : -1;
   if (number < 0) return undefined;

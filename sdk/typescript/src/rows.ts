@@ -4,7 +4,7 @@ import { badArguments, mention, RepriseError } from "./errors.js";
 import { valueText } from "./matching.js";
 import { Signal } from "./signal.js";
 import { canRead, type Narrower, narrower, parse } from "./wire/evolution.js";
-import { describe, type Field, type TableSchema } from "./wire/schema.js";
+import { describe, type Field, type Schema, type TableSchema } from "./wire/schema.js";
 import { type Fields, isRecord, isSame } from "./wire/values.js";
 
 /** The rows by their values in some columns. */
@@ -87,6 +87,25 @@ export class RowSet {
     }
     const known = { kind: "struct", fields: grown } as const;
     return narrower(known, { kind: "struct", fields: columns }, this.name);
+  }
+
+  /** Throws if a migration function takes the table as the bindings know it, and changes a column's type. */
+  checkConversion({ tables, reducers }: Schema): void {
+    const known = Object.entries(this.expected);
+    const lacks = (fields: Field[]) =>
+      known.find(
+        ([name, type]) => !fields.some((it) => it.name === name && describe(it.type) === type),
+      );
+    const isTaken = reducers.some(
+      ({ trigger, parameters: [row] }) =>
+        trigger === "migration" &&
+        row?.name === this.name &&
+        "fields" in row.type &&
+        !lacks(row.type.fields),
+    );
+    const converted = isTaken && lacks(tables.find((it) => it.name === this.name)?.columns ?? []);
+    if (converted)
+      throw outdated(`${this.name}.${converted[0]}`, converted[1], "converted by a migration");
   }
 
   /** Throws unless the bindings' key is the one that tells these rows apart. */

@@ -9,7 +9,10 @@ function schemaWith(...variants) {
   const id = { name: "id", type: { kind: "u8" } };
   const columns = [id, { name: "kind", type: { kind: "enum", fields: variants } }];
   const indexes = [{ name: "key", columns: [id], unique: true }];
-  return { tables: [{ name: "item", kind: "rows", visibility: "public", columns, indexes }] };
+  return {
+    tables: [{ name: "item", kind: "rows", visibility: "public", columns, indexes }],
+    reducers: [],
+  };
 }
 
 test("cached values of an enum take its new form when it gets its first payload", () => {

@@ -101,7 +101,7 @@ internal static class Player
             case "haggle":
                 var refusal = (await world.Reducers.Haggle(number(0)).Verdict).Error;
                 if (refusal.AsBidError() is BidError.Outbid outbid) return new[] { outbid.Value.By.ToString(), outbid.Value.Rival };
-                return new[] { refusal.AsBidError()?.ToString() ?? refusal.AsShopError().ToString() };
+                return new[] { refusal.AsBidError()?.ToString() ?? refusal.AsShopError()?.ToString() ?? "none" };
             case "garble": return await Garble();
             case "edges": return await Edges();
             case "misuse": return await Misuse();

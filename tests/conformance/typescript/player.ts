@@ -215,7 +215,7 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
         .catch((it: unknown) => it);
       const bid = BidError.of(error);
       if (bid?.tag === "Outbid") return [String(bid.value.by), bid.value.rival];
-      return [String(bid?.tag ?? ShopError.of(error))];
+      return [String(bid?.tag ?? ShopError.of(error) ?? "none")];
     }
     case "confine":
       return void (discover = false);

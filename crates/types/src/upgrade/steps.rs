@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
-use crate::evolution::{can_call, can_read, may_overflow};
+use crate::evolution::{can_call, can_read, converted_column, may_overflow};
 use crate::{
     Features, Reducer, Revision, Table, TableId, TableKind, Trigger, Type, Value, Visibility,
 };
@@ -185,7 +185,8 @@ impl Plan {
         }
         let consumer = function.filter(|_| Features::at(revision).migrations_consume_columns);
         tell_of_dropped_columns(old, descent, consumer, steps);
-        tell_of_columns(old, new, descent, steps);
+        let is_converted = converted_column(&old.columns, new, &self.new).is_some();
+        tell_of_columns(old, new, descent, is_converted, steps);
         tell_of_indexes(old, new, descent, steps);
 
         let [before, after] = [(&old.kind, old), (kind, new)].map(|(kind, table)| match *kind {
@@ -289,7 +290,13 @@ fn tell_of_dropped_columns(
     }
 }
 
-fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
+fn tell_of_columns(
+    old: &Table,
+    new: &Table,
+    descent: &Descent,
+    is_converted: bool,
+    steps: &mut Vec<Step>,
+) {
     for (column, source) in new.columns.iter().zip(&descent.columns) {
         let (name, ty) = (format!("{}.{}", new.name, column.name), &column.ty);
         let before = match source {
@@ -308,7 +315,7 @@ fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<
         }
         if before.ty != *ty {
             let mut text = format!("change column `{name}` from {} to {ty}", before.ty);
-            let is_growth = can_read(&before.ty, ty);
+            let is_growth = !is_converted && can_read(&before.ty, ty);
             if is_growth && may_overflow(&before.ty, ty) && old.visibility != Visibility::Private {
                 text +=
                     ", which closes an earlier client once it is sent a number that it cannot hold";

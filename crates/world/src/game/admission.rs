@@ -73,6 +73,9 @@ impl Game {
         };
         let finished = self.run_and_roll_back(reducer, &arguments, caller, clock.time, clock)?;
         out.costs.extend(cost(reducer, caller, &finished));
+        if let Err(failure) = &finished.result {
+            out.logs.extend(self.obituary(reducer, failure, clock));
+        }
         Ok(verdict(finished))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_sandbox::HostFault;
-use reprise_types::evolution::{can_call, project, translate, widen};
+use reprise_types::evolution::{can_call, project_saturating, translate, widen};
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
@@ -64,8 +64,13 @@ impl Game {
         let finished = self.run(id, &arguments, caller, clock, out)?;
         // A number that the client cannot hold leaves the result empty, which the client reports as unreadable.
         let result = finished.result.map(|value| {
-            translate(project, &form.returns, &schema.reducer(id).returns, &value)
-                .unwrap_or_default()
+            translate(
+                project_saturating,
+                &form.returns,
+                &schema.reducer(id).returns,
+                &value,
+            )
+            .unwrap_or_default()
         });
         let position = clock.position;
         Ok(Answer::Ran(Outcome { position, result }))

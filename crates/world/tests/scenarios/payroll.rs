@@ -263,3 +263,17 @@ fn a_client_that_was_offline_is_told_that_the_game_ended_its_session() {
         stage.attached(attach(2, Claim::Open { nonce: 6 }, 1));
     }
 }
+
+#[test]
+fn a_typed_error_names_its_enum_if_it_must_and_is_never_cut() {
+    let mut stage = payroll();
+    let mut message = |bytes| {
+        result(stage.ask(invoke("shop", Blob(vec![7; bytes]))))
+            .unwrap_err()
+            .message
+    };
+
+    assert_eq!(message(0), "Shut(ShopError;) #");
+    assert!(message(1).starts_with("Missing(") && message(1).ends_with(") #0107"));
+    assert!(message(1000).contains("`ShopError::Missing` takes 1002 bytes"));
+}

@@ -80,7 +80,7 @@ impl Core {
     }
 
     fn check_table(&self, live: &Table) -> Result<(), Error> {
-        self.config.expected.check_table(live)?;
+        self.config.expected.check_table(live, &self.schema)?;
         let mut known = self.relied_on.iter().filter(|it| it.name == live.name);
         known.try_for_each(|known| places_of(known, live).map(drop))
     }

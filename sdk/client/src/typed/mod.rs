@@ -110,6 +110,9 @@ impl<Tables: Bindings> World<Tables> {
                 }
                 _ => {
                     let layout = Layout::of::<R>(&found.columns)?;
+                    self.client
+                        .read(|core| R::SHAPE.check_conversion(core.schema()))
+                        .await??;
                     rows.truncate(usize::try_from(wanted).unwrap_or(usize::MAX));
                     return rows.into_iter().map(|row| layout.unpack(row)).collect();
                 }

@@ -78,6 +78,7 @@ namespace Reprise
             source.Table = Schema.Tables[table];
             mirrors.TryGetValue(source.Table.Name, out source.Mirror);
             source.Layout = source.Mirror?.Shape.Within(source.Table.Columns);
+            source.Mirror?.Shape.CheckConversion(Schema);
             source.Mirror?.Shape.CheckKey(source.Table);
             if (source.Result != null) DescribeResult(source);
         }

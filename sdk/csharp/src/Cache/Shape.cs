@@ -40,6 +40,18 @@ namespace Reprise
             throw RepriseException.Outdated(Table, words(key), words(found));
         }
 
+        /// <summary>Throws if a migration function takes the table as the bindings know it, and changes a column's type.</summary>
+        internal void CheckConversion(Schema schema)
+        {
+            if (!schema.OldRows.Any(row => row.Name == Table && !MissingFrom(row.Type.Parts).Any())) return;
+            var converted = schema.Tables.Where(it => it.Name == Table).SelectMany(it => MissingFrom(it.Columns)).FirstOrDefault();
+            if (converted.Key == null) return;
+            throw RepriseException.Outdated($"{Table}.{converted.Key}", converted.Value, "converted by a migration");
+        }
+
+        private IEnumerable<KeyValuePair<string, string>> MissingFrom(IReadOnlyList<Field> fields) =>
+            columns.Where(column => !fields.Any(it => it.Name == column.Key && it.Type.ToString() == column.Value));
+
         /// <summary>Throws unless rows with these columns have all that the bindings promise.</summary>
         internal Layout Within(IReadOnlyList<Field> live)
         {

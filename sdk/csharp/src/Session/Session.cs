@@ -70,6 +70,7 @@ namespace Reprise
 
         public Identity? Identity { get; private set; }
         public string Token { get; private set; }
+        public Schema Schema => schema;
         public string Node => link?.Phase == Phase.Welcomed ? link.Node.Url : null;
 
         /// <summary>Milliseconds since the first pump.</summary>

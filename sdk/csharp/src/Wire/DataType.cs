@@ -34,6 +34,9 @@ namespace Reprise
         private DataType inner;
         private IReadOnlyList<Field> fields;
 
+        /// <summary>Its fields or variants, if it has any.</summary>
+        public IReadOnlyList<Field> Parts => fields ?? new Field[0];
+
         public bool IsUnit => kind == Kind.Struct && fields.Count == 0;
 
         public static DataType StructOf(IReadOnlyList<Field> fields) =>

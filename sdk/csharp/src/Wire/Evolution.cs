@@ -97,7 +97,7 @@ namespace Reprise
                 ProjectPart(live.fields[number], value, writer.U8(number));
             }
             else if (kind == live.kind) writer.Raw(Take(value));
-            else if (kind == Kind.F32) writer.F32((float)value.F64());
+            else if (kind == Kind.F32) writer.F32(NarrowFloat(value.F64()));
             else NarrowInteger(live, value, writer);
         }
 
@@ -124,12 +124,17 @@ namespace Reprise
         private void NarrowInteger(DataType live, Reader value, Writer writer)
         {
             var bits = unchecked(live.ReadBits(value) - live.Bias + Bias);
-            if (bits >> (8 * Size) != 0)
-            {
-                var message = $"a number no longer fits the {this} that it was when this client was built";
-                throw new RepriseException(ErrorCode.OutdatedClient, $"{message}: run `reprise generate` again");
-            }
+            if (bits >> (8 * Size) != 0) throw Overflow();
             WriteBits(bits, writer);
+        }
+
+        private float NarrowFloat(double wide) =>
+            float.IsInfinity((float)wide) && !double.IsInfinity(wide) ? throw Overflow() : (float)wide;
+
+        private RepriseException Overflow()
+        {
+            var message = $"a number no longer fits the {this} that it was when this client was built";
+            return new RepriseException(ErrorCode.OutdatedClient, $"{message}: run `reprise generate` again");
         }
 
         private ulong ReadBits(Reader value)

@@ -44,18 +44,23 @@ namespace Reprise
         public IReadOnlyList<TableSchema> Tables = new TableSchema[0];
         /// <summary>What each reducer takes and returns, in the words that bindings use.</summary>
         public readonly Dictionary<string, string> Signatures = new Dictionary<string, string>();
+        /// <summary>The row that each migration function takes, under its table's name.</summary>
+        public readonly List<Field> OldRows = new List<Field>();
         /// <summary>As it was sent, to tell whether another is the same.</summary>
         public Slice Encoded;
 
         public static Schema Read(Reader reader)
         {
+            const int Migration = 7;
+
             var start = reader.Offset;
             var schema = new Schema { Tables = reader.List(TableSchema.Read) };
             for (var count = reader.Count(); count > 0; count--)
             {
                 var name = reader.String();
-                reader.Uint();
+                var trigger = reader.Int();
                 var parameters = DataType.StructOf(Field.ReadAll(reader));
+                if (trigger == Migration) schema.OldRows.AddRange(parameters.Parts);
                 schema.Signatures[name] = $"{parameters} -> {DataType.Read(reader)}";
                 reader.Nullable(it => it.Uint());
             }

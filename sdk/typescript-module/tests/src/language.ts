@@ -34,6 +34,20 @@ function* pairs(a: Any, b: Any): Generator<Any> {
 
 export const CASES: Record<string, (a: Any, b: Any) => unknown> = {
   add: (a, b) => a + b,
+  returnThatFinallyOverrides(a, b) {
+    const made: (() => Any)[] = [];
+    for (const turn of [a, b]) {
+      try {
+        const own = typeof turn;
+        made.push(() => own);
+        return "overridden";
+      } finally {
+        // biome-ignore lint/correctness/noUnsafeFinally: That is the case.
+        if (made.length > 0) continue;
+      }
+    }
+    return made.map((it) => it()).join();
+  },
   searchOfBytes: (a) =>
     [Int8Array.of(0, -1, -33, 7, -1), Uint8Array.of(0, 255, 7)].map((it) =>
       [it.indexOf(a), it.lastIndexOf(a), it.includes(a)].join(),

@@ -53,3 +53,11 @@ test("a job that has ended starts from the first row if it is set again", async 
 
   assert.deepEqual([await gold(world), await world.rows(paydays)], [[2, 2, 2, 2, 2], []]);
 });
+
+test("a job cannot sweep a range of an index", async () => {
+  const world = await start("null", 9, "paydays.sweep(job, purses.by.key.equal(2), 9, () => {});");
+
+  await world.wait(seconds(1));
+
+  assert.match((await world.logs())[0]?.message ?? "", /`sweep` takes a whole table/);
+});

@@ -12,7 +12,8 @@ after(() => rmSync(home, { recursive: true }));
 /** The source begins on the second line of `src/index.ts`. */
 export function project(source: string): string {
   const folder = mkdtempSync(join(home, "game-"));
-  const names = "event, migration, onInit, onUpgrade, reducer, t, table, timer";
+  const names =
+    "event, migration, onConnect, onInit, onUpgrade, reducer, refusals, fail, t, table, timer";
   mkdirSync(join(folder, "src"));
   writeFileSync(
     join(folder, "src/index.ts"),

@@ -6,7 +6,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { OWNER, reducer, seconds, t, table } from "@reprise/module";
-import { TestWorld } from "@reprise/module/testing";
+import { testPlayer, TestWorld } from "@reprise/module/testing";
 import { home, project } from "./project.js";
 
 const TABLE = `const vein = table("vein", { columns: { id: t.u8, due: t.timestamp }, key: "id"`;
@@ -24,6 +24,10 @@ const REFUSED: [source: string, message: RegExp][] = [
     /Declare an index/,
   ],
   ['table("note", { columns: { id: t.u8 }, key: "id", visible: "onwer = :caller" });', /`onwer`/],
+  [`${TABLE}, due: "due", indexes: { due: ["id", "due"] } });`, /index `due`.* another name/],
+  ['new Date(0).toLocaleDateString("en-US", { timeZone: "Asia/Tokyo" });', /no `Intl`.*index.ts:2/],
+  ['"a".localeCompare("A", undefined, { sensitivity: "base" });', /`localeCompare` takes no/],
+  ['(1000).toLocaleString("de");', /`toLocaleString` takes no/],
   ["for (;;);", /budget/],
   ['(async () => { throw new Error("early"); })();', /Error: early, at src\/index.ts:2/],
   ['(async () => { await 1; throw new Error("late"); })();', /Error: late, at src\/index.ts:2/],
@@ -69,6 +73,50 @@ test("a row may leave out an optional column when it is inserted, but not when i
 
   await assert.rejects(write("update"), /`hero.nick` must be a value or null/);
   await assert.rejects(write("upsert"), /`hero.pet.name` must be a value or null/);
+});
+
+test("a typed error names its enum only if it must, and is never cut", async () => {
+  const game = { refuse: reducer({ args: { place: t.u8 }, run() {} }) };
+  const folder =
+    project(`const Shop = refusals("ShopError", { Shut: t.unit, TooPoor: t.u8, Missing: t.bytes });
+    const Bank = refusals("BankError", { Shut: t.unit, TooPoor: t.i8, Frozen: t.unit });
+    export const refuse = reducer({ args: { place: t.u8 }, budgetUs: 10_000, run: (_, { place }) =>
+      fail([Shop.Shut, Bank.TooPoor(5), Bank.Frozen][place] ?? Shop.Missing(new Uint8Array(1000))) });`);
+  const world = await TestWorld.start(game, folder);
+  const message = async (place: number) =>
+    (await world.fail(OWNER, game.refuse, { place })).message;
+
+  assert.equal(await message(0), "Shut(ShopError;) #");
+  assert.equal(await message(1), "TooPoor(BankError;5) #85");
+  assert.equal(await message(2), "Frozen");
+  assert.match(await message(3), /^RangeError: the value of `ShopError.Missing` takes 1002 bytes/);
+});
+
+test("`TextDecoder` reads broken text and a BOM as Node does", async () => {
+  const samples =
+    "[[237,160,189,237,184,128],[192,128,65],[240,159,152],[226,130,65,255],[239,187,191,240,159,152,128],[244,144,128,128]]";
+  const decode = `JSON.stringify([true, false].map((ignoreBOM) =>
+    ${samples}.map((it) => new TextDecoder("utf-8", { ignoreBOM }).decode(new Uint8Array(it)))))`;
+  const game = { decode: reducer({ returns: t.string, run: () => "" }) };
+  const folder = project(
+    `export const decode = reducer({ returns: t.string, budgetUs: 10_000, run: () => ${decode} });`,
+  );
+
+  const found = await (await TestWorld.start(game, folder)).call(OWNER, game.decode);
+
+  assert.equal(found, new Function(`return ${decode}`)());
+});
+
+test("a panic in `onConnect` is logged when it refuses a call that has no session", async () => {
+  const game = { act: reducer({ run() {} }) };
+  const folder = project(`export const arrive = onConnect(() => { throw new Error("broken"); });
+    export const act = reducer({ run() {} });`);
+  const world = await TestWorld.start(game, folder);
+
+  await assert.rejects(world.call(testPlayer(1), game.act), /broken/);
+
+  const logged = (await world.logs()).map((it) => [it.level, it.reducer]);
+  assert.deepEqual(logged, [["error", "arrive"]]);
 });
 
 test("an error names its line in a file with a BOM, Windows' line ends and an unusual name", async () => {

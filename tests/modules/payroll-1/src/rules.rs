@@ -174,3 +174,22 @@ pub fn count(tx: &mut Tx, census: Census) -> Result {
 pub fn recount(tx: &mut Tx, recount: Recount) -> Result {
     plan_census(tx, recount.due, Blob(Vec::new()))
 }
+
+#[derive(reprise_module::Refusal)]
+pub enum ShopError {
+    Shut,
+    Missing(Blob),
+}
+
+#[derive(reprise_module::Refusal)]
+pub enum BankError {
+    Shut,
+}
+
+#[reducer]
+pub fn shop(_: &mut Tx, missing: Blob) -> Result {
+    Err(match missing.0.is_empty() {
+        true => ShopError::Shut.into(),
+        false => ShopError::Missing(missing).into(),
+    })
+}

@@ -1,8 +1,11 @@
 //! Whatever a typed query or call accepts becomes the query or call that was meant, or is refused by name.
 
+use reprise_types::protocol::ClientMessage;
+use reprise_types::{Answer, Failure, FailureKind, Outcome, Position};
 use serde_json::json;
 
 use super::player::Player;
+use super::scripted_node::ScriptedNode;
 use super::values::{extremes, invention};
 use super::views::place;
 use crate::rig::{Stage, wait_until};
@@ -69,10 +72,28 @@ fn the_result_of_a_query_of_whole_rows_has_that_querys_rows_alone() {
 
 #[test]
 fn calls_that_are_made_just_before_closing_are_sent_before_the_goodbye() {
-    super::scripted_node::ScriptedNode::tell(&[], |node, player| {
+    ScriptedNode::tell(&[], |node, player| {
         player.tell("close 2");
 
         assert_eq!([node.hear_call(), node.hear_call()], [(1, 0), (2, 0)]);
-        assert_eq!(node.hear(), reprise_types::protocol::ClientMessage::Goodbye);
+        assert_eq!(node.hear(), ClientMessage::Goodbye);
+    });
+}
+
+#[test]
+fn an_error_that_names_its_enum_is_read_as_no_other() {
+    ScriptedNode::tell(&[], |node, player| {
+        for (message, answer) in [
+            ("Closed(BidError;) #", "ok Closed"),
+            ("Closed(DoorError;) #", "ok none"),
+        ] {
+            player.tell("haggle 2");
+            let (sequence, _) = node.hear_call();
+            let (kind, message) = (FailureKind::Error, message.to_owned());
+            let (position, result) = (Position(11), Err(Failure { kind, message }));
+            node.reply(sequence, Answer::Ran(Outcome { position, result }));
+
+            assert_eq!(player.answer(), answer);
+        }
     });
 }

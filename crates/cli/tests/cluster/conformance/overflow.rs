@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use reprise_types::protocol::ClientMessage;
 use reprise_types::protocol::delta::Operation::Put;
-use reprise_types::{Answer, Data, Outcome, Position, Type};
+use reprise_types::{Answer, Data, Outcome, Position, Type, row};
 
+use super::player::Player;
 use super::scripted_node::ScriptedNode;
 
 #[test]
@@ -31,28 +32,58 @@ fn no_part_of_an_update_is_shown_if_one_of_its_numbers_does_not_fit() {
     });
 }
 
+/// Widens one field of what `store` returns, and gives the player's answer when that field has this value.
+fn store_returns(
+    node: &mut ScriptedNode,
+    player: &mut Player,
+    (name, ty): (&str, Type),
+    value: &[u8],
+) -> String {
+    let schema = Arc::make_mut(&mut node.schema);
+    let store = schema.reducers.iter_mut().find(|it| it.name == "store");
+    let Type::Struct(sample) = &mut store.unwrap().returns else {
+        panic!("`store` returns a sample");
+    };
+    let (given, place) = (
+        sample.clone(),
+        sample.iter().position(|it| it.name == name).unwrap(),
+    );
+    sample[place].ty = ty;
+    node.welcome(11);
+    player.wait_for(1, "connected");
+
+    player.tell("invent");
+    let ClientMessage::Call { invocation, .. } = node.hear() else {
+        panic!("`invent` makes a call");
+    };
+    let mut fields = Vec::from_iter(row::columns(
+        &given,
+        &invocation.arguments[size_of::<u32>()..],
+    ));
+    fields[place] = value;
+    let (position, result) = (Position(12), Ok(fields.concat().into()));
+    node.reply(1, Answer::Ran(Outcome { position, result }));
+    player.answer()
+}
+
 #[test]
 fn a_result_that_does_not_fit_closes_the_client() {
     ScriptedNode::tell(&[], |node, player| {
-        let schema = Arc::make_mut(&mut node.schema);
-        let store = schema.reducers.iter_mut().find(|it| it.name == "store");
-        let Type::Struct(sample) = &mut store.unwrap().returns else {
-            panic!("`store` returns a sample");
-        };
-        sample[0].ty = Type::U64;
-        node.welcome(11);
-        player.wait_for(1, "connected");
+        let answer = store_returns(node, player, ("id", Type::U64), &(1_u64 << 32).to_packed());
 
-        player.tell("invent");
-        let ClientMessage::Call { invocation, .. } = node.hear() else {
-            panic!("`invent` makes a call");
-        };
-        let after_both_ids = &invocation.arguments[8..];
-        let result = Ok([&(1_u64 << 32).to_packed(), after_both_ids].concat().into());
-        let position = Position(12);
-        node.reply(1, Answer::Ran(Outcome { position, result }));
-
-        assert_eq!(player.answer(), "error unknown outdated_client");
+        assert_eq!(answer, "error unknown outdated_client");
         assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
     });
+}
+
+#[test]
+fn a_float_that_has_outgrown_its_type_is_not_read_as_infinity() {
+    // A number in TypeScript holds it as it is.
+    for player in [Player::in_rust(), Player::in_csharp()] {
+        ScriptedNode::tell_to(player, &[], |node, player| {
+            let answer = store_returns(node, player, ("float", Type::F64), &1e300_f64.to_packed());
+
+            assert_eq!(answer, "error unknown outdated_client");
+        });
+    }
 }

@@ -59,7 +59,7 @@ impl Player {
         Self::spawn("C#", builds::csharp_player())
     }
 
-    fn in_rust() -> Self {
+    pub(super) fn in_rust() -> Self {
         let (input, commands) = io::pipe().unwrap();
         let (say, lines) = mpsc::channel();
         thread::spawn(move || rust_player::play(BufReader::new(input), say));

@@ -220,7 +220,7 @@ impl Player {
         Ok(match BidError::of(&error) {
             Some(BidError::Outbid(bid)) => vec![bid.by.to_string(), bid.rival],
             Some(other) => vec![format!("{other:?}")],
-            None => vec![format!("{:?}", ShopError::of(&error).unwrap())],
+            None => vec![ShopError::of(&error).map_or("none".into(), |it| format!("{it:?}"))],
         })
     }
 

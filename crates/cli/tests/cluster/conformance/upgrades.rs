@@ -7,7 +7,9 @@ use reprise_types::input::Invocation;
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
 use reprise_types::upgrade::Source;
-use reprise_types::{Answer, Data, Outcome, Position, Schema, Sequence, Type};
+use reprise_types::{
+    Answer, Data, Field, Outcome, Position, Reducer, Schema, Sequence, Trigger, Type,
+};
 use serde_json::json;
 
 use super::player::Player;
@@ -231,4 +233,32 @@ fn bindings_from_before_an_upgrade_send_no_changed_call_on_their_first_connectio
         let is_bump = |it: &Invocation| it.reducer == "bump";
         assert!(matches!(first, ClientMessage::Call { invocation, .. } if is_bump(&invocation)));
     }
+}
+
+#[test]
+fn a_client_does_not_read_a_column_that_a_migration_function_has_widened() {
+    ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
+        let schema = Arc::make_mut(&mut node.schema);
+        let table = schema.tables.iter_mut().find(|it| it.name == "piece");
+        let columns = &mut table.unwrap().columns;
+        let old_row = Type::Struct(columns.clone());
+        columns[3].ty = Type::U64;
+        schema.reducers.push(Reducer {
+            name: "in_metres".into(),
+            trigger: Trigger::Migration,
+            parameters: vec![Field::new("piece", old_row)],
+            returns: Type::Struct(columns.clone()),
+            budget_us: None,
+        });
+
+        node.welcome(11);
+        let asked = node.hear_subscribe();
+        node.swap(&asked, 11, false, Vec::new());
+
+        wait_until("the view to be loaded or refused", || {
+            player.ask("pieces");
+            player.reported("closed").len() + player.reported("reloaded").len() > 0
+        });
+        assert_eq!(player.reported("closed"), ["outdated_client"]);
+    });
 }

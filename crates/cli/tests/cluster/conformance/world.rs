@@ -937,8 +937,8 @@ impl BidError {
     /// The variant with which a reducer failed, if it is one of these.
     pub fn of(error: &typed::CallError) -> Option<Self> {
         None
-            .or_else(|| error.refusal("Closed").map(|()| Self::Closed))
-            .or_else(|| error.refusal("Outbid").map(Self::Outbid))
+            .or_else(|| error.refusal("BidError.Closed").map(|()| Self::Closed))
+            .or_else(|| error.refusal("BidError.Outbid").map(Self::Outbid))
     }
 }
 
@@ -946,7 +946,7 @@ impl ShopError {
     /// The variant with which a reducer failed, if it is one of these.
     pub fn of(error: &typed::CallError) -> Option<Self> {
         None
-            .or_else(|| error.refusal("SoldOut").map(|()| Self::SoldOut))
-            .or_else(|| error.refusal("TooPoor").map(|()| Self::TooPoor))
+            .or_else(|| error.refusal("ShopError.SoldOut").map(|()| Self::SoldOut))
+            .or_else(|| error.refusal("ShopError.TooPoor").map(|()| Self::TooPoor))
     }
 }
