@@ -10,8 +10,8 @@ use reprise_types::outside::{
 };
 use reprise_types::probe::{planted, reached};
 use reprise_types::{
-    Answer, Bytes, Data, ErrorCode, Failure, Identity, LogLevel, LogLine, Position, ReducerId,
-    Revision, Trigger, wire,
+    Answer, Bytes, Data, ErrorCode, Failure, Features, Identity, LogLevel, LogLine, Position,
+    ReducerId, Revision, Timestamp, Trigger, wire,
 };
 
 use super::{Game, Rules, never_runs};
@@ -121,8 +121,14 @@ impl Game {
             OutsideInput::Route(to) => self.outside_mut().open_route(to, clock.time),
             OutsideInput::Gone(address) => {
                 self.outside_mut().close_route(address);
-                let unknown =
-                    Outcome::Unknown(format!("`{}` was deleted before it answered", address.name));
+                let is_original = *address == Address::nowhere(&address.name)
+                    && Features::at(clock.revision).keeps_final_receipts;
+                let unknown = match is_original {
+                    true => {
+                        Outcome::Unknown("it is left to the world that this is a copy of".into())
+                    }
+                    false => unanswered(&address.name),
+                };
                 // No position of the deleted history is consistent with having given up on it.
                 self.settle_bound(
                     (address, Position(u64::MAX)),
@@ -130,6 +136,14 @@ impl Game {
                     clock,
                     out,
                 )?;
+            }
+            OutsideInput::Ended {
+                receipt,
+                doubtful_through,
+            } => {
+                self.outside_mut().close_route(&receipt.from);
+                let outcome = |it: &Outgoing| final_outcome(it, receipt, *doubtful_through);
+                self.settle_bound((&receipt.from, receipt.position), outcome, clock, out)?;
             }
             OutsideInput::Unaccepted(parcel) if self.outside.accepts(&parcel.from) => {
                 reached("world: a stranger has been accepted meanwhile");
@@ -190,7 +204,10 @@ impl Game {
             let outcome = if Some(message.sent_at) <= inbox.doubtful_through {
                 Outcome::Unknown("it is too old for the receiver to know whether it has run".into())
             } else if is_accepted && !message.reducer.is_empty() {
-                self.run_message(&parcel.from.name, message, clock, out)?
+                match self.run_message(&parcel.from.name, message, clock, out)? {
+                    Some(outcome) => outcome,
+                    None => break,
+                }
             } else {
                 let (own, sender) = (&self.outside.address.name, &parcel.from.name);
                 Outcome::Refused(format!(
@@ -209,13 +226,14 @@ impl Game {
         Ok(())
     }
 
+    /// It has no outcome if a replay has halted before it.
     fn run_message(
         &mut self,
         sender: &str,
         message: &Message,
         clock: &mut Clock,
         out: &mut Output,
-    ) -> Result<Outcome, HostFault> {
+    ) -> Result<Option<Outcome>, HostFault> {
         let schema = self.tables().schema();
         let call = schema
             .triggered(&message.reducer, Trigger::Message)
@@ -229,6 +247,7 @@ impl Game {
                 ))
             });
         let result = match call {
+            Ok(_) if clock.has_halted() => return Ok(None),
             Ok((id, packed)) => self
                 .run_for(Some(sender), (id, &packed), clock, out)?
                 .result
@@ -236,7 +255,10 @@ impl Game {
                 .map_err(|it| it.message),
             Err(problem) => Err(problem),
         };
-        Ok(result.map_or_else(|it| Outcome::Refused(shortened(it)), Outcome::Delivered))
+        Ok(Some(result.map_or_else(
+            |it| Outcome::Refused(shortened(it)),
+            Outcome::Delivered,
+        )))
     }
 
     fn run_for(
@@ -332,6 +354,9 @@ impl Game {
     ) -> Result<u64, HostFault> {
         let (mut delivered, mut work_us) = (0, 0);
         for (outcome, outgoing) in settled {
+            if outgoing.request.then.is_some() && clock.has_halted() {
+                break;
+            }
             delivered += u64::from(outcome == Outcome::Delivered(()));
             work_us += self.settle_request(outgoing, &outcome, clock, out)?;
             if work_us >= OUTCOME_WORK_PER_INPUT_US {
@@ -441,7 +466,9 @@ impl Game {
             }
             Order::RetryFailed(numbers) => {
                 for &number in numbers.iter().take(MAX_OUTCOMES_PER_INPUT) {
-                    if let Some(failed) = self.outside_mut().outbox.take_failed(number) {
+                    if !clock.has_halted()
+                        && let Some(failed) = self.outside_mut().outbox.take_failed(number)
+                    {
                         self.run_outcome(failed.outgoing, failed.outcome, clock, out)?;
                     }
                 }
@@ -491,6 +518,28 @@ impl Game {
         }
         Ok(ran(result, clock))
     }
+}
+
+fn unanswered(receiver: &str) -> Outcome {
+    Outcome::Unknown(format!("`{receiver}` was deleted before it answered"))
+}
+
+/// What became of a message, by the last receipt of a world that will never run another.
+fn final_outcome(
+    message: &Outgoing,
+    receipt: &Receipt,
+    doubtful_through: Option<Timestamp>,
+) -> Option<Outcome> {
+    let name = &receipt.from.name;
+    (message.stream == receipt.stream).then(|| match receipt.outcomes.of(message.number) {
+        Some(Outcome::Delivered(())) => Outcome::Delivered(()),
+        Some(Outcome::Refused(_)) => {
+            Outcome::Refused(format!("`{name}` refused it, and has since been deleted"))
+        }
+        Some(Outcome::Unknown(_)) => unanswered(name),
+        None if Some(message.sent_at) <= doubtful_through => unanswered(name),
+        None => Outcome::Refused(format!("`{name}` was deleted before it arrived")),
+    })
 }
 
 fn draw_stream(from: &impl serde::Serialize) -> StreamId {
