@@ -124,14 +124,14 @@ static bool take_character(const uint8_t *bytes, size_t length, size_t *taken) {
 
 NATIVE(native_decode_text) {
     size_t length;
-    const uint8_t *bytes = JS_GetUint8Array(ctx, &length, argv[0]);
+    uint8_t *bytes = JS_GetUint8Array(ctx, &length, argv[0]);
     if (!bytes)
         return JS_EXCEPTION;
     // QuickJS is lenient, so each broken sequence is replaced first, as the Encoding Standard says.
     uint32_t start = call.output.length;
     for (size_t place = 0, taken; place < length; place += taken) {
         bool is_whole = take_character(bytes + place, length - place, &taken);
-        append_span(is_whole ? (Span){bytes + place, taken} : (Span){(const uint8_t *)"\ufffd", 3});
+        append_span(is_whole ? (Span){bytes + place, taken} : (Span){(uint8_t *)"\ufffd", 3});
     }
     Span text = take_output(start);
     return JS_NewStringLen(ctx, (const char *)text.bytes, text.length);

@@ -207,12 +207,14 @@ impl Player {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
                 return Ok(vec![u64::from_packed(&found.rows[0]).unwrap().to_string()]);
             }
-            _ => {
-                self.bump(words.first().map_or(0, |_| number(0)), None);
-                world.close().await;
-            }
+            _ => self.close(words.first().map_or(0, |_| number(0))).await,
         }
         Ok(Vec::new())
+    }
+
+    async fn close(&self, bumps: u32) {
+        self.bump(bumps, None);
+        self.world.close().await;
     }
 
     async fn haggle(&self, offer: u32) -> Answer {
