@@ -32,7 +32,7 @@ pub const SDK: &[(&str, &str)] = sdk_files!(
     "NOTICE" "src/engine.ts" "src/globals.ts" "src/index.ts" "src/jobs.ts" "src/json.ts"
     "src/outside.ts" "src/accounts.ts"
     "src/messages.ts" "src/ranges.ts" "src/reducers.ts" "src/refusals.ts" "src/registry.ts"
-    "src/schema.ts" "src/start.ts" "src/tables.ts" "src/testing.ts" "src/types.ts"
+    "src/schema.ts" "src/start.ts" "src/tables.ts" "src/testing.ts" "src/text.ts" "src/types.ts"
 );
 
 /// Whether the folder holds a module in TypeScript.
