@@ -56,6 +56,8 @@ enum Mark {
     Birth,
     Closed,
     Deleted,
+    /// It is there only for a moment.
+    Probe,
     Settings(Stamp),
 }
 
@@ -65,6 +67,7 @@ impl Name for Mark {
             ["birth"] => Self::Birth,
             ["closed"] => Self::Closed,
             ["deleted"] => Self::Deleted,
+            ["probe"] => Self::Probe,
             ["settings", era, position] => {
                 Self::Settings((era.parse().ok()?, Position(position.parse().ok()?)))
             }
@@ -79,6 +82,7 @@ impl fmt::Display for Mark {
             Self::Birth => write!(out, "{ACCESS}/birth"),
             Self::Closed => write!(out, "{ACCESS}/closed"),
             Self::Deleted => write!(out, "{ACCESS}/deleted"),
+            Self::Probe => write!(out, "{ACCESS}/probe"),
             Self::Settings((era, position)) => write!(out, "{ACCESS}/settings_{era}_{position}"),
         }
     }
@@ -159,6 +163,14 @@ impl Archive {
             (None, true) if earlier.deletion.is_some() => self.remove(iter::once(Mark::Deleted)),
             _ => Ok(()),
         }
+    }
+
+    /// Fails unless it takes a write just now.
+    pub fn probe(&self) -> Result<()> {
+        self.put(&Mark::Probe, &[])?;
+        // A store may forbid removals, and the file does no harm.
+        _ = self.remove(iter::once(Mark::Probe));
+        Ok(())
     }
 
     fn namesakes(&self) -> Result<Option<Vec<(Timeline, LogIndex)>>> {

@@ -217,6 +217,9 @@ features! {
     archives_facts: 7,
     /// A world that takes the place of a match becomes that match.
     restores_matches: 7,
+    /// A world that is half restored takes no publish, and a world at its limit on settings can be marked as part
+    /// of an unfinished restore.
+    guards_unfinished_restores: 7,
     // Nodes and seats.
 
     /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.

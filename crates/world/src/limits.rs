@@ -207,3 +207,5 @@ pub(crate) const MAX_STRANGERS: u32 = 4096;
 
 /// What a deleted world's final receipts may take in the directory. That is enough for about 200 senders.
 pub const MAX_FINAL_RECEIPTS_BYTES: usize = 4 << 10;
+/// The mark of an unfinished restore, which does not count towards the limit on settings.
+pub(crate) const MAX_RESTORE_MARK_BYTES: usize = 256;

@@ -28,11 +28,14 @@ impl World {
         self.game.outside_mut().rebind(old_nonce, new);
     }
 
-    /// Changes or removes a setting outside any log, in a state that is about to be restored.
-    pub fn set_setting(&mut self, name: &str, value: Option<String>) -> Result<(), String> {
-        let order = reprise_types::outside::Order::Setting(name.to_owned(), value);
-        *self.game.outside_mut() = self.game.outside.configured(&order)?;
-        Ok(())
+    /// Says which unfinished restore a state is about to be part of, if any.
+    pub fn mark_restore(&mut self, mark: Option<String>) {
+        self.game.outside_mut().mark_restore(mark);
+    }
+
+    /// Readies the world to go on under another name, with the messages that it has sent to itself.
+    pub fn follow_rename(&mut self, new: &reprise_types::outside::Address) {
+        self.game.outside_mut().follow_rename(new);
     }
 
     /// Readies the world to be copied beside its original, which alone delivers the messages that wait.

@@ -8,14 +8,13 @@ use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Timeline};
 use reprise_past::{Point, State};
 use reprise_types::{Position, Timestamp, wire};
+use reprise_world::outside::RESTORE_SETTING as SETTING;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::plan::Planned;
 use crate::api::{Request, Target};
 use crate::output::{list, plain};
 use crate::past::{past_of, show};
-
-const SETTING: &str = "reprise-restore";
 
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
@@ -113,16 +112,15 @@ impl Attempt {
         Ok(self.at.map_or(Point::End, Point::Time))
     }
 
-    /// A world that has no room for another setting is restored all the same.
     pub(super) fn mark(&self, state: &mut State) {
         let written =
             serde_json::json!([self.life.to_string(), self.at, self.digest, self.position]);
-        _ = state.world.set_setting(SETTING, Some(written.to_string()));
+        state.world.mark_restore(Some(written.to_string()));
     }
 
     /// A copy of a world is no part of the attempt that opened that world.
     pub(super) fn unmark(state: &mut State) {
-        _ = state.world.set_setting(SETTING, None);
+        state.world.mark_restore(None);
     }
 
     /// A match may have expired already.

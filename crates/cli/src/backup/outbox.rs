@@ -38,7 +38,7 @@ impl<'a> Addresses<'a> {
     }
 }
 
-fn address_of(new: &Target) -> Result<Address> {
+pub(super) fn address_of(new: &Target) -> Result<Address> {
     let answer = new.send(Request::put("", ""))?;
     let made = answer["id"].as_u64().zip(new.nonce);
     let (id, nonce) = made.context("the node does not say which world it made")?;

@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
+use super::rewind::rewound_id;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
 use crate::past::live::state_at;
@@ -66,6 +67,8 @@ pub(super) struct Planner<'a> {
     pub at: Point,
     pub max_rollback: Option<Duration>,
     pub jobs: u8,
+    /// The names in the archive that a rewind would give to a spare.
+    pub spares: Vec<String>,
 }
 
 #[derive(Default)]
@@ -257,10 +260,13 @@ impl Planner<'_> {
                 continue;
             }
             let found = match self.scope == Scope::All && self.was_deleted(life)? {
-                true => Ok(Found::LeftOut(
-                    Outcome::Deleted,
-                    lost_among(&lineage.unopened)?,
-                )),
+                true => {
+                    self.check_not_rewound(name, life)?;
+                    Ok(Found::LeftOut(
+                        Outcome::Deleted,
+                        lost_among(&lineage.unopened)?,
+                    ))
+                }
                 false => self.replay_life(name, life.clone()).map(|mut it| {
                     it.nonces.extend(&passed);
                     Found::World(it)
@@ -280,6 +286,29 @@ impl Planner<'_> {
             Outcome::Unopened,
             lost_among(&lineage.unopened)?,
         ))
+    }
+
+    /// A rewind deletes a world before it makes the new one, and its spare only afterwards.
+    fn check_not_rewound(&self, name: &str, life: &Archive) -> Result<()> {
+        let birth = (!self.spares.is_empty()).then(|| life.birth());
+        let Some(birth) = birth.transpose()?.flatten() else {
+            return Ok(());
+        };
+        for spare in self
+            .spares
+            .iter()
+            .filter(|it| rewound_id(it) == Some(birth.world))
+        {
+            for life in self.source.lives(spare)? {
+                ensure!(
+                    life.deletion()?.is_some()
+                        || life.birth()?.is_none_or(|it| it.cluster != birth.cluster),
+                    "it was being rewound; run `reprise restore --world {spare} --life {} --as {name}`, or name it in --except",
+                    life.life()
+                );
+            }
+        }
+        Ok(())
     }
 
     fn was_deleted(&self, life: &Archive) -> Result<bool> {

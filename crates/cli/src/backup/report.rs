@@ -14,6 +14,14 @@ use super::transfer::Successor;
 use crate::output::{Output, plain, table};
 use crate::past::show;
 
+const SECRETS: &str = "\na secret opens only under the world's name and the cluster's key that it was sealed with; if \
+                       either has changed, set it again. Until then its calls wait, and its webhooks are refused";
+
+fn secrets(state: &State) -> Option<Json> {
+    let names = Vec::from_iter(state.world.outside().secret_names());
+    (!names.is_empty()).then(|| json!(names))
+}
+
 /// What is said of one world among several. It has its state unless this is a drill.
 pub(super) fn row(world: &Planned, state: Option<&State>, opened_at: Option<Json>) -> Json {
     json!({
@@ -26,6 +34,7 @@ pub(super) fn row(world: &Planned, state: Option<&State>, opened_at: Option<Json
         "paused": state.map(|it| it.world.is_paused()),
         "hash": state.map(|it| it.world.hashes().state.to_string()),
         "waiting": state.map(|it| it.world.outside().outbox.waiting()),
+        "secrets": state.and_then(secrets),
         "opened_at": opened_at,
     })
 }
@@ -45,6 +54,7 @@ fn listed(rows: &[Json]) -> String {
         "closed",
         "paused",
         "waiting",
+        "secrets",
         "opened_at",
     ];
     columns.retain(|&name| {
@@ -52,6 +62,11 @@ fn listed(rows: &[Json]) -> String {
             .any(|it| !it[name].is_null() && it[name] != false)
     });
     table(&columns, &rows)
+        + if columns.contains(&"secrets") {
+            SECRETS
+        } else {
+            ""
+        }
 }
 
 pub(super) fn together(rows: &[Json], output: Output) -> Result<()> {
@@ -128,6 +143,7 @@ pub(super) fn one(
         "replayed_from": state.from,
         "borne_out_at": state.confirmed_at,
         "outbox": outbox,
+        "secrets": secrets(state),
     });
     output.show(&json, || {
         let (time, rows) = (show::time(world.time()), show::count(rows, "row"));
@@ -147,9 +163,10 @@ new.target.world, new.access().describe(&new.target.world)
             )
         });
         format!(
-            "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{life}{ending}{}",
+            "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{life}{ending}{}{}",
             state.from,
-            outbox::describe(&outbox)
+            outbox::describe(&outbox),
+ secrets(state).map_or("", |_| SECRETS)
         )
     })
 }

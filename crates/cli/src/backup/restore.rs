@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
 use reprise_past::Point;
-use reprise_types::Identity;
+use reprise_types::{Identity, Position, WorldNonce};
 use serde_json::Value as Json;
 
 use super::attempt::Attempt;
@@ -16,13 +16,15 @@ use super::plan::{Outcome, Plan, Planned, Planner, Scope};
 use super::transfer::{self, QUIETLY, Successor, is_live, vacant};
 use super::{outbox, report, rewind, settings};
 use crate::access::{Access, Testers};
-use crate::api::{Target, path_step};
+use crate::api::{Request, Target, path_step};
 use crate::output::Output;
-use crate::past::lives::Lineage;
+use crate::past::live::latest_position;
+use crate::past::lives::{LEAST_SUCCESSOR_POSITION, Lineage};
 use crate::past::{Source, point};
 
 /// Stands for the name of a world under `--all`.
 const EVERY_WORLD: &str = "-";
+const STRANGER: &str = "the live world of that name was begun afresh, and not restored; delete it, or name it in --except";
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("dry_run")))]
@@ -75,11 +77,18 @@ impl Restore {
         let names = self.names()?;
         self.check_lives(&names)?;
         let (mut wanted, mut outcomes) = (Vec::new(), BTreeMap::new());
+        let spares = names
+            .iter()
+            .filter(|it| rewind::is_temporary(it))
+            .cloned()
+            .collect();
+        let mut strangers = Vec::new();
         let occupants = side_by_side(&names, self.jobs, |it| self.occupant_of(it))?;
         for (name, occupant) in names.into_iter().zip(occupants) {
             match occupant {
                 Occupant::None => wanted.push((name, None)),
                 Occupant::Unfinished(attempt) => wanted.push((name, Some(attempt))),
+                Occupant::Stranger => strangers.push(name),
                 Occupant::Live => _ = outcomes.insert(name, Outcome::Live),
             }
         }
@@ -92,9 +101,12 @@ impl Restore {
             at,
             max_rollback: self.max_rollback,
             jobs: self.jobs,
+            spares,
         };
         let mut plan = planner.plan(&wanted, output)?;
         outcomes.append(&mut plan.left_out);
+        let failure = |name| (name, anyhow::anyhow!(STRANGER));
+        plan.failed.extend(strangers.into_iter().map(failure));
 
         match self.scope() {
             Scope::All => self.restore_all(plan, outcomes, at, output),
@@ -170,9 +182,33 @@ impl Restore {
         let attempt = (self.scope() != Scope::One).then(|| Attempt::of(&new));
         match attempt.transpose()?.flatten() {
             Some(attempt) => Ok(Occupant::Unfinished(attempt)),
+            None if self.all && self.was_begun_afresh(&new)? => Ok(Occupant::Stranger),
             None if self.all => Ok(Occupant::Live),
             None => vacant(new.world, new.cluster).map(|_| Occupant::None),
         }
+    }
+
+    /// Whether a live world took no other's place, though the archive has another that was never deleted.
+    fn was_begun_afresh(&self, live: &Target) -> Result<bool> {
+        let status = live.send(Request::get("status"))?;
+        let is_low = |position| position < LEAST_SUCCESSOR_POSITION;
+        if !status["position"]
+            .as_u64()
+            .map(Position)
+            .is_some_and(is_low)
+        {
+            return Ok(false);
+        }
+        let mut others = self.source.lives(&live.world)?;
+        let own = live.pinned_by(&status).nonce;
+        others.retain(|it| Some(WorldNonce(it.life().nonce)) != own);
+        Ok(match Lineage::of(&live.world, &others)?.worlds.last() {
+            // The copy that gave the status may have been behind.
+            Some(last) => {
+                last.present().deletion()?.is_none() && latest_position(live).is_ok_and(is_low)
+            }
+            None => false,
+        })
     }
 
     fn restore_one(&self, old: &mut Planned, output: Output) -> Result<()> {
@@ -334,5 +370,7 @@ enum Occupant {
     None,
     /// A world that an earlier run opened, before that was cut short.
     Unfinished(Attempt),
+    /// One that was published there, in place of one that the archive has.
+    Stranger,
     Live,
 }

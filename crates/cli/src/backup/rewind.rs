@@ -38,6 +38,8 @@ use crate::past::live::latest_position;
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// The same with `--accept-loss`, when the world may well have no primary.
 const BRIEF_TIMEOUT: Duration = Duration::from_secs(5);
+/// The setting by which a spare shows that its rewind has been cancelled.
+const CANCELLED: &str = "reprise-rewind-cancelled";
 const POLL: Duration = Duration::from_millis(70);
 
 #[derive(clap::Args)]
@@ -116,28 +118,15 @@ impl Rewind {
                 self.survey()?
             }
         };
-        let saved = match rewind {
-            Some(rewind) => {
-                let (saved, used_bytes) =
-                    output.during("replaying", || self.replay(data, &rewind, read_copies))?;
-                for name in [&saved.spare, &saved.trial()] {
-                    (saved.check_dispensable(&self.named(name)))
-                        .context("nothing has been deleted")?;
-                }
-                let prepared = self.prepare(&saved, used_bytes, output);
-                // If the old world has gone, another run needs the spare.
-                if prepared.is_err() && self.target.listed().is_ok() {
-                    saved.discard(&self.named(&saved.spare));
-                }
-                prepared.context("nothing has been deleted")?;
-                saved
-                    .write(&file)
-                    .with_context(|| format!("cannot write {}", file.display()))?;
-                self.delete_stopped(&rewind)
-                    .with_context(|| saved.advice(&file))?;
-                saved
+        let saved = match rewind.map(|it| self.clear_away(data, &it, read_copies, &file, output)) {
+            Some(Ok(saved)) => saved,
+            // An earlier run's deletion may have taken effect meanwhile.
+            Some(Err(error))
+                if !file.exists() || !self.target.listed().is_err_and(|it| it.is_not_found()) =>
+            {
+                return Err(error);
             }
-            None => take_up(&name, &file)?,
+            _ => self.take_up(&name, &file)?,
         };
 
         let opened = saved.restore(&name, output);
@@ -148,6 +137,45 @@ impl Rewind {
         fs::remove_file(&file)?;
 
         saved.report(&name, &opened, output)
+    }
+
+    /// Puts the state in the spare and in the file, and then deletes the stopped world.
+    fn clear_away(
+        &self,
+        data: &Path,
+        rewind: &reprise_past::Rewind,
+        read_copies: Vec<String>,
+        file: &Path,
+        output: Output,
+    ) -> Result<Saved> {
+        let (saved, used_bytes) =
+            output.during("replaying", || self.replay(data, rewind, read_copies))?;
+        for name in [&saved.spare, &saved.trial()] {
+            (saved.check_dispensable(&self.named(name))).context("nothing has been deleted")?;
+        }
+        let prepared = self.prepare(&saved, used_bytes, output);
+        // If the old world has gone, or an earlier run has asked for that, another run needs the spare.
+        if prepared.is_err() && !file.exists() && self.target.listed().is_ok() {
+            saved.discard(&self.named(&saved.spare));
+        }
+        prepared.context("nothing has been deleted")?;
+        (saved.write(file)).with_context(|| format!("cannot write {}", file.display()))?;
+        (self.delete_stopped(rewind)).with_context(|| saved.advice(file))?;
+        Ok(saved)
+    }
+
+    /// Reads what an earlier run left. A file outlives a rewind that is cancelled, so only its spare shows that it counts.
+    fn take_up(&self, name: &Target, file: &Path) -> Result<Saved> {
+        let (saved, has_opened) = read_saved(name, file)?;
+        let spare = self.named(&saved.spare);
+        ensure!(
+            has_opened || self.accept_loss || is_live(&spare)? && !is_cancelled(&spare)?,
+            "{} is of a rewind that was cancelled, or whose spare has gone, so the world may have been played on since \
+             position {}. To go back there all the same, add --accept-loss",
+            file.display(),
+            saved.position
+        );
+        Ok(saved)
     }
 
     /// Asks every copy. Fails if something might be lost, and that has not been accepted.
@@ -239,6 +267,9 @@ impl Rewind {
             };
             restore().with_context(|| context(&spare))?;
         }
+        if is_cancelled(&spare)? {
+            spare.send_once(Request::delete(format!("settings/{CANCELLED}")))?;
+        }
         // The old world may have been closed since an earlier run made the spare.
         if Access::of(&spare)? != *access {
             access.give_to(&spare)?;
@@ -317,6 +348,7 @@ impl Rewind {
             "there is no stopped world `{world}` to go back to. If a rewind has deleted it, its state is in that \
              rewind's spare world; publish nothing, and run the rewind again"
         );
+        self.mark_spares_as_cancelled()?;
         while self.tell_copies(|| Request::delete("fence"))? {
             ensure!(
                 Instant::now() < deadline,
@@ -327,6 +359,22 @@ impl Rewind {
         output.show(&json!({"world": world, "fenced": false}), || {
             format!("{world} is not fenced")
         })
+    }
+
+    fn mark_spares_as_cancelled(&self) -> Result<()> {
+        let listed = self.target.cluster.send(&Request::get("worlds"))?;
+        let worlds = list(&listed["worlds"]);
+        let own = worlds.iter().find(|it| it["name"] == self.target.world);
+        let id = own.and_then(|it| it["id"].as_u64()).map(WorldId);
+        let names = worlds.iter().map(|it| plain(&it["name"]));
+        for spare in names.filter(|it| id.is_some() && rewound_id(it) == id) {
+            let world = self.named(&spare);
+            if is_live(&world)? {
+                world.send_once(Request::put(format!("settings/{CANCELLED}"), "true"))?;
+            }
+            eprintln!("note: the rewind has left the world {spare}, which you may delete");
+        }
+        Ok(())
     }
 
     /// Only the primary acts, and any copy may be that. Returns whether one says that the world is fenced.
@@ -364,8 +412,15 @@ pub(super) fn rewound_nonce(spare: &str, state: &World, name: &str) -> Option<u6
     receivers.find(|it| it.id == id).map(|it| it.nonce)
 }
 
-/// Reads what an earlier run left, unless the name has a live world that is in any other state.
-fn take_up(name: &Target, file: &Path) -> Result<Saved> {
+fn is_cancelled(spare: &Target) -> Result<bool> {
+    let outside = spare.send(Request::get("outside"))?;
+    Ok(list(&outside["settings"])
+        .iter()
+        .any(|it| it["name"] == CANCELLED))
+}
+
+/// Also says whether the new world has opened. It fails if the name has a live world that is in any other state.
+fn read_saved(name: &Target, file: &Path) -> Result<(Saved, bool)> {
     let world = &name.world;
     let needless = format!("no copy of `{world}` has stopped at an input");
     ensure!(file.exists(), needless);
@@ -377,7 +432,7 @@ fn take_up(name: &Target, file: &Path) -> Result<Saved> {
             file.display(),
             saved.spare
         ),
-        outcome => outcome.map(|_| saved),
+        outcome => outcome.map(|it| (saved, it.is_some())),
     }
 }
 

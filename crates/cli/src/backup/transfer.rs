@@ -12,7 +12,7 @@ use serde_json::Value as Json;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
-use super::outbox::Addresses;
+use super::outbox::{Addresses, address_of};
 use super::plan::Planned;
 use super::rewind::is_temporary;
 use super::{report, settings};
@@ -64,8 +64,13 @@ pub(super) fn restore_alone(
     if outside.outbox.waiting() > 0 {
         let nonces = [nonces, &[outside.address.nonce]].concat();
         Addresses::of([(&created, &nonces[..])], 1)?.rebind(state);
-        if is_beside_its_original(state, &created)? {
-            state.world.disown_messages();
+        // A rewind's spare never sends.
+        let names = [&state.world.outside().address.name, &created.world];
+        if names[0] != names[1] && !names.iter().any(|it| is_temporary(it)) {
+            match is_beside_its_original(state, &created)? {
+                true => state.world.disown_messages(),
+                false => state.world.follow_rename(&address_of(&created)?),
+            }
         }
     }
     Attempt::unmark(state);
@@ -77,10 +82,6 @@ pub(super) fn restore_alone(
 /// Whether another world may still have the old name, and so be the one to deliver the messages that wait.
 fn is_beside_its_original(state: &State, new: &Target) -> Result<bool> {
     let name = &state.world.outside().address.name;
-    // A rewind's spare never sends.
-    if *name == new.world || super::rewind::rewound_id(name).is_some() {
-        return Ok(false);
-    }
     match Target::named(name.clone(), new.cluster.clone()).listed() {
         Err(refusal) if refusal.is_not_found() => Ok(false),
         Err(refusal) if !refusal.is_forbidden() => Err(refusal.into()),

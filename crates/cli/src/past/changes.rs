@@ -86,6 +86,7 @@ impl Changes {
             world: &self.world,
             life: past.recording.timeline(),
             rows: 0,
+            last_key: None,
         };
         if self.sql {
             writeln!(printer.out, "{CREATE_TABLE}")?;
@@ -159,6 +160,8 @@ struct Printer<'a, W> {
     life: Option<Timeline>,
     /// In the open SQL transaction.
     rows: usize,
+    /// The table, position and ordinal of the last row that was printed.
+    last_key: Option<(String, Position, u64)>,
 }
 
 impl<W: Write> Printer<'_, W> {
@@ -198,8 +201,11 @@ impl<W: Write> Printer<'_, W> {
         let first = if is_opening { FIRST_OPENING_ORDINAL } else { 0 };
         let mut ordinals = std::collections::BTreeMap::new();
         for change in changes {
+            if self.rows == 0 {
+                self.begin_transaction()?;
+            }
             let start = match self.rows {
-                0 => "BEGIN;\nINSERT INTO reprise_change VALUES",
+                0 => "INSERT INTO reprise_change VALUES",
                 rows if rows % ROWS_PER_STATEMENT == 0 => {
                     " ON CONFLICT DO NOTHING;\nINSERT INTO reprise_change VALUES"
                 }
@@ -221,11 +227,27 @@ impl<W: Write> Printer<'_, W> {
                 "{start}\n('{world}', {position}, {ordinal}, {time}, '{table}', '{op}', {before}, {after})"
             )?;
             self.rows += 1;
+            self.last_key = Some((table, position, *ordinal));
         }
         if self.rows >= ROWS_PER_TRANSACTION {
             self.end_transaction()?;
         }
         Ok(())
+    }
+
+    /// `psql` goes on after an error. So each transaction breaks the primary key, and fails, unless the one before
+    /// it has been stored. The table then has no hole for a later run to resume beyond.
+    fn begin_transaction(&mut self) -> io::Result<()> {
+        writeln!(self.out, "BEGIN;")?;
+        let (world, Some((table, position, ordinal))) = (self.world, &self.last_key) else {
+            return Ok(());
+        };
+        writeln!(
+            self.out,
+            "INSERT INTO reprise_change (op) SELECT 'an earlier transaction failed; resume the feed' WHERE NOT EXISTS \
+             (SELECT 1 FROM reprise_change WHERE world = '{world}' AND table_name = '{table}' AND \
+             \"position\" = {position} AND ordinal = {ordinal});"
+        )
     }
 
     fn end_transaction(&mut self) -> io::Result<()> {
@@ -247,6 +269,39 @@ fn literal(row: &Value) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_transaction_requires_the_last_row_of_the_one_before() {
+        let mut printer = Printer {
+            out: Vec::new(),
+            world: "w",
+            life: None,
+            rows: 0,
+            last_key: None,
+        };
+
+        for position in [7, 8].map(Position) {
+            let changes = Box::new([serde_json::json!({"table": "t", "op": "reset"})].into_iter());
+            let (time, is_opening) = (reprise_types::Timestamp(0), false);
+            printer
+                .sql(Commit {
+                    position,
+                    time,
+                    is_opening,
+                    changes,
+                })
+                .unwrap();
+            printer.end_transaction().unwrap();
+        }
+
+        let text = String::from_utf8(printer.out).unwrap();
+        let is_guarded = |it: &str| it.contains("\"position\" = 7 AND ordinal = 0");
+        assert!(
+            text.split("BEGIN;")
+                .map(is_guarded)
+                .eq([false, false, true])
+        );
+    }
 
     #[test]
     fn a_players_text_stays_text() {

@@ -14,7 +14,7 @@ use super::{Namesakes, past_of};
 
 pub(crate) const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
 /// A world that takes another's place opens beyond this, at the position that is the time in microseconds.
-pub(super) const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
+pub(crate) const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
 
 /// The worlds that have had one name.
 pub(crate) struct Lineage {

@@ -358,7 +358,7 @@ fn a_reboot_does_not_make_copies_deny_that_they_ran_further() {
 }
 
 #[test]
-fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_command() {
+fn a_rewinds_file_alone_brings_the_world_back_but_only_if_the_loss_is_accepted() {
     let poisoning = Poisoning::by("panic");
     // A second name for the command's file keeps it, as an interruption would have.
     let file = poisoning.stage.data(0).join("rewind-poisoned");
@@ -375,7 +375,11 @@ fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_c
         .stage
         .order(&format!("world delete {WORLD} --yes"));
 
-    poisoning.rewind(0, &[]).unwrap();
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "may have been played on",
+    );
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
 
     poisoning.assert_paused_with(&["before"]);
 }

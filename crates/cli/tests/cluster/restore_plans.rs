@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
-use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
+use crate::outside::{crates, set_secret, ship, trading_pair, wait_for_outbox};
 use crate::rig::files::files;
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
@@ -392,4 +392,101 @@ fn a_world_that_is_restored_from_a_rewinds_spare_runs_the_messages_that_it_had_f
     stage.order(&format!("restore --world rewind-1-9 --as west {archive}"));
 
     assert_each_crate_is_in_one_place(&stage);
+}
+
+#[test]
+fn a_world_that_is_restored_under_another_name_gives_up_nothing_that_waited() {
+    let (shop, folder) = (
+        reprise_harness::Shop::open().unwrap(),
+        TempDir::new().unwrap(),
+    );
+    let flags = [flag(&folder), format!("--allow-http={}", shop.url)];
+    let mut stage = Stage::start("caravan", &["old"], &[&flags[0], &flags[1]]);
+    set_secret(&stage, "shop", "hush");
+    stage.run("stock", json!({"first": 1, "count": 1}));
+    stage.order("outbox hold --world old");
+    ship(&stage, "old");
+    stage.run("buy", json!({"url": format!("{}/buy", shop.url)}));
+    stage.order("world delete old --yes");
+
+    let restored = stage.order(&format!("restore --world old --as west {}", flags[0]));
+    stage.worlds = vec!["west"];
+    stage.order("outbox release --world west");
+    wait_until("the message", || {
+        stage.order("outbox show --world west")["outbox"]["waiting"] != 2
+    });
+    set_secret(&stage, "shop", "hush");
+
+    assert_eq!(wait_for_outbox(&stage)["outbox"]["unknown"], 0);
+    assert_eq!((crates(&stage, "west"), shop.orders().len()), (vec![1], 1));
+    assert_eq!(restored["secrets"], json!(["shop"]));
+}
+
+#[test]
+fn a_publish_does_not_pass_for_the_rest_of_a_restore() {
+    let (mut old, _folder, archive) = trading_pair();
+    wait_for_archives(&mut old);
+    drop(old);
+    let new = Stage::start("caravan", &[], &[]);
+    let module = reprise_builder::bundled_module("caravan").unwrap();
+    let step = reprise_types::wire::encode(&reprise_types::input::Restoration::Begin {
+        module: module.clone().into(),
+        metering: reprise_sandbox::METERING_VERSION,
+        ceiling_us: 10_000,
+    });
+    new.order("world create west");
+    let begin = |node| new.http(node, "POST", "worlds/west/restore", &new.token, &step);
+    new.insist(NODES, begin).success().unwrap();
+
+    let over_it = |node| new.http(node, "POST", "worlds/west/publish", &new.token, &module);
+    assert_says(new.insist(NODES, over_it).body, "half restored");
+    publish(&new, "caravan", "east");
+    attempt(&new, &format!("restore --all {archive}")).unwrap_err();
+
+    assert_eq!(crates(&new, "west").len(), 6);
+}
+
+#[test]
+fn the_retry_of_a_publish_that_a_restore_has_dropped_is_not_told_that_it_is_live() {
+    let folder = TempDir::new().unwrap();
+    let stage = Stage::start("orchard-1", &["grove"], &[&flag(&folder)]);
+    let module = reprise_builder::bundled_module("orchard-2").unwrap();
+    let publish = |node| {
+        stage.post_as(
+            node,
+            "worlds/grove/publish",
+            (&stage.token, "release"),
+            &module,
+        )
+    };
+    stage.insist([0], publish).success().unwrap();
+    stage.settle();
+    let began = stage.copy(0, "grove")["upgrade"]["began"].take();
+    stage.order("world delete grove --yes");
+    stage.order(&format!(
+        "restore --world grove --at {began} {}",
+        flag(&folder)
+    ));
+
+    assert_says(stage.insist([0], publish).body, "has dropped this publish");
+}
+
+#[test]
+fn a_world_with_all_the_settings_that_it_may_have_stays_part_of_a_restore_that_is_cut_short() {
+    let (mut old, _folder, archive) = trading_pair();
+    for number in 0..256 {
+        let path = format!("worlds/west/settings/s{number}");
+        let set = |node| old.http(node, "PUT", &path, &old.token, b"1");
+        old.insist(NODES, set).success().unwrap();
+    }
+    wait_for_archives(&mut old);
+    drop(old);
+    let new = Stage::start("caravan", &[], &[]);
+    let restore = ["restore", "--world=west", "--with=east", &archive];
+    let broken = refusing("east/restore", &new.urls[0]);
+    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
+
+    new.order(&restore.join(" "));
+
+    assert_each_crate_is_in_one_place(&new);
 }

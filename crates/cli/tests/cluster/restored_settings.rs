@@ -154,3 +154,57 @@ fn a_rewind_that_is_cut_short_once_the_world_has_opened_finishes() {
     assert_eq!((stage.listed_worlds().len(), file.exists()), (2, false));
     poisoning.assert_paused_with(&["before"]);
 }
+
+#[test]
+fn the_file_of_a_cancelled_rewind_brings_back_no_old_state() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    held_request(
+        &mut poisoning.rewind_command(0),
+        &stage.urls[0],
+        "DELETE /v1/worlds/poisoned/ ",
+    );
+    stage.order("rewind --cancel --world poisoned");
+    stage.order("world delete poisoned --yes --force");
+
+    assert_says(poisoning.rewind(0, &[]).unwrap_err(), "was cancelled");
+}
+
+#[test]
+fn a_world_whose_rewind_is_unfinished_does_not_pass_for_deleted() {
+    let archive = TempDir::new().unwrap();
+    let flags = [&flag(&archive), "--archive-interval=100ms"];
+    let stage = Stage::sabotaged_with(&[WORLD], &flags, |_| "panic".to_owned());
+    let poisoning = Poisoning::of(stage, "panic");
+    let stage = &poisoning.stage;
+    held_request(
+        &mut poisoning.rewind_command(0),
+        &stage.urls[0],
+        "poisoned/restore",
+    );
+
+    let drill = format!("restore --all --dry-run {}", flag(&archive));
+    wait_until("the spare to be archived", || {
+        attempt(stage, &drill).is_err_and(|it| it.contains("1 of the worlds have failed"))
+    });
+}
+
+#[test]
+fn a_deletion_whose_archive_takes_no_write_leaves_an_idle_world_serving() {
+    let (folder, _operator, stage) = with_folder("mischief");
+    stage.wait_for_archive();
+    let life = stage.copy(stage.leader(), "mischief")["archive"]["life"].take();
+    let marks = folder
+        .path()
+        .join("mischief")
+        .join(life.as_str().unwrap())
+        .join("access");
+    // No file can take a folder's place, whoever the tests run as.
+    for name in ["deleted", "probe"] {
+        fs::create_dir_all(marks.join(name)).unwrap();
+    }
+
+    attempt(&stage, "world delete mischief --yes").unwrap_err();
+
+    stage.run("write", serde_json::json!({"text": "more"}));
+}

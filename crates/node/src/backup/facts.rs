@@ -36,6 +36,11 @@ impl FactRecorder {
         recorded.map(|it| &it.1) == facts.settings.as_ref().map(|it| &it.1)
     }
 
+    /// Has it ask the archive again.
+    pub(super) fn doubt(&mut self) {
+        self.recorded = None;
+    }
+
     pub(super) fn is_busy(&self) -> bool {
         self.task.is_out()
     }
@@ -70,7 +75,12 @@ impl FactRecorder {
             self.sent.1 = std::mem::replace(&mut self.sent.0, facts.clone());
         }
         let (archive, (facts, earlier)) = (brief.archive.clone(), self.sent.clone());
-        let job = move || archive.record(&facts, &earlier).map(|()| (facts, surveys));
+        // An idle world has nothing to send, and must not be ended if its end could not then be archived.
+        let is_about_to_end = brief.copy.is_urgent && facts.deletion.is_none();
+        let job = move || {
+            is_about_to_end.then(|| archive.probe()).transpose()?;
+            archive.record(&facts, &earlier).map(|()| (facts, surveys))
+        };
         self.task.send("archive the world's settings", context, job);
     }
 }

@@ -141,6 +141,7 @@ impl Archiver {
         // An idle world may not have looked for days, and after a deletion the archive is all that there is.
         if !std::mem::replace(&mut self.is_urgent, copy.is_urgent) && copy.is_urgent {
             self.log.want_survey();
+            self.recorder.doubt();
         }
         let pressure = self.weigh(settings, copy, context);
         if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {

@@ -107,9 +107,11 @@ impl HostCalls {
                 && outbox.is_intact(outgoing)
             {
                 (busy, *room) = (busy + 1, *room - 1);
-                call.began.get_or_insert(pass.context.now());
                 call.stage = start(outgoing, request, is_named, pass)
                     .unwrap_or_else(|it| ended(Outcome::Unknown(it)));
+                if let Stage::Sent(_) = call.stage {
+                    call.began.get_or_insert(pass.context.now());
+                }
             }
             if let Stage::Ended(outcome, logging) = &mut call.stage
                 && logging.is_due(outgoing.number, pass.context)
@@ -184,22 +186,16 @@ fn start(
     let is_named = is_named.ok_or("its host is no longer allowed")?;
     let open = |name: &str| {
         let sealed = outside.sealed_secret(name);
-        let opened = sealed.and_then(|it| {
-            context
-                .config()
-                .auth
-                .open_secret(&outside.address.name, name, it)
-        });
-        let problem = || {
-            format!("the secret `{name}` is gone, or is of another world or cluster; set it again")
-        };
-        opened.map(|it| it.0).ok_or_else(problem)
+        let sealed = sealed.ok_or_else(|| format!("the secret `{name}` is gone"))?;
+        let opened = (context.config().auth).open_secret(&outside.address.name, name, sealed);
+        Ok(opened.map(|it| it.0))
     };
-    let secrets = request
-        .secrets
-        .iter()
-        .map(|it| open(&it.secret))
-        .collect::<Result<_, _>>()?;
+    let secrets = request.secrets.iter().map(|it| open(&it.secret));
+    // A restore has brought one that was sealed for another name or key, and the operator has yet to set it again.
+    let Some(secrets) = secrets.collect::<Result<Option<_>, String>>()? else {
+        let pause = context.tuning().request_timeout / 4;
+        return Ok(Stage::Resting(context.wake_after(pause)));
+    };
     let (pending, promise) = Pending::new(context.world);
     let (request, idempotency_key) = (request.clone(), outgoing.idempotency_key());
     context.effects.push(Effect::Fetch(Box::new(Fetch {

@@ -33,6 +33,14 @@ impl Game {
         };
         let position = match self.rules {
             Rules::Directory => Err("the directory's rules are fixed".to_owned().into()),
+            Rules::Restoring(_)
+                if reprise_types::Features::at(clock.revision).guards_unfinished_restores =>
+            {
+                return Ok(never_runs(ErrorCode::Forbidden.because(
+                    "that world is half restored, and a publish would empty it; run the restore or the rewind \
+                     again, or delete the world",
+                )));
+            }
             Rules::Unpublished | Rules::Restoring(_) => self.found(wasm, terms, clock, out),
             // A retry that comes after the switch must not run the upgrade reducer again.
             Rules::Module(ref mut live) if (&live.wasm, live.terms) == (wasm, terms) => {

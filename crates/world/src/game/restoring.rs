@@ -98,7 +98,7 @@ impl Game {
     ) -> Result<(), String> {
         self.check_restoring()?;
         let before = self.outside.clone();
-        let taken = self.outside_mut().put_back(pieces);
+        let taken = self.outside_mut().put_back(pieces, revision);
         let allowed = taken.and_then(|()| {
             match self.is_uncapped(caller) || self.may_remember_more(revision) {
                 true => Ok(()),

@@ -3,32 +3,37 @@
 
 use reprise_types::input::{Action, Keyed, Packing};
 use reprise_types::upgrade::{Stage, Standing};
-use reprise_types::{Answer, Bytes, ErrorCode, Features, Identity, Outcome, Position, probe};
+use reprise_types::{
+    Answer, Bytes, ErrorCode, Features, Identity, Outcome, Position, Timestamp, probe,
+};
 
 use super::keyed::hash;
-use crate::keys::KeyedReceipt;
+use crate::keys::{KeyedReceipt, Keys};
 use crate::{NoticeBody, World};
 
 impl World {
     pub(super) fn conclude_if_followed(&mut self, earlier: &Standing) {
-        if !self.is_followed(earlier.began) {
-            return;
+        if self.is_followed(earlier.began) {
+            let unfinished = "a later publish took the place of this one";
+            keep_end(
+                &mut self.keys,
+                earlier,
+                unfinished,
+                self.clock.receipt_expiry(),
+            );
         }
-        let answer = match &earlier.stage {
-            &Stage::Switched(position) => live_since(position),
-            Stage::Failed(problem) => Answer::NeverRuns(ErrorCode::BadModule.because(problem)),
-            _ => Answer::NeverRuns(
-                ErrorCode::Superseded.because("a later publish took the place of this one"),
-            ),
-        };
-        let receipt = KeyedReceipt {
-            action: 0,
-            answer,
-            date: None,
-            sent: None,
-        };
-        let (key, expires) = (earlier.began.0.into(), self.clock.receipt_expiry());
-        self.keys.keep(Identity::WORLD, key, expires, &receipt);
+    }
+
+    /// The end of the latest upgrade, as a receipt for a restored world, which shows no upgrade of its own.
+    pub(super) fn carried_upgrade(&self) -> Option<Vec<Bytes>> {
+        let (mut keys, unfinished) = (Keys::new(), "a restore has dropped this publish");
+        keep_end(
+            &mut keys,
+            self.upgrade()?,
+            unfinished,
+            self.clock.receipt_expiry(),
+        );
+        Some(keys.rows().map(Bytes::copy_from_slice).collect())
     }
 
     /// What a request is told if it repeats a publish. One whose module cannot follow the live one is
@@ -46,7 +51,10 @@ impl World {
         let first = first?;
         probe::reached("world: a keyed retry got its receipt");
         Some(match first.answer {
-            Answer::Ran(Outcome { position, .. }) if self.is_followed(position) => {
+            Answer::Ran(Outcome { position, .. })
+                if self.is_followed(position)
+                    || self.keys.has(Identity::WORLD, position.0.into()) =>
+            {
                 // A first module, or the live one again, began no upgrade.
                 let end = self.keys.get(Identity::WORLD, position.0.into());
                 let end = match end {
@@ -67,6 +75,21 @@ impl World {
         Features::at(self.revision()).keeps_followed_upgrades
             && self.upgrade().is_some_and(|latest| latest.began > began)
     }
+}
+
+fn keep_end(keys: &mut Keys, upgrade: &Standing, unfinished: &str, expires: Timestamp) {
+    let answer = match &upgrade.stage {
+        &Stage::Switched(position) => live_since(position),
+        Stage::Failed(problem) => Answer::NeverRuns(ErrorCode::BadModule.because(problem)),
+        _ => Answer::NeverRuns(ErrorCode::Superseded.because(unfinished)),
+    };
+    let receipt = KeyedReceipt {
+        action: 0,
+        answer,
+        date: None,
+        sent: None,
+    };
+    keys.keep(Identity::WORLD, upgrade.began.0.into(), expires, &receipt);
 }
 
 fn live_since(position: Position) -> Answer {

@@ -50,7 +50,11 @@ impl World {
             time: self.time(),
             receipts,
         };
-        let carried = [first].into_iter().chain(receipts).map(carry);
+        let carried = [first]
+            .into_iter()
+            .chain(receipts)
+            .chain(self.carried_upgrade())
+            .map(carry);
         let (rows, failed) = (
             self.game.filling(step_bytes)?,
             self.game.failed_timer_steps(step_bytes),

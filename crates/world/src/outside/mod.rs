@@ -19,6 +19,7 @@ pub use self::final_receipts::final_receipt;
 use self::hashed_map::HashedMap;
 pub use self::inbox::Inboxes;
 pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};
+pub use self::restoring::RESTORE_SETTING;
 use self::webhooks::Deliveries;
 use crate::limits::{
     MAX_CORRESPONDENTS, MAX_ROUTES, MAX_SETTING_BYTES, MAX_SETTINGS, ROUTE_LIFETIME,

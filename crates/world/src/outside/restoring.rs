@@ -1,15 +1,20 @@
 //! Carrying a world's dealings with the outside into a restored world, whose outbox is then held.
 
+use std::sync::Arc;
+
 use reprise_types::input::Restoration;
-use reprise_types::outside::{Address, Order, StreamId};
-use reprise_types::{Bytes, Digest, Timestamp, wire};
+use reprise_types::outside::{Address, Order, StreamId, Target};
+use reprise_types::{Bytes, Digest, Features, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::inbox::Inbox;
 use super::webhooks::DeliveryId;
 use super::{FailedOutcome, Outgoing, Outside};
-use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_REASON_BYTES};
+use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_REASON_BYTES, MAX_RESTORE_MARK_BYTES};
+
+/// The setting that a world has until all that are restored with it are open.
+pub const RESTORE_SETTING: &str = "reprise-restore";
 
 /// One piece of the state. These are in logs, so add variants last.
 #[derive(Serialize, Deserialize)]
@@ -96,10 +101,14 @@ impl Outside {
         let webhooks = self
             .webhooks()
             .map(|it| Order::Webhook(it.0.clone(), Some(it.1.clone())));
-        let pieces = (self
-            .plain_orders()
+        // The mark comes last, since it alone may be beyond the limit on their number.
+        let is_mark = |it: &Order| matches!(it, Order::Setting(name, _) if name == RESTORE_SETTING);
+        let (mark, plain): (Vec<_>, Vec<_>) = self.plain_orders().partition(is_mark);
+        let pieces = (plain
+            .into_iter()
             .chain(secrets)
             .chain(webhooks)
+            .chain(mark)
             .map(Piece::Order))
         .chain(
             self.outbox
@@ -126,9 +135,16 @@ impl Outside {
     }
 
     /// Takes one of those steps. It is its sender's word, so it is held to the usual bounds.
-    pub(crate) fn put_back(&mut self, pieces: &[Bytes]) -> Result<(), String> {
+    pub(crate) fn put_back(&mut self, pieces: &[Bytes], revision: Revision) -> Result<(), String> {
         for piece in pieces {
             match wire::decode(piece).map_err(|it| it.to_string())? {
+                Piece::Order(Order::Setting(name, Some(mark)))
+                    if name == RESTORE_SETTING
+                        && mark.len() <= MAX_RESTORE_MARK_BYTES
+                        && Features::at(revision).guards_unfinished_restores =>
+                {
+                    self.mark_restore(Some(mark));
+                }
                 Piece::Order(order) => *self = self.configured(&order)?,
                 Piece::Outgoing(outgoing) => {
                     self.check(&outgoing)?;
@@ -183,6 +199,27 @@ impl Outside {
         let queues = self.outbox.queues().map(|it| it.0.clone());
         for name in Vec::from_iter(queues.filter(|it| !it.contains('/'))) {
             self.outbox.bind_all(&name, &Address::nowhere(&name));
+        }
+    }
+
+    pub(crate) fn mark_restore(&mut self, mark: Option<String>) {
+        self.settings.set(RESTORE_SETTING.to_owned(), mark);
+    }
+
+    /// Has the messages that the world had for itself go to its successor, which has another name.
+    pub(crate) fn follow_rename(&mut self, new: &Address) {
+        let own = Vec::from_iter(self.outbox.after(&self.address.name, 0).cloned());
+        // A queue is in the order of its numbers, so two cannot be joined.
+        if self.outbox.queue(&new.name).is_some() {
+            return;
+        }
+        for mut outgoing in own {
+            self.outbox.remove(&outgoing);
+            if let Target::World { name, .. } = &mut Arc::make_mut(&mut outgoing.request).target {
+                name.clone_from(&new.name);
+            }
+            outgoing.bound_to = Some(new.clone());
+            self.outbox.push(outgoing);
         }
     }
 
