@@ -13,6 +13,7 @@ mod crash_record;
 mod directory_snapshot;
 mod divergence;
 mod effect;
+mod frozen_views;
 mod idempotency_key;
 mod lane;
 pub mod limits;
@@ -29,6 +30,7 @@ mod recipient;
 mod refusals;
 mod report;
 mod request;
+mod rope;
 mod status;
 pub mod survey;
 mod tally;
@@ -51,6 +53,7 @@ pub use directory_snapshot::{
 };
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
+pub use frozen_views::FrozenViews;
 pub use idempotency_key::{date_of_key, dated_key};
 pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;
@@ -70,6 +73,7 @@ pub use request::{
     FleetRequest, ImportOptions, Publication, RecoveryRequest, Request, RequestKind, TokenRequest,
     Until,
 };
+pub use rope::Rope;
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};

@@ -255,8 +255,6 @@ pub(crate) const UNLISTED_RECEIVER_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const MAX_CALLS_PER_WORLD: usize = 128;
 /// The same, to one host.
 pub(crate) const MAX_CALLS_PER_HOST: usize = 32;
-/// How far into one host's queue calls are made, while those before them wait to be tried again.
-pub(crate) const MAX_TENDED_CALLS: usize = 256;
 /// The wait after an HTTP call's first failure. It doubles with each.
 pub(crate) const FIRST_CALL_BACKOFF: Duration = Duration::from_millis(250);
 /// The longest of those waits.
@@ -296,3 +294,7 @@ pub(crate) const UNSCHEDULED_OUTCOME_INTERVAL: Duration = Duration::from_millis(
 pub(crate) const LEAST_KNOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// Knocks wait in a paused process's queue of connections, so they grow this seldom.
 pub(crate) const MOST_KNOCK_INTERVAL: Duration = Duration::from_secs(5);
+/// How much of a node's memory rows may take, if a world could otherwise not be loaded at all.
+pub(crate) const MOST_LOADED_PERCENT: u64 = 90;
+/// Rows that a copy has dropped count for this long, in which a job frees them and the heap gives their pages back.
+pub(crate) const FREEING_TIME: Duration = Duration::from_secs(2);

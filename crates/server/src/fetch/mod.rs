@@ -15,7 +15,7 @@ use reprise_node::{Effect, Fetch, Fetched};
 use reprise_tls::Trust;
 use reprise_types::outside::{Header, HttpRequest, MAX_BODY_BYTES, Payload, Response};
 use reqwest::header::{
-    CONTENT_LENGTH, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE,
+    ACCEPT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE,
 };
 use reqwest::{Client, Method, Url};
 
@@ -27,6 +27,8 @@ use self::turns::Turns;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// The attempts that a node makes at once, for all its worlds.
 const MAX_ATTEMPTS: usize = 1024;
+/// A response with more cannot be told from a broken connection.
+const MAX_RESPONSE_HEADERS: usize = 1024;
 /// These decide where a request goes or where it ends, so no module may set them.
 const RESERVED_HEADERS: [&str; 6] = [
     "host",
@@ -122,6 +124,7 @@ fn client(trust: &Trust, allows_private: bool, timeout: Duration) -> reqwest::Re
         .dns_resolver(Arc::new(Resolver { allows_private }))
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy()
+        .http1_max_headers(MAX_RESPONSE_HEADERS)
         .user_agent(concat!("reprise/", env!("CARGO_PKG_VERSION")))
         .timeout(timeout)
         .build()
@@ -175,6 +178,10 @@ fn build(
             true => _ = url.query_pairs_mut().append_pair(&place.name, &value),
             false => _ = add(&place.name, &value)?,
         }
+    }
+    // A secret could not be blanked in a compressed response.
+    if !secrets.is_empty() {
+        headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("identity"));
     }
     if let Some(key) = key {
         headers.entry("idempotency-key").or_insert(key.try_into()?);
@@ -241,7 +248,9 @@ async fn exchange(
         };
         body.extend_from_slice(&chunk);
     }
-    Ok(Fetched::Hopeless(format!(
-        "the service answered {status}, with more than {MAX_BODY_BYTES} bytes"
-    )))
+    let problem = format!("the service answered {status}, with more than {MAX_BODY_BYTES} bytes");
+    Ok(match Fetched::may_pass(status) {
+        true => Fetched::Failed(problem),
+        false => Fetched::Hopeless(problem),
+    })
 }

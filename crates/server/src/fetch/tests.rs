@@ -51,6 +51,7 @@ async fn secrets_are_filled_in_on_the_way_out_and_blanked_on_the_way_back() {
         HttpRequest::get(url)
             .secret_header("authorization", "Bearer ", "pay")
             .secret_query("key", "pay")
+            .header("accept-encoding", "gzip")
     };
     let echo = answer("401 No", "top secret, top+secret");
 
@@ -58,6 +59,7 @@ async fn secrets_are_filled_in_on_the_way_out_and_blanked_on_the_way_back() {
         panic!()
     };
 
+    assert!(head.contains("accept-encoding: identity") && !head.contains("gzip"));
     assert!(head.starts_with("GET /pay?n=1&key=top+secret "), "{head}");
     assert!(
         head.contains("authorization: Bearer top secret\r\n")
@@ -79,6 +81,24 @@ async fn a_redirect_is_an_answer_and_is_not_followed() {
     .await;
 
     assert!(matches!(fetched, Fetched::Answered(it, _) if it.status == 302));
+}
+
+#[tokio::test]
+async fn a_long_page_does_not_end_a_call_whose_failure_may_pass() {
+    let long = answer("503 Later", &"x".repeat(MAX_BODY_BYTES + 1));
+
+    let (fetched, _) = ask(HttpRequest::get, long, ATTEMPT_TIMEOUT).await;
+
+    assert!(matches!(fetched, Fetched::Failed(_)), "{fetched:?}");
+}
+
+#[tokio::test]
+async fn a_response_with_many_headers_is_an_answer() {
+    let head = format!("200 OK{}", "\r\nx-note: a".repeat(110));
+
+    let (fetched, _) = ask(HttpRequest::get, answer(&head, ""), ATTEMPT_TIMEOUT).await;
+
+    assert!(matches!(fetched, Fetched::Answered(..)), "{fetched:?}");
 }
 
 #[tokio::test]
