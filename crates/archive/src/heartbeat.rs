@@ -70,9 +70,12 @@ impl Archive {
         Self { heartbeats, ..self }
     }
 
-    /// Whether the world is known to have taken no input between the entry `last` and that time.
+    /// Whether the world is known to have taken no input between the entry `last` and that time. A mark of
+    /// its deletion that is empty does not say where its log ended.
     pub fn was_idle(&self, last: LogIndex, time: Timestamp) -> Result<bool> {
-        Ok(self.deletion()?.is_some_and(|it| it.last <= last)
+        Ok(self
+            .deletion()?
+            .is_some_and(|it| (LogIndex(1)..=last).contains(&it.last))
             || (self.heartbeats.get(&*self.bucket)?).was_idle(self.life(), last, time))
     }
 

@@ -65,3 +65,16 @@ fn only_a_majority_can_say_that_a_world_was_idle() {
     assert!(!was_idle(&[(5, 200), (5, 99), (5, 99)]));
     assert!(!was_idle(&[]));
 }
+
+#[test]
+fn an_empty_mark_of_a_deletion_does_not_say_that_the_log_is_whole() {
+    let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(7));
+    let facts = Facts {
+        deletion: Some(Default::default()),
+        ..Facts::default()
+    };
+    archive.record(&facts, &Facts::default()).unwrap();
+
+    assert!(archive.deletion().unwrap().is_some());
+    assert!(!archive.was_idle(LogIndex(5), Timestamp(100)).unwrap());
+}

@@ -41,7 +41,7 @@ pub struct Commit<'a> {
     /// Whether it is the reset that the feed begins with. That follows whatever the input at its position did.
     pub is_opening: bool,
     /// Each is `{"table", "key", "before", "after", "op"}`. The `op` `reset` empties a table, and is followed
-    /// by its rows. It comes at the start, and after a publish, which may have converted any row or dropped any table.
+    /// by its rows. It comes at the start, after an accepted loss, and after a publish, which may have converted any row or dropped any table.
     pub changes: Box<dyn Iterator<Item = Json> + 'a>,
 }
 
@@ -82,7 +82,7 @@ impl Feed<'_> {
         let after = *self.after.get_or_insert(self.cursor.world.position());
         self.cursor.read_on(&*self.past.recording)?;
 
-        let mut output = Output::default();
+        let (mut output, mut era) = (Output::default(), self.cursor.world.era());
         while self.cursor.run_next(Point::End, &mut output)? {
             // A life leaps over the positions of those before it, and takes its first few to be restored.
             let (start, world) = (self.cursor.input_start(), &self.cursor.world);
@@ -92,7 +92,9 @@ impl Feed<'_> {
                 ForeignPosition(after)
             );
 
-            let dropped = output.published.then(|| self.review_tables());
+            // A reader may have stored changes that an accepted loss gave up, and this comes after all of them.
+            let has_lost = std::mem::replace(&mut era, world.era()) != world.era();
+            let dropped = (output.published || has_lost).then(|| self.review_tables());
             let world = &self.cursor.world;
             match (world.position() > after, dropped) {
                 (false, _) => {}

@@ -66,6 +66,8 @@ pub(super) struct Planner<'a> {
     pub scope: Scope,
     pub at: Point,
     pub max_rollback: Option<Duration>,
+    /// Whether the operator vouches for a recording that ends before the time.
+    pub assumes_idle: bool,
     pub jobs: u8,
     /// The names in the archive that a rewind would give to a spare.
     pub spares: Vec<String>,
@@ -325,13 +327,30 @@ impl Planner<'_> {
         }
         let mut world = self.replay(name, self.source.open_life(life.clone())?)?;
         world.life = life.life();
-        (world.settings, world.is_deleted) = (life.settings()?, life.deletion()?.is_some());
+        let deletion = life.deletion()?;
+        (world.settings, world.is_deleted) = (life.settings()?, deletion.is_some());
+        if let Some(deletion) = deletion
+            && self.was_deleted(&life)?
+        {
+            // A match that has ended is brought back to be looked at, and must not expire again.
+            world.settings.match_of = None;
+            if life.end()? < deletion.last {
+                eprintln!("note: `{name}` was deleted before the archive had the end of its log");
+            }
+        }
         Ok(world)
     }
 
     fn replay(&self, name: &str, past: Past) -> Result<Box<Planned>> {
         let live = Target::named(name.to_owned(), self.cluster.clone());
-        let state = state_at(&past, self.at, &live)?;
+        let state = state_at(&past, self.at, &live).or_else(|error| match error.downcast_ref() {
+            Some(&Unrecorded::LaterTime(end)) if self.assumes_idle => past.state_at(Point::Position(end)),
+            Some(Unrecorded::LaterTime(end)) if self.scope != Scope::One => bail!(
+                "the recording ends before that time, at position {end}, and nothing shows that the world was idle. \
+                 If `reprise backups` shows no end that is too early, add --assume-idle"
+            ),
+            _ => Err(error),
+        })?;
         let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
         let parent = Attempt::that_made(&state);
         let former = parent.map(|it| it.life.nonce);

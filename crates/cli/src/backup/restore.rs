@@ -55,6 +55,10 @@ pub(crate) struct Restore {
     /// nodes' archive intervals]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     max_rollback: Option<Duration>,
+    /// Take a world whose recording ends before --at to have been idle since. The archives of earlier releases and
+    /// data folders cannot show that
+    #[arg(long)]
+    assume_idle: bool,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
@@ -102,6 +106,7 @@ impl Restore {
             max_rollback: self.max_rollback,
             jobs: self.jobs,
             spares,
+            assumes_idle: self.assume_idle,
         };
         let mut plan = planner.plan(&wanted, output)?;
         outcomes.append(&mut plan.left_out);
@@ -336,6 +341,8 @@ impl Restore {
         }
         match &old.settings.testers {
             Some(testers) => Ok(Some(testers.clone())),
+            // The folder has said whether that world was closed, and the archive may be what has failed.
+            None if self.source.is_folder() && new.world == old.name => Ok(None),
             None => self.last_testers(&new.world, old).with_context(|| {
                 format!(
                     "cannot tell whether the last `{}` was closed; give --open or --closed",

@@ -154,8 +154,8 @@ impl Rewind {
             (saved.check_dispensable(&self.named(name))).context("nothing has been deleted")?;
         }
         let prepared = self.prepare(&saved, used_bytes, output);
-        // If the old world has gone, or an earlier run has asked for that, another run needs the spare.
-        if prepared.is_err() && !file.exists() && self.target.listed().is_ok() {
+        // If the old world has gone, another run needs the spare.
+        if prepared.is_err() && self.target.listed().is_ok() {
             saved.discard(&self.named(&saved.spare));
         }
         prepared.context("nothing has been deleted")?;

@@ -161,6 +161,9 @@ fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_
 
     let refusal = attempt(&new, &format!("{restore} --at {time}")).unwrap_err();
     assert_says(refusal, "ends before that time");
+
+    new.order(&format!("{restore} --at {time} --assume-idle"));
+    assert_eq!(crates(&new, "west").len(), 6);
 }
 
 #[test]

@@ -208,3 +208,18 @@ fn a_deletion_whose_archive_takes_no_write_leaves_an_idle_world_serving() {
 
     stage.run("write", serde_json::json!({"text": "more"}));
 }
+
+#[test]
+fn a_match_that_has_ended_comes_back_by_name_as_a_lasting_world() {
+    let (folder, _operator, stage) = with_folder("mischief");
+    stage.order("world template mischief --expire-after 3600");
+    stage.order("world match mischief party");
+    stage.order("world delete mischief--party --yes");
+
+    stage.order(&format!(
+        "restore --world mischief--party {}",
+        flag(&folder)
+    ));
+
+    assert!(stage.listed("mischief--party")["match"].is_null());
+}

@@ -224,7 +224,17 @@ fn a_restore_brings_them_and_an_abandoned_one_leaves_none() {
         never_runs(abandoned.ask(Action::Restore(forged))),
         ErrorCode::BadArguments
     );
-    value(abandoned.ask(publish(recorder::module(), None)));
+    let over_it = || publish(recorder::module(), None);
+    assert_eq!(never_runs(abandoned.ask(over_it())), ErrorCode::Forbidden);
+
+    // Before revision 7 a publish took such a world.
+    let mut abandoned = Stage::over(World::new(runtime()));
+    let (node, revision) = (NodeId(1), Revision(6));
+    abandoned.apply([Input::Revise(vec![Pledge { node, revision }])]);
+    for step in &steps[..steps.len() - 1] {
+        value(abandoned.ask(Action::Restore(step.clone())));
+    }
+    value(abandoned.ask(over_it()));
     assert_eq!(kept(&abandoned), []);
 }
 
