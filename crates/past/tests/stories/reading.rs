@@ -268,3 +268,29 @@ fn a_history_that_ends_within_a_tick_is_judged_by_hashes_that_are_logged_after_i
         assert_eq!(history.is_ok(), late == 0, "{early:x} {late:x}");
     }
 }
+
+#[test]
+fn a_feed_resets_the_tables_that_a_publish_drops_or_renames() {
+    let mut studio = Studio::with("orchard-2");
+    let before = studio.world.position();
+    studio.publish_destroying("orchard-3", &["scrap", "tree.height"]);
+
+    let (past, mut resets) = (studio.past(), Vec::new());
+    let mut feed = past.feed(Vec::new(), Some(before)).unwrap();
+    let read = feed.catch_up(|commit| {
+        resets.extend(
+            commit
+                .changes
+                .filter(|it| it["op"] == "reset")
+                .map(|it| it["table"].clone()),
+        );
+        Ok(())
+    });
+
+    read.unwrap();
+    assert!(
+        ["scrap", "basket", "barrel"]
+            .iter()
+            .all(|name| resets.iter().any(|it| it == name))
+    );
+}

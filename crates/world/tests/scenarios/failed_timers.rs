@@ -230,7 +230,7 @@ fn a_restore_brings_them_and_an_abandoned_one_leaves_none() {
     // Before revision 7 a publish took such a world.
     let mut abandoned = Stage::over(World::new(runtime()));
     let (node, revision) = (NodeId(1), Revision(6));
-    abandoned.apply([Input::Revise(vec![Pledge { node, revision }])]);
+    abandoned.apply([input::Input::Revise(vec![Pledge { node, revision }])]);
     for step in &steps[..steps.len() - 1] {
         value(abandoned.ask(Action::Restore(step.clone())));
     }

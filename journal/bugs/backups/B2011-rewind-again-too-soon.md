@@ -1,0 +1,13 @@
+# B2011. A rewind that was run again at once failed with `unknown_world`
+
+**Found by** the second outside test of the operator's tools.
+
+**How it showed.** The first run had been killed as it deleted the world.
+
+**Cause.** The second surveyed the world while it was ending, and did not fall back on the file.
+
+**Fix.** It does, if the world has gone by the time that it fails.
+
+**Test.** None in the repository's harness, which cannot hold a deletion half way. The script `rewind_again_too_soon.py` shows it.
+
+**Cost.** None.
