@@ -150,12 +150,19 @@ impl Api<'_> {
         !(copy.is_ready || is_about_copy || is_serving())
     }
 
-    fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+    /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have
+    /// announced already.
+    fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> bool {
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
         // Monitors ask for every copy's status, which is no use of a match.
-        if is_match && !matches!(pending.kind, RequestKind::Status) {
+        if is_match && !matches!(kind, RequestKind::Status) {
             self.tell_replicator(world, ToReplicator::Use);
         }
+        is_match && self.host.route(world).catalog().is_none()
+    }
+
+    fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+        let is_unfilled = self.visit_match(world, &pending.kind);
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
@@ -171,11 +178,7 @@ impl Api<'_> {
                 None,
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
-            _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
-            // Its primary may have announced it already.
-            _ if is_match && !is_synced && self.host.route(world).catalog().is_none() => {
-                Ok(self.sync(world, ticket))
-            }
+            _ if (!is_serving || is_unfilled) && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),

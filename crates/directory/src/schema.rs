@@ -152,6 +152,9 @@ impl Rule {
     fn signature(self) -> (&'static str, Vec<reprise_types::Field>) {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
         let terms = field::<Option<Template>>("terms");
+        let after = |rule: Self, more| [rule.describe().parameters, vec![more]].concat();
+        let receipts = field::<reprise_types::Blob>("receipts");
+        let is_forced = field::<bool>("is_forced");
         match self {
             Self::Found => {
                 let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
@@ -183,11 +186,7 @@ impl Rule {
                 ("set_quota", vec![field::<String>("world"), bytes])
             }
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
-            Self::DeleteWorldWith => {
-                let mut parameters = Self::DeleteWorldAt.describe().parameters;
-                parameters.push(field::<reprise_types::Blob>("receipts"));
-                ("delete_world_with", parameters)
-            }
+            Self::DeleteWorldWith => ("delete_world_with", after(Self::DeleteWorldAt, receipts)),
             Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
             Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
             Self::JoinAfter => {
@@ -203,11 +202,7 @@ impl Rule {
                 ("create_world_for", parameters)
             }
             Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
-            Self::CreateClosedWorld => {
-                let mut parameters = Self::CreateWorldFor.describe().parameters;
-                parameters.push(field::<bool>("is_forced"));
-                ("create_closed_world", parameters)
-            }
+            Self::CreateClosedWorld => ("create_closed_world", after(Self::ForceWorld, is_forced)),
             Self::SetAccess => {
                 let testers = field::<Option<Vec<Identity>>>("testers");
                 ("set_access", vec![world, testers])

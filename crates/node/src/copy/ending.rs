@@ -130,6 +130,11 @@ impl Finisher {
         self.is_closing |= is_order;
     }
 
+    pub(crate) fn on_forced(&mut self, from: NodeId, group: &mut Group, context: &Context<'_>) {
+        self.on_asked(from, false, group, context);
+        self.end(group);
+    }
+
     /// Logs the end, whatever the world owes, if it has been asked for.
     pub(crate) fn end(&mut self, group: &mut Group) {
         if self.is_asked() && !self.has_proposed(group) && group.propose(Check::End.into_entry()) {

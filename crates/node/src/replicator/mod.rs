@@ -165,8 +165,7 @@ impl Actor for Replicator {
             self.review_abandonments(now, effects);
         }
         self.take_turns(now, effects);
-        self.host.are_links_stale |= self.host.deletions.prune(now.steady);
-        self.host.are_links_stale |= self.creations.prune(now.steady);
+        self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
@@ -214,8 +213,7 @@ impl Actor for Replicator {
         self.review_leaving(effects);
         self.review_exit(effects);
         self.review_retirement(effects);
-        let deadline = self.deadline();
-        self.host.freezes.expect_poll(deadline, now.steady);
+        self.host.freezes.expect_poll(self.deadline(), now.steady);
     }
 
     fn deadline(&self) -> Option<Moment> {
@@ -455,6 +453,12 @@ impl Replicator {
         self.partners.on_changed(world);
         self.woken.insert(world);
         self.host.are_links_stale = true;
+    }
+
+    /// Forgets the deletions and creations that no gateway is waiting for any more.
+    fn prune_requests(&mut self, now: Moment) {
+        self.host.are_links_stale |= self.host.deletions.prune(now);
+        self.host.are_links_stale |= self.creations.prune(now);
     }
 
     fn directory_copy(&self) -> &WorldCopy {

@@ -119,24 +119,7 @@ impl Game {
                 to: None,
             } => self.turn_back(name, *through, clock, out)?,
             OutsideInput::Route(to) => self.outside_mut().open_route(to, clock.time),
-            OutsideInput::Gone(address) => {
-                self.outside_mut().close_route(address);
-                let is_original = *address == Address::nowhere(&address.name)
-                    && Features::at(clock.revision).keeps_final_receipts;
-                let unknown = match is_original {
-                    true => {
-                        Outcome::Unknown("it is left to the world that this is a copy of".into())
-                    }
-                    false => unanswered(&address.name),
-                };
-                // No position of the deleted history is consistent with having given up on it.
-                self.settle_bound(
-                    (address, Position(u64::MAX)),
-                    |_| Some(unknown.clone()),
-                    clock,
-                    out,
-                )?;
-            }
+            OutsideInput::Gone(address) => self.give_up_on(address, clock, out)?,
             OutsideInput::Ended {
                 receipt,
                 doubtful_through,
@@ -171,6 +154,25 @@ impl Game {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Settles the messages for a history that will never say what became of them.
+    fn give_up_on(&mut self, address: &Address, clock: &mut Clock, out: &mut Output) -> Done {
+        self.outside_mut().close_route(address);
+        let is_original = *address == Address::nowhere(&address.name)
+            && Features::at(clock.revision).keeps_final_receipts;
+        let unknown = match is_original {
+            true => Outcome::Unknown("it is left to the world that this is a copy of".into()),
+            false => unanswered(&address.name),
+        };
+        // No position of the deleted history is consistent with having given up on it.
+        self.settle_bound(
+            (address, Position(u64::MAX)),
+            |_| Some(unknown.clone()),
+            clock,
+            out,
+        )?;
         Ok(())
     }
 
