@@ -10,4 +10,4 @@
 
 **Test.** The scenario `match_only_gets_messages`.
 
-**Cost.** Two matches that keep writing to each other do not expire.
+**Cost.** [A match that keeps getting messages](B2104-answered-match-stays.md) does not expire.

@@ -8,6 +8,6 @@
 
 **Fix.** A copy of a match that has no module yet catches up first.
 
-**Test.** Only the first script, in which none of 60 calls then failed. It has no test in the repository.
+**Test.** The scenario `match_is_called_at_a_slow_replica`.
 
 **Cost.** None.

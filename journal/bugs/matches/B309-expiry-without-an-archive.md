@@ -10,6 +10,6 @@
 
 **Still open:** such matches count towards `--per-player` and `--max-matches`, so a long outage can still stop new ones.
 
-**Test.** Only the first script. It has no test in the repository.
+**Test.** The scenario `match_is_due_while_the_archive_fails`. `matches::a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down` shows what is open.
 
 **Cost.** An expiry waits for one look at the archive.

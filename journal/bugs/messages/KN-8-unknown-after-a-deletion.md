@@ -8,7 +8,7 @@
 
 **Fix.** A world's end now waits until a second copy has borne out its inboxes. From revision 7 its primary hands a digest of them to the directory, in the call that deletes it. A sender reads that, and settles each message as delivered or refused. The digest has hashes of streams and no reducer's words, since every node can read it.
 
-**Still open:** a rewound receiver, a forced deletion whose primary has no current state, and a deletion that is finished during a replay leave no digest. Their senders still hear `Unknown`.
+**Still open:** a rewound receiver, a forced deletion whose primary has no current state, and a deletion that is finished during a replay leave no digest. Their senders still hear `Unknown`, as `messages::a_crate_that_waited_for_a_rewound_world_comes_back` shows.
 
 **Other ways.** With 4,096 rows, the test that deleted worlds do not pile up in memory failed, so it keeps 1,024.
 

@@ -207,3 +207,26 @@ fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before
     wait_until("the first to expire", || !is_listed("west--one"));
     assert_eq!(crates(&stage, "east"), [2]);
 }
+
+/// B309. A match that cannot complete its archive stays, and counts.
+#[test]
+#[should_panic = "the empty match is in the way"]
+fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let store = folder.path().join("store");
+    let link = folder.path().join("link");
+    std::fs::create_dir(&store).unwrap();
+    std::os::unix::fs::symlink(&store, &link).unwrap();
+    let archive = format!("--archive={}/archive", link.display());
+    let stage = Stage::start("mischief", &["arena"], &[&archive]);
+    stage.order("world template arena --expire-after 1 --max-matches 1");
+    std::fs::rename(&store, folder.path().join("away")).unwrap();
+    stage.order("world match arena one");
+
+    let is_made = (0..50).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        create(&stage, &stage.token, "two").is_ok()
+    });
+
+    assert!(is_made, "the empty match is in the way");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::input::{Action, Input};
+use reprise_types::input::{Action, Input, Packing};
 use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD, RECEIPT_LIFETIME};
 use reprise_types::{Answer, ErrorCode, Identity, Timestamp};
 use reprise_world::World;
@@ -228,4 +228,41 @@ fn a_late_retry_of_a_publish_that_went_live_gets_its_first_outcome() {
         panic!("it was taken for new")
     };
     value(end);
+}
+
+/// WEAK-14. Nothing tells a plain key whose receipt has gone from a new one.
+#[test]
+#[should_panic = "it runs twice"]
+fn a_plain_key_runs_once_however_late_it_is_retried() {
+    let mut stage = stage();
+    stage.answer(request(PLAYER, 2));
+    wait(&mut stage, HOUR);
+
+    stage.answer(request(PLAYER, 2));
+
+    assert_eq!(stage.ran(), ["act(2)"], "it runs twice");
+}
+
+/// KN-20. A refusal for not fitting the module leaves no receipt.
+#[test]
+#[should_panic = "it runs after its refusal"]
+fn an_earlier_attempt_does_not_run_once_its_retry_has_been_refused() {
+    let mut stage = stage();
+    let attempt = |packing| {
+        keyed(
+            BACKEND,
+            1,
+            Action::Sent {
+                digest: Some(7),
+                packing,
+            },
+        )
+    };
+
+    stage.answer(attempt(Packing::Unfit(
+        ErrorCode::BadArguments.because("it does not fit"),
+    )));
+    stage.answer(attempt(Packing::Call(invocation("act", 1u8))));
+
+    assert!(stage.ran().is_empty(), "it runs after its refusal");
 }

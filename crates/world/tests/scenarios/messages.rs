@@ -483,3 +483,19 @@ fn a_sender_that_the_final_receipts_have_no_room_for_is_left_in_doubt() {
 
     assert_eq!(ids(&west, "doubt"), [1]);
 }
+
+/// KN-8. A world that is rewound leaves no final receipts, so its senders hear only that it is gone.
+#[test]
+#[should_panic = "a crate that never arrived is in doubt"]
+fn a_crate_that_waited_for_a_rewound_world_comes_back() {
+    let (mut west, east) = pair();
+    ship(&mut west);
+    parcel(&mut west, &east, 0);
+
+    west.apply([OutsideInput::Gone(east.world.outside().address.clone()).into()]);
+
+    assert!(
+        ids(&west, "doubt").is_empty(),
+        "a crate that never arrived is in doubt"
+    );
+}
