@@ -74,7 +74,8 @@ fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
 #[test]
 fn a_node_is_ready_while_a_match_is_being_deleted() {
     let stage = Stage::start("mischief", &["arena"], &[]);
-    stage.order("world template arena --expire-after 1");
+    // By then it is no longer excused as new.
+    stage.order("world template arena --expire-after 3");
     let get = |path: &str| stage.http(0, "GET", path, &stage.token, b"").unwrap();
     let mut keys = 0..;
 
