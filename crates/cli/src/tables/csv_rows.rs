@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
-use super::marks::{NULL_ROW, unmarked_inside};
+use super::marks::{NULL_ROW, marked_inside, unmarked_inside, with_own_apostrophes};
 use super::reader::Rows;
 use super::records::Records;
 use super::totals::Totals;
@@ -104,6 +104,7 @@ impl<R: BufRead> Body<R> {
             if cells[0] == NULL_ROW && is_blank(&cells[1..]) {
                 cells[0].clear();
             }
+            self.follow_stamp(&mut cells);
             let row = self.read(&cells, line)?;
             self.evidence
                 .check(needs_proof && self.reader.is_piecemeal)?;
@@ -111,6 +112,27 @@ impl<R: BufRead> Body<R> {
         }
         self.totals.finish();
         self.evidence.check(needs_proof).map(|()| None)
+    }
+
+    /// Takes the mark off a row's stamp, or else protects the apostrophes of its text.
+    fn follow_stamp(&self, cells: &mut [String]) {
+        let place = self
+            .header
+            .iter()
+            .position(|it| it.as_ref().is_some_and(|it| it.name == STAMP_FIELD));
+        let Some(stamp) = place.and_then(|it| cells.get_mut(it)) else {
+            return;
+        };
+        if stamp.trim_start().starts_with('\'') {
+            stamp.retain(|it| it != '\'');
+        } else if !stamp.trim().is_empty() {
+            for (cell, column) in cells.iter_mut().zip(&self.header) {
+                *cell = match column.as_ref().map(|it| without_option(&it.ty)) {
+                    Some(Type::String) => with_own_apostrophes(cell),
+                    _ => marked_inside(cell),
+                };
+            }
+        }
     }
 
     fn read(&mut self, cells: &[String], line: u64) -> Result<Map<String, Value>> {

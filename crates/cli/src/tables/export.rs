@@ -80,7 +80,10 @@ impl Format {
                 let is_stamped = names.contains(&STAMP_FIELD);
                 writeln!(out, "{}", names.join(","))?;
                 for row in rows {
-                    let row = row?;
+                    let mut row = row?;
+                    if let Some(Value::String(stamp)) = row.get_mut(STAMP_FIELD) {
+                        stamp.insert(0, '\'');
+                    }
                     let record = write_record(
                         columns.iter().map(|it| (&row[&it.name], &it.ty)),
                         is_stamped,

@@ -1,7 +1,8 @@
 //! The apostrophes that keep text as it is while a spreadsheet opens and saves it.
 //!
 //! A spreadsheet runs `=1+1`, and turns `007`, `3-4` and `true` into a number, a date and a boolean. An export puts an
-//! apostrophe before such text, and an import removes one from just the same places.
+//! apostrophe before such text, and an import removes one from just the same places. It marks each stamp too, which
+//! shows that the marks of its row are there.
 
 use std::borrow::Cow;
 
@@ -50,6 +51,20 @@ pub(super) fn unmarked_inside(cell: &str) -> Cow<'_, str> {
                 .unwrap_or(it)
         })
         .collect()
+}
+
+/// Takes a cell of a row whose stamp has no mark, in which only spaces and a leading formula have one. Any other
+/// apostrophe is the text's own, and is doubled so that it stays.
+pub(super) fn with_own_apostrophes(cell: &str) -> String {
+    let text = cell.trim_start_matches('\'');
+    let is_mark = text.is_empty()
+        || text.trim() != text
+        || text.starts_with(FORMULA_STARTS)
+        || is_spoiled(text);
+    match is_mark || text == cell {
+        true => marked_inside(cell),
+        false => marked_inside(&marked(cell)),
+    }
 }
 
 /// Whether it is what a spreadsheet leaves of a long number, or of a formula that has failed.

@@ -603,3 +603,50 @@ fn a_follower_of_the_log_never_goes_back_and_is_told_of_a_gap() {
     (0..1030).for_each(|_| player.run("mutter", &("b".to_owned(),)));
     assert!(logs(0, position)["dropped"].as_u64() > Some(position));
 }
+
+#[test]
+fn a_stamp_without_a_mark_shows_that_its_rows_apostrophes_are_text() {
+    let stage = Stage::with("mischief");
+    let notes = ["'99", "a;'-b", "=1"].map(|it| json!({"id": 0, "text": it}));
+    pipe(&stage, "import note", json!(notes).to_string()).unwrap();
+    let marked = pipe(&stage, "export note --format csv", "").unwrap();
+    let stamps = marked
+        .lines()
+        .skip(1)
+        .map(|it| it.rsplit([',', '\'']).next().unwrap());
+    let rows = ["1,'99", "2,a;'-b", "3,'=1"].into_iter().zip(stamps);
+    let sparse = rows.fold("id,text,@exported".to_owned(), |all, (row, stamp)| {
+        format!("{all}\n{row},{stamp}")
+    });
+
+    for file in [&marked, &sparse] {
+        assert_says(pipe(&stage, "import note", file).unwrap(), "3 unchanged");
+    }
+}
+
+#[test]
+fn a_row_that_waits_for_a_unique_value_is_not_overwritten_by_another() {
+    let (stage, folder) = (Stage::with("bank"), tempfile::tempdir().unwrap());
+    let module = r#"import { t, table } from "@reprise/module";
+        table("player", { columns: { id: t.u32, name: t.string }, key: "id", auto: "id", unique: { name: "name" } });"#;
+    let tools = crate::rig::repository("node_modules");
+    std::os::unix::fs::symlink(tools, folder.path().join("node_modules")).unwrap();
+    let reprise =
+        |words: &str| output(stage.command().current_dir(&folder).args(words.split(' '))).unwrap();
+    reprise("new game --language typescript");
+    std::fs::write(folder.path().join("game/src/index.ts"), module).unwrap();
+    reprise("publish game --world game");
+    let import = |rows: &str| {
+        pipe(
+            &stage,
+            "import player --world game",
+            format!("id,name\n{rows}"),
+        )
+    };
+    import("1,ann\n2,bob").unwrap();
+
+    assert_says(
+        import("0,ann\n3,bob\n1,ann-old\n2,bob-old").unwrap_err(),
+        "same key",
+    );
+}

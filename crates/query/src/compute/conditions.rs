@@ -145,14 +145,17 @@ fn exact_comparison(left: &Bound, comparison: Comparison, right: &Bound) -> Opti
 fn unrounded(integer: &Bound, float: &Bound) -> Option<Term> {
     const HEADROOM: i128 = 1 << (i128::BITS - 1 - f64::MANTISSA_DIGITS);
 
-    let Bound::Term(integer) = integer else {
-        return None;
+    let integer = match integer {
+        _ if !float.is_fractional() => return None,
+        Bound::Term(term) => term.clone(),
+        Bound::Decimal(_, ratio) => ratio.clone().into_integer()?,
+        Bound::Literal(_) | Bound::Narrow(..) => return None,
     };
     let is_wide = is_integer(&integer.field.ty)
         && without_option(&integer.field.ty).number_bytes() == Some(8);
-    (is_wide && float.is_fractional()).then(|| {
+    is_wide.then(|| {
         let times = Operation::Arithmetic(Arithmetic::Multiply);
-        (integer.clone())
+        integer
             .then(Some(Term::integer(HEADROOM)), times, Type::I64)
             .then(
                 Some(Term::integer(0)),

@@ -113,6 +113,7 @@ impl Literal {
                     "write a time in UTC, such as '2027-01-31 09:00:00', or cast one with an offset to timestamptz"
                 }
                 SqlType::Timestamptz => "write a time such as '2027-01-31 09:00:00+02:00'",
+                _ if ty.is_integer() => "give a whole number, or cast a fraction with `::float8`",
                 _ => "write a value of that type",
             };
             bad_query(format!("{self} cannot be cast to {}; {advice}", ty.name()))

@@ -1,6 +1,6 @@
 //! A constant means what was written, in a query and in a write, or it is refused.
 
-use reprise_query::Budget;
+use reprise_query::{Argument, Budget, SqlType};
 use reprise_types::evolution::parse_type;
 use reprise_types::write::{Effect, Expression};
 use reprise_types::{Identity, Schema, TableId, Visibility, json, row};
@@ -111,6 +111,7 @@ fn integers_and_decimals_are_compared_without_rounding() {
     }
     assert!(deleted(&game, "id = rating * 2 * 76561198243149168").is_err());
     assert!(deleted(&game, "id = 76561198243149169::float8").is_err());
+    assert!(deleted(&game, "id - 3.0 = 76561198243149169::float8").is_err());
     let grouped = "SELECT gold * 0.5 + 1 FROM t GROUP BY gold * 0.5 HAVING gold * 0.5 + 1 > 115";
     assert_eq!(ask(&game, grouped), Ok(json!(116.0)));
 }
@@ -199,4 +200,37 @@ fn a_sum_of_floats_that_does_not_fit_is_an_error_in_a_report_too() {
 fn a_default_for_a_narrow_float_keeps_its_digits() {
     let answer = ask(&game(), "SELECT COALESCE(weight, 123456789) FROM t");
     assert_eq!(answer, Ok(json!(123_456_789.0)));
+}
+
+#[test]
+fn an_arguments_text_is_read_as_its_declared_type() {
+    let game = game();
+    for (condition, ty, text, rows) in [
+        (
+            "id = $1 AND gold = 80",
+            SqlType::Float8,
+            "7.656119824314917e+16",
+            1,
+        ),
+        (
+            "id = $1 AND gold = 80",
+            SqlType::Float8,
+            "76561198243149170",
+            1,
+        ),
+        ("gold = $1", SqlType::Float8, "10.0", 1),
+        ("TRUE = $1 OR gold + 1 = 0", SqlType::Bool, "on", 24),
+    ] {
+        let (ty, sql) = (Some(ty), format!("SELECT id FROM t WHERE {condition}"));
+        let arguments = [Argument {
+            ty,
+            text: text.into(),
+        }];
+        let query = game
+            .catalog
+            .query_with(&sql, &arguments, Identity::OWNER)
+            .unwrap();
+        let found = query.run(game.store.tables(), Budget::UNLIMITED).unwrap();
+        assert_eq!(found.len(), rows, "{text}");
+    }
 }

@@ -187,7 +187,9 @@ impl Writer<'_> {
         check_distinct(keys)?;
         written?;
         for (number, row) in self.postponed.take().into_iter().flatten() {
-            self.upsert(number, &row)?;
+            // Its old version has gone, so any row with its key is another of this import's.
+            let inserted = self.store.insert(self.id, &row);
+            inserted.map_err(|error| refusal(format!("row {number}: {error}")))?;
         }
         if Features::at(revision).imports_check_added_rows {
             self.added.check(|| self.former_hash())?;

@@ -83,12 +83,22 @@ impl Batch {
 
     /// Returns the acknowledgements of each execution's statements.
     pub(super) async fn commit(self, reader: &Reader<'_>) -> Result<Vec<Vec<String>>, Error> {
+        let count = self.executions.len();
+        let advise = |error: Error| match error.code {
+            ErrorCode::TooLarge | ErrorCode::QueryTooCostly if count > 1 => {
+                error.code.because(format!(
+                    "these {count} statements are one transaction, so send fewer at a time: {}",
+                    error.message
+                ))
+            }
+            _ => error,
+        };
         let request = RequestKind::Write {
             sql: self.sql,
             arguments: self.executions,
             key: None,
         };
-        let Answer::Json(answer) = reader.ask(request).await? else {
+        let Answer::Json(answer) = reader.ask(request).await.map_err(advise)? else {
             unreachable!("a write is answered in JSON")
         };
         let mut tags = self.tags;
