@@ -88,7 +88,7 @@ pub struct Api<'a> {
     pub effects: &'a mut Vec<Effect>,
     /// The time of the event, by the steady clock.
     pub now: Moment,
-    /// The same by the calendar.
+    /// The same by the calendar that the nodes agree on.
     pub wall: Timestamp,
 }
 
@@ -357,7 +357,7 @@ impl Api<'_> {
                 self.proceed(ticket, pending);
             }
             (Done::Admitted(Ok(())), _) => {
-                pending.is_admitted = true;
+                pending.on_admitted();
                 self.proceed(ticket, pending);
             }
             (Done::Outdated, _) => self.proceed(ticket, pending),

@@ -2,7 +2,7 @@
 //! fills it, so a request that is cut short leaves nothing half made.
 
 use reprise_actor::limits::MAX_TEMPLATE_BYTES;
-use reprise_actor::{Ticket, ToReplicator};
+use reprise_actor::{FleetRequest, RequestKind, Ticket, ToReplicator};
 use reprise_directory::{self as directory, Match, Template, WorldRow};
 use reprise_types::input::Invocation;
 use reprise_types::settings::MatchTerms;
@@ -12,7 +12,34 @@ use serde_json::{Value as Json, json};
 use crate::steps::Stepped;
 use crate::{Api, PendingRequest, Step, Wait};
 
+impl PendingRequest {
+    /// The key of the match that it asks for, if it asks for one.
+    pub(crate) fn match_key(&self) -> Option<&str> {
+        match &self.kind {
+            RequestKind::Fleet(FleetRequest::CreateMatch(key)) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The game has let the caller in. From here on, a request for a match is the directory's business alone.
+    pub(crate) fn on_admitted(&mut self) {
+        self.is_admitted = true;
+        if self.match_key().is_some() {
+            (self.world, self.synced) = (None, None);
+        }
+    }
+}
+
 impl Api<'_> {
+    /// Whether a player who would make a match must first be let in by its template's `connect`.
+    pub(crate) fn must_ask_template(&self, pending: &PendingRequest) -> bool {
+        let is_new = |key| {
+            let name = directory::match_name(&pending.name, key);
+            pending.world.is_some() || directory::find(self.directory.tables(), &name).is_none()
+        };
+        !pending.is_admitted && pending.match_key().is_some_and(is_new)
+    }
+
     pub(crate) fn template_change(
         &self,
         pending: &PendingRequest,

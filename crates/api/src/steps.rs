@@ -68,6 +68,7 @@ impl Api<'_> {
             &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced, idle_at }) => {
                 return self.delete(ticket, pending, is_forced, idle_at);
             }
+            RequestKind::Fleet(_) if self.must_ask_template(pending) => {}
             RequestKind::Fleet(request) => return self.manage(ticket, pending, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, pending, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, pending, request),
@@ -236,9 +237,9 @@ impl Api<'_> {
         use RequestKind::{Outline, Schema, Sql};
 
         let catalog = self.host.route(world).catalog();
-        !pending.is_admitted
-            && matches!(pending.kind, Sql { .. } | Outline { .. } | Schema)
-            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
+        let is_guarded_read = matches!(pending.kind, Sql { .. } | Outline { .. } | Schema)
+            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some());
+        !pending.is_admitted && (is_guarded_read || pending.match_key().is_some())
     }
 
     /// Pays for planning the request's query, if it has one, or else puts it in line.
@@ -258,7 +259,7 @@ impl Api<'_> {
             account: self.account(world, pending)?,
             ticket,
             player: pending.awaited.recipient().principal(),
-            time: self.wall,
+            time: self.process.calendar.worlds_time(self.now),
         };
         Ok(self.ask(world, ToExecutor::Admit(admit)))
     }

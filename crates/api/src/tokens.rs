@@ -24,7 +24,11 @@ impl Api<'_> {
             reprise_actor::RequestKind::Call { reducer, .. } => Some(reducer.as_str()),
             _ => None,
         };
-        let verdict = bearer.check_for((*need, reducer), &pending.name, self.directory.tables());
+        let listed = self.directory.tables();
+        let mut verdict = bearer.check_for((*need, reducer), &pending.name, listed);
+        if let Some(key) = pending.match_key() {
+            verdict = verdict.and_then(|()| bearer.check_match(&pending.name, key, listed));
+        }
 
         if !bearer.is_revocable() {
             // A player is checked at every step, since a world that this node has yet to hear of may be

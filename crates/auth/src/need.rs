@@ -81,6 +81,21 @@ impl Bearer {
         Err(ErrorCode::Forbidden.because(problem))
     }
 
+    /// Fails unless the bearer could enter this match of a template. A new one is closed as its template is.
+    pub fn check_match(&self, template: &str, key: &str, listed: &Tables) -> Result<(), Error> {
+        let name = directory::match_name(template, key);
+        self.check(Need::Act, &name, listed)?;
+        let will_be_closed = !self.identity.is_owner()
+            && directory::find(listed, &name).is_none()
+            && directory::is_closed_to(listed, template, self.identity);
+        match will_be_closed && !self.worlds.contains(&name) {
+            true => Err(ErrorCode::Forbidden.because(format!(
+                "`{template}` is closed to players, so a token must name `{name:.64}` in full to make it"
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// Whether this is a player whom the world is closed to. A token that names it in full was meant for
     /// it, and so opens it. A pattern does not, since `ember*` may have been written before `ember-staging` was made.
     pub fn is_shut_out_of(&self, world: &str, listed: &Tables) -> bool {

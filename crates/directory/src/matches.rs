@@ -5,11 +5,11 @@
 
 use reprise_store::{Direction, KeyRange, Store, Tables};
 use reprise_types::input::Invocation;
-use reprise_types::{Data, DiskId, Error, ErrorCode, Identity, WorldId};
+use reprise_types::{Data, DiskId, Error, ErrorCode, Features, Identity, Revision, WorldId};
 
 use super::rules::{Refusal, check_name, create_for};
 use super::schema::{BY_TEMPLATE, MATCHES, Rule, TEMPLATES};
-use super::{Match, Template, closed, get, key};
+use super::{Match, Template, closed, get, key, tokens};
 
 /// The terms on which matches are made from a world, if it is a template.
 pub fn template(tables: &Tables, world: WorldId) -> Option<Template> {
@@ -19,6 +19,15 @@ pub fn template(tables: &Tables, world: WorldId) -> Option<Template> {
 /// Where a world came from and when it expires, if it is a match.
 pub fn match_of(tables: &Tables, world: WorldId) -> Option<Match> {
     get(tables, MATCHES, world.0)
+}
+
+/// The quota with which a match begins, if it is not the nodes' own. The owner's for its name comes first, and
+/// otherwise it is the lesser of its template's and that of the token that made it.
+pub fn match_quota(tables: &Tables, world: WorldId, templates: Option<u64>) -> Option<u64> {
+    let named = super::world(tables, world).and_then(|it| tokens::quota(tables, &it.name));
+    let grant = match_of(tables, world).and_then(|it| tokens::grant_to(tables, it.creator));
+    let granted = grant.and_then(|it| it.quota_bytes);
+    named.or(templates.into_iter().chain(granted).min())
 }
 
 /// The name of the world that is a template's match with this key.
@@ -100,6 +109,7 @@ type Creation = ((WorldId, String, Identity), u64, Vec<u64>);
 pub(super) fn create(
     store: &mut Store,
     ((source, key, creator), nonce, lost): Creation,
+    revision: Revision,
 ) -> Result<WorldId, Refusal> {
     let tables = store.tables();
     if let Some(world) =
@@ -112,7 +122,9 @@ pub(super) fn create(
         .expect("it was just checked");
     let name = match_name(&row.name, &key);
     let testers = closed::testers(tables, source);
-    let world = create_for(store, ((name, nonce, None), 0, lost), false)?;
+    let token = creator.administrator_number();
+    let token = token.filter(|_| Features::at(revision).matches_count_as_worlds);
+    let world = create_for(store, ((name, nonce, token), 0, lost), false)?;
     closed::set(store, (world, testers))?;
     let row = Match {
         world,

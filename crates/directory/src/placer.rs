@@ -194,6 +194,14 @@ impl Site {
         self.load()[1] + self.load_of(1, weight)[1] + self.load_of(0, overhead)[1] > FULL_PERCENT
     }
 
+    /// Whether one more copy would fit beside those that are awake. A node that has not told its memory takes any.
+    pub(super) fn can_hold(&self, weight: Weight, sleeping_bytes: u64) -> bool {
+        let memory = self.row.sighting.machine.memory_bytes;
+        let awake = self.burden.weight.bytes.saturating_sub(sleeping_bytes);
+        let taken = awake.saturating_add(self.overhead_bytes);
+        memory == 0 || taken.saturating_add(weight.bytes) <= memory / 100 * WORLDS_MEMORY_PERCENT
+    }
+
     /// Whether its copies are so many that even an empty one is too much. Rows alone are held back by caps.
     pub(super) fn is_crammed(&self) -> bool {
         let Sighting { is_up, machine, .. } = &self.row.sighting;

@@ -31,6 +31,8 @@ pub struct Survey {
     pub worlds: BTreeMap<WorldId, Observed>,
     /// Those of them that have not served for long. Most young worlds are matches, which will soon be gone.
     pub young: BTreeSet<WorldId>,
+    /// Those of them that are asleep, and so take no memory for now.
+    pub asleep: BTreeSet<WorldId>,
     /// The worlds that have moved not long ago.
     pub lately_moved: BTreeSet<WorldId>,
     /// Whether it is too soon after the last plan for any move but a repair or a drain.
@@ -80,6 +82,8 @@ struct Planner<'a> {
     placer: Placer,
     /// The copies that each node is fetching.
     arrivals: BTreeMap<NodeId, usize>,
+    /// How much of each node's burden is asleep.
+    sleepers: BTreeMap<NodeId, u64>,
     plan: Plan,
 }
 
@@ -91,6 +95,7 @@ impl Plan {
             survey,
             placer: Placer::of(tables),
             arrivals: BTreeMap::new(),
+            sleepers: BTreeMap::new(),
             plan: Self::default(),
         };
         // A world without a primary cannot move, so it must not hold up those that can.
@@ -99,6 +104,13 @@ impl Plan {
         let placements: Vec<_> = placements.collect();
         for joiner in placements.iter().flat_map(Placement::joiners) {
             *planner.arrivals.entry(joiner).or_default() += 1;
+        }
+        let is_asleep = |it: &&Placement| it.is_settled() && survey.asleep.contains(&it.world);
+        for placement in placements.iter().filter(is_asleep) {
+            for &node in &placement.goal {
+                let bytes = planner.sleepers.entry(node).or_default();
+                *bytes = bytes.saturating_add(placement.weight.bytes);
+            }
         }
 
         planner.weigh(&placements);
@@ -219,17 +231,22 @@ impl Planner<'_> {
     /// A node that was to leave and still has its seat is best, since it has the world already.
     /// So has a joiner that was given up, and then got further after all. Otherwise a busy node is
     /// waited for, unless an idle one is as safe.
+    ///
+    /// No cap holds back rows that move, so room comes before zones, and a world waits if it fits nowhere.
     fn refuge(&self, placement: &Placement, from: Option<NodeId>) -> Option<NodeId> {
         let others = without(&placement.goal, from);
         let candidates = self.placer.candidates(&others, placement.weight);
         let headway = |node| self.headway(placement.world, node);
         let candidates = candidates.filter(|&(_, node)| {
             let is_moving = headway(node).is_none_or(|it| it == Headway::WasStuck);
-            Some(node) != from && self.is_open(node) && is_moving
+            let fits = super::copy(self.tables, placement.world, node).is_some()
+                || placement.world == WorldId::DIRECTORY
+                || self.placer.nodes[&node].can_hold(placement.weight, self.sleeping_bytes(node));
+            Some(node) != from && self.is_open(node) && is_moving && fits
         });
         let best = candidates.min_by_key(|&(score, node)| {
             let is_stranger = !placement.seating.voters.contains(&node);
-            let risk = (score.neighbours, score.is_full);
+            let risk = (score.is_full, score.neighbours);
             let was_stuck = headway(node).is_some();
             let has_recovered =
                 was_stuck && super::copy(self.tables, placement.world, node).is_some();
@@ -349,6 +366,10 @@ impl Planner<'_> {
         let is_known = self.placer.nodes[&node].row.sighting.is_up;
         let is_unfit = self.survey.absent.contains(&node) || self.survey.full.contains(&node);
         is_known && !is_unfit && !self.must_empty(node) && !self.is_out_of_touch(node)
+    }
+
+    fn sleeping_bytes(&self, node: NodeId) -> u64 {
+        self.sleepers.get(&node).copied().unwrap_or(0)
     }
 
     fn has_room(&self, node: NodeId) -> bool {

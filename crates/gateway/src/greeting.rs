@@ -107,9 +107,8 @@ impl Gateway {
             let world = self.directory.world(&greeting.name);
             return Err(self.name_voters(slot, world));
         }
-        let date = self.process.calendar.read(self.now).unwrap_or(self.wall);
         let bearer = match token {
-            Some(token) => config.auth.identify(&token, date)?,
+            Some(token) => config.auth.identify(&token, self.wall)?,
             None => config.auth.admit_guest(self.random.random())?,
         };
         let (identity, is_revocable) = (bearer.identity, bearer.is_revocable());

@@ -110,7 +110,7 @@ impl Actor for Gateway {
     type Event = GatewayEvent;
 
     fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
-        (self.now, self.wall) = (now.steady, now.wall);
+        (self.now, self.wall) = (now.steady, self.process.calendar.date(now));
         self.review_leases();
         match event {
             GatewayEvent::Opened {

@@ -39,7 +39,7 @@ pub use outside::parcel_posted;
 pub use pass::{PASS_INTERVAL, Pass};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,
+    Actor, AgreedCalendar, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,
     ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job,
     Member, Now, OutsideRequest, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report,
     Request, RequestKind, Role, Severity, Shortfall, Stopwatch, ToGateway, ToReplicator,
@@ -66,6 +66,8 @@ pub struct Node {
     pub waiting_writes: Arc<WaitingWrites>,
     /// For all that waits to be sent to clients, by the shell too.
     pub unsent: MemoryPool,
+    /// By which the shell judges tokens too.
+    pub calendar: AgreedCalendar,
 }
 
 impl Node {
@@ -83,6 +85,7 @@ impl Node {
         let mut random = ChaCha12Rng::from_seed(seed);
         let boot = BootId(random.random_range(1..=u64::MAX));
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
+        let calendar = AgreedCalendar::default();
         let process = Arc::new(Process {
             unsent: MemoryPool::new(unsent_pool(config.machine.memory_bytes)),
             frozen: MemoryPool::new(frozen_pool(config.machine.memory_bytes)),
@@ -92,7 +95,7 @@ impl Node {
             rigid_clients: Default::default(),
             translating_clients: Default::default(),
             pulse: reprise_actor::Pulse::default(),
-            calendar: reprise_actor::AgreedCalendar::default(),
+            calendar: calendar.clone(),
             changes: reprise_actor::Tally::default(),
             lost_disks: reprise_actor::LostDisks::default(),
             config,
@@ -118,6 +121,7 @@ impl Node {
             metrics,
             waiting_writes,
             unsent,
+            calendar,
         }
     }
 }

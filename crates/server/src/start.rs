@@ -143,6 +143,7 @@ fn start_threads(
     let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {
         unsent: node.unsent,
+        calendar: node.calendar,
         waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),

@@ -161,6 +161,8 @@ features! {
     world_judges_strangers: 7,
     /// A node tells a primary whether a deletion is forced.
     forced_ends: 7,
+    /// A match counts against the limit on worlds of the token that makes it.
+    matches_count_as_worlds: 7,
 
     // The directory.
 

@@ -6,6 +6,7 @@ use reprise_actor::{Effect, Now, Report};
 use reprise_types::{Error, ErrorCode, Timestamp};
 
 use super::Replicator;
+use crate::host::clock::Calendars;
 use crate::peers::calendar::MAX_STEP;
 
 impl Replicator {
@@ -26,6 +27,16 @@ impl Replicator {
             (1.., 0) => effects.push(Effect::Report(Report::ClockTrusted)),
             _ => {}
         }
+    }
+
+    /// Tells the gateways and the public port what the calendars within reach come to.
+    pub(super) fn share_calendars(&self, now: Now) {
+        let (peers, agreed) = (&self.host.peers, &self.host.process.calendar);
+        let read = |peer| peers.calendar(peer, now.steady);
+        agreed.set_date(peers.linked().filter_map(read), now);
+        let read = |peer| peers.vetted_calendar(peer, now.steady);
+        let vetted = Calendars::of(self.host.calendar.read(now), peers.linked().filter_map(read));
+        agreed.set_worlds_time(vetted.median, now.steady);
     }
 
     /// An operator says that it is about `time`. Returns the leap that was withheld until now.

@@ -202,12 +202,8 @@ impl Actor for Replicator {
             calendar: self.host.calendar.trust(now),
             predecessor: self.notes.predecessor,
         };
-        let peers = &self.host.peers;
-        if is_ping_due {
-            let calendars = peers
-                .linked()
-                .filter_map(|it| peers.calendar(it, now.steady));
-            self.host.process.calendar.set(calendars, now);
+        if is_ping_due || !self.host.calendar.is_settled() {
+            self.share_calendars(now);
         }
         self.host.peers.send_parts(now.steady, effects);
         self.host.peers.ping(health, now, effects);

@@ -26,6 +26,7 @@ use crate::runtime::views::Views;
 
 /// How to reach every thread.
 pub(crate) struct Addresses {
+    pub(crate) calendar: reprise_node::AgreedCalendar,
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
     pub(crate) waiting_writes: Arc<WaitingWrites>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,

@@ -375,8 +375,9 @@ impl Front {
     ) -> Result<(Bearer, String), Error> {
         let now = clock::now();
         visit.check(now.steady)?;
+        let date = self.threads.calendar.date(now);
         let identified = token.and_then(|token| {
-            let mut bearer = self.config.auth.identify_for_request(token, now.wall)?;
+            let mut bearer = self.config.auth.identify_for_request(token, date)?;
             let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
             Ok((bearer, token))
         });
