@@ -28,6 +28,12 @@ impl Authenticator {
         self.is_confined() && !token.is_some_and(is_lasting)
     }
 
+    /// Whether a token is an administrator's, if it is genuine. This is only for choosing where a request goes.
+    pub fn claims_to_administer(&self, token: &str) -> bool {
+        let claimed = token.split('.').next().and_then(Identity::parse);
+        self.is_owners(token) || claimed.is_some_and(|it| it.is_owner())
+    }
+
     /// Who holds this token.
     pub fn identify(&self, token: &str, now: Timestamp) -> Result<Bearer, Error> {
         self.identify_with_pass_until(token, now, now + self.sign_in.pass_lifetime)
@@ -53,7 +59,12 @@ impl Authenticator {
         let is_jwt = jwt.bytes().filter(|byte| *byte == b'.').count() == 2;
         if let Some(issuer) = self.sign_in.issuer.as_ref().filter(|_| is_jwt) {
             let guest = guest.map(|it| self.guest_of(it)).transpose()?;
-            return Ok(self.issue_pass(issuer.verify(jwt, now)?, guest, until));
+            return match issuer.verify(jwt, now) {
+                Err(error) if self.is_confined() && error.code == ErrorCode::Unavailable => {
+                    Err(lacks_secret())
+                }
+                account => Ok(self.issue_pass(account?, guest, until)),
+            };
         }
 
         if self.is_confined() && lacks_signature(token) {

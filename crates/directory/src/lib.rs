@@ -35,7 +35,8 @@ pub use self::closed::{is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::growth::{grow, hash};
 pub use self::matches::{
-    adopt_match, check_match, create_match, match_name, match_of, match_quota, set_template, template,
+    adopt_match, check_match, create_match, match_name, match_of, match_quota, set_template,
+    template,
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::plan::{Headway, Observed, Plan, Survey};

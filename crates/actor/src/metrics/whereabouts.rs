@@ -6,11 +6,25 @@ use super::Metrics;
 use crate::Config;
 
 impl Metrics {
-    /// The URLs of a world's voters, if there is such a world and this node cannot serve it.
-    pub fn voters_elsewhere(&self, world: &str, config: &Config) -> Option<Vec<String>> {
+    /// The URLs of a world's other voters, if there is such a world and this node has no copy of it. A copy that
+    /// has only just been added may take minutes to catch up, so it counts only if `any_copy_will_do`.
+    pub fn voters_elsewhere(
+        &self,
+        world: &str,
+        any_copy_will_do: bool,
+        config: &Config,
+    ) -> Option<Vec<String>> {
         let directory = self.directory()?;
         let world = directory::find(directory.tables(), world)?.id;
-        (!directory.is_here(world, config)).then(|| directory.voters_urls(Some(world), config))
+        let copy = directory::copy(directory.tables(), world, config.node);
+        let is_here = copy.is_some_and(|it| it.is_ready || any_copy_will_do);
+        (!is_here).then(|| directory.voters_urls(Some(world), config))
+    }
+
+    /// The URL of one of a world's voters, or of the directory's if there is no such world.
+    pub fn any_voter(&self, world: &str, config: &Config) -> Option<String> {
+        let directory = self.directory()?;
+        directory.voters_urls(directory.world(world), config).pop()
     }
 
     /// The URL that clients are given for this node.

@@ -18,6 +18,9 @@ const MAX_LISTED: usize = 64;
 /// A value whose JSON would be longer than this is left out of it.
 const MAX_VALUE_TEXT_BYTES: usize = 8 << 10;
 
+/// A webhook's headers go into the log, so those that may hold credentials are left out once it has been verified.
+const PRIVATE_HEADERS: [&str; 3] = ["authorization", "proxy-authorization", "cookie"];
+
 impl Api<'_> {
     pub(crate) fn outside(
         &mut self,
@@ -105,7 +108,11 @@ impl Api<'_> {
         if outside.has_taken(&id) {
             return Ok(Step::Respond(json!({"position": position, "value": null})));
         }
-        let order = Order::Deliver(reducer.clone(), id, payload.clone());
+        let mut payload = payload.clone();
+        payload
+            .headers
+            .retain(|it| !PRIVATE_HEADERS.contains(&it.name.as_str()));
+        let order = Order::Deliver(reducer.clone(), id, payload);
         self.propose(world, ticket, pending, Action::Outside(order), Type::UNIT)
     }
 

@@ -230,6 +230,12 @@ fn parse_found(when: &str) -> Result<(), &'static str> {
 impl Node {
     fn run(self) -> Result<()> {
         self.log_format.install();
+        let ended = self.run_in_its_role();
+        logging::flush();
+        ended.inspect_err(|_| logging::exit_soon())
+    }
+
+    fn run_in_its_role(self) -> Result<()> {
         reprise_heap::tend()?;
         let secrets = NodeSecrets::read(&self.secrets)?;
         if let Some(own) = secrets.reader.clone() {
@@ -442,7 +448,10 @@ fn start_again() -> Result<()> {
     if !may_start_again() {
         return Ok(());
     }
-    let mut again = Process::new(env::current_exe()?);
+    logging::flush();
+    // A program whose file has been replaced no longer has a path.
+    let path = env::current_exe().ok().filter(|it| it.exists());
+    let mut again = Process::new(path.map_or_else(reprise_os::process::own_program, Ok)?);
     Err(replace_with(again.args(env::args_os().skip(1)))).context("cannot start again")
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use reprise_actor::{Pending, Report, ToExecutor};
-use reprise_directory::Match;
+use reprise_directory::{Match, match_quota};
 use reprise_limits::Retry;
 use reprise_types::input::{Action, Input};
 use reprise_types::probe::reached;
@@ -85,6 +85,7 @@ impl Matches {
     pub(super) fn on_template(&mut self, from: NodeId, steps: Steps, context: &mut Context<'_>) {
         match (&self.filling.1, steps) {
             (&Filling::Asked(lender, _), Ok(steps)) if lender == from => {
+                let steps = with_own_quota(steps, context);
                 let inputs = steps.into_iter().map(|it| context.host.own_action(it));
                 self.filling.1 = Filling::Logging(inputs.collect());
             }
@@ -289,6 +290,20 @@ impl WorldCopy {
             || self.matches.is_match() && !progress.outside.outbox.is_settled();
         progress.upgrade.is_some() || has_outbox || self.courier.owes_receipts()
     }
+}
+
+/// A match sheds no quota that an ordinary world of its name and creator would have.
+fn with_own_quota(mut steps: Vec<Action>, context: &Context<'_>) -> Vec<Action> {
+    let templates = steps.iter().find_map(|step| match step {
+        &Action::SetQuota(bytes) => bytes,
+        _ => None,
+    });
+    let quota = match_quota(context.host.directory.tables(), context.world, templates);
+    if quota != templates {
+        steps.retain(|it| !matches!(it, Action::SetQuota(_)));
+        steps.insert(0, Action::SetQuota(quota));
+    }
+    steps
 }
 
 fn report(problem: String, context: &mut Context<'_>) {

@@ -35,7 +35,10 @@ impl Replicator {
         let read = |peer| peers.calendar(peer, now.steady);
         agreed.set_date(peers.linked().filter_map(read), now);
         let read = |peer| peers.vetted_calendar(peer, now.steady);
-        let vetted = Calendars::of(self.host.calendar.read(now), peers.linked().filter_map(read));
+        let vetted = Calendars::of(
+            self.host.calendar.read(now),
+            peers.linked().filter_map(read),
+        );
         agreed.set_worlds_time(vetted.median, now.steady);
     }
 

@@ -1,5 +1,4 @@
-//! The main thread's part: it writes the node's reports, so that a blocked terminal stalls no
-//! actor, and decides when the process ends.
+//! The main thread's part: it logs the node's reports, and decides when the process ends.
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,7 +13,7 @@ use reprise_os::signal::{HANG_UP, Listener, STOP_SIGNALS, stop_at_once};
 use reprise_types::Escaped;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::front::http::Front;
 use crate::front::metrics::Gauges;
@@ -123,7 +122,7 @@ impl Reports {
         for signal in STOP_SIGNALS {
             signal_hook::flag::register(signal, IS_ASKED_TO_STOP.clone())?;
         }
-        let accepting = tokio::spawn(front.clone().serve(listener));
+        tokio::spawn(front.clone().serve(listener));
         tokio::select! {
             ended = self.until(|_| false) => return ended,
             _ = terminate.recv() => {}
@@ -131,13 +130,18 @@ impl Reports {
         }
 
         tracing::info!("asked to stop; handing over");
-        accepting.abort();
+        let deadline = Instant::now() + limits::HAND_OVER_TIMEOUT;
         replicator.post([ReplicatorEvent::HandOver]);
         let drained = self.until(|it| matches!(it, Report::Drained));
         let finished = async { tokio::join!(drained, front.close()) };
-        match timeout(limits::HAND_OVER_TIMEOUT, finished).await {
-            Ok((ended, _closed)) => _ = ended?,
+        match timeout_at(deadline, finished).await {
+            Ok((ended, ())) => _ = ended?,
             Err(_) => tracing::warn!("stopping, though not everything has been handed over"),
+        }
+        // Meanwhile, callers who are about to use an idle connection hear that it is closing.
+        sleep(limits::EXIT_GRACE).await;
+        if timeout_at(deadline, front.finish_answers()).await.is_err() {
+            tracing::warn!("stopping, though not every answer has been sent");
         }
 
         let expects_reboot = !self.has_mark || is_mark_about_to_go().await;

@@ -1,29 +1,27 @@
 //! Passing a request on to a node that has its world, since a redirect would lose its token, and behind a load
 //! balancer would lead nowhere.
 //!
-//! Bodies are streamed both ways, so a request takes only two buffers here. A WebSocket is passed on only if its
-//! client did not come by this node's own URL. Any other is told which nodes to go to, which saves a hop.
+//! A body of a call's size is held, so that it can go to the next voter if one turns it down. Larger ones and all
+//! answers are streamed. A WebSocket is passed on only if its client did not come by this node's own URL. Any other
+//! is told which nodes to go to, which saves a hop.
 
-use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 
-use hyper::body::Incoming;
-use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{HOST, HeaderValue};
-use hyper::{Response, StatusCode, upgrade};
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, CONTENT_TYPE, HOST, HeaderValue, UPGRADE};
+use hyper::http::request::Parts;
+use hyper::upgrade::{self, OnUpgrade};
+use hyper::{Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
-use reprise_tls::{Address, Trust};
+use reprise_tls::Address;
 use reprise_types::{Error, ErrorCode};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsConnector;
-use tokio_util::either::Either;
+use tokio::io::copy_bidirectional;
+use tokio::time::{Instant, sleep};
 
-use super::{Front, HttpRequest};
+use super::node_links::PassedBody;
+use super::{Front, HttpRequest, HttpResponse, redirect, routes, stranger};
 use crate::front::address_limiter::{FORWARDED_FOR, Visit};
-use crate::limits::{FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, MAX_IDLE_FORWARDS};
+use crate::limits::{FORWARD_REVIEW, MAX_JSON_BYTES};
 
 /// A request with this header is redirected and never passed on, so none goes round in a circle.
 const NO_FORWARD: &str = "reprise-no-forward";
@@ -50,16 +48,6 @@ const VERBS: [&str; 17] = [
     "secrets",
     "webhooks",
 ];
-
-/// The connections to other nodes' public ports.
-pub(super) struct Forwarder {
-    trust: Trust,
-    /// The idle ones, by URL.
-    kept: Mutex<BTreeMap<String, Vec<Kept>>>,
-}
-
-/// A connection that has carried a request, and when that was answered.
-type Kept = (Instant, SendRequest<Incoming>);
 
 /// Where a request is to go.
 pub(super) struct Destination {
@@ -90,9 +78,14 @@ impl Front {
         let mut steps = request.uri().path().strip_prefix("/v1/worlds/")?.split('/');
         let (world, verb) = (steps.next()?, steps.next()?);
         let is_socket = verb == "connect";
+        // A player's match needs the word of its template's `connect`.
+        let is_players = || {
+            routes::bearer_token(request).is_ok_and(|it| !self.config.auth.claims_to_administer(it))
+        };
         // Whoever asks one node for a status by its own URL means that node's copy.
-        let is_for_a_copy =
-            VERBS.contains(&verb) || (is_socket || verb == "status") && self.is_indirect(request);
+        let is_for_a_copy = VERBS.contains(&verb)
+            || verb == "matches" && is_players()
+            || (is_socket || verb == "status") && self.is_indirect(request);
         if !is_for_a_copy
             || request.method() == hyper::Method::OPTIONS
             || request.headers().contains_key(NO_FORWARD)
@@ -100,7 +93,10 @@ impl Front {
         {
             return None;
         }
-        let mut urls = self.gauges.actors.voters_elsewhere(world, &self.config)?;
+        let mut urls =
+            self.gauges
+                .actors
+                .voters_elsewhere(world, verb == "status", &self.config)?;
         let turn = self.next_turn().checked_rem(urls.len())?;
         urls.rotate_left(turn);
         Some(Destination {
@@ -114,7 +110,7 @@ impl Front {
     fn is_indirect(&self, request: &HttpRequest) -> bool {
         let host = request.headers().get(HOST).and_then(|it| it.to_str().ok());
         let own = self.gauges.actors.own_url(&self.config).unwrap_or_default();
-        request.headers().contains_key(FORWARDED_FOR) || own.split('/').nth(2) != host
+        request.headers().contains_key(FORWARDED_FOR) || host_of(&own) != host
     }
 
     pub(super) async fn forward(
@@ -123,23 +119,12 @@ impl Front {
         destination: Destination,
         visit: &Arc<Visit>,
     ) -> Result<Response<Incoming>, Error> {
+        let mut caller = stranger(visit);
         if destination.needs_token {
-            self.authenticate(&mut request, visit).await?;
+            caller = self.authenticate(&mut request, visit).await?.0.identity;
         } else if request.method() == hyper::Method::POST {
             visit.arrive()?;
         }
-        let held = (
-            self.pass()?,
-            visit.clone(),
-            self.address_limiter.take_socket()?,
-        );
-        let unreachable = "this node has no copy of that world, and cannot reach one that has";
-        let Some((url, mut sender)) = self.forwarder.connect_to_any(&destination.urls).await else {
-            _ = super::routes::body(&mut request, 0).await;
-            return Err(ErrorCode::Unavailable.because(unreachable));
-        };
-
-        let client = upgrade::on(&mut request);
         let headers = request.headers_mut();
         headers.insert(NO_FORWARD, HeaderValue::from_static("1"));
         headers.remove(FORWARDED_FOR);
@@ -150,34 +135,103 @@ impl Front {
                 headers.insert(name, value.try_into().expect("it is plain text"));
             }
         }
-        let answer = tokio::select! {
-            answer = sender.send_request(request) => answer.ok(),
-            () = self.until_down(url) => None,
-        };
-        let Some(mut response) = answer else {
-            let world = destination.world;
-            return Err(
-                ErrorCode::Unknown.because(format!("the node that has `{world}` did not answer"))
-            );
-        };
 
-        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-            self.forwarder.keep(url, sender);
-            return Ok(response);
+        let length = request.body().size_hint().exact();
+        let mut held = None;
+        if length.is_some_and(|it| it <= MAX_JSON_BYTES as u64) {
+            request.extensions_mut().insert(self.bodies.begin(caller));
+            held = Some(routes::body(&mut request, MAX_JSON_BYTES).await?);
         }
-        // The client is not this node's to send elsewhere, so it does not hold up a stop.
-        let (node, (_, visit, socket)) = (upgrade::on(&mut response), held);
-        tokio::spawn(async move {
-            let _counted = (visit, socket);
-            if let Ok((client, node)) = tokio::try_join!(client, node) {
-                _ = tokio::io::copy_bidirectional(
-                    &mut TokioIo::new(client),
-                    &mut TokioIo::new(node),
-                )
-                .await;
-            }
+        let request = request.map(|streamed| match held {
+            Some(bytes) => PassedBody::Left(bytes.into()),
+            None => PassedBody::Right(streamed),
         });
-        Ok(response)
+        let _in_flight = self.pass()?;
+        self.try_each_voter(request, destination, visit).await
+    }
+
+    /// Goes on to the next voter only while the request has certainly not run.
+    async fn try_each_voter(
+        &self,
+        mut request: hyper::Request<PassedBody>,
+        Destination { world, urls, .. }: Destination,
+        visit: &Arc<Visit>,
+    ) -> Result<Response<Incoming>, Error> {
+        let (client, began_at) = (upgrade::on(&mut request), Instant::now());
+        let ((head, mut body), mut refusal) = (request.into_parts(), None);
+        let silence =
+            || ErrorCode::Unknown.because(format!("the node that has `{world}` did not answer"));
+        for url in &urls {
+            let Some(address) = Address::parse(url) else {
+                continue;
+            };
+            let link = match self.node_links.take_idle(url) {
+                None => {
+                    self.node_links
+                        .open(&address, self.address_limiter.take_socket()?)
+                        .await
+                }
+                idle => idle,
+            };
+            let Some((mut link, head)) = link.zip(readdressed(&head, url, &address)) else {
+                continue;
+            };
+
+            let spare = match &body {
+                PassedBody::Left(held) => Some(PassedBody::Left(held.clone())),
+                PassedBody::Right(_) => None,
+            };
+            let answer = tokio::select! {
+                answer = link.sender.try_send_request(hyper::Request::from_parts(head, body)) => answer,
+                () = self.until_down(url) => return Err(silence()),
+            };
+            let mut response = match answer {
+                Ok(response) => response,
+                Err(mut error) => {
+                    body = error.take_message().ok_or_else(silence)?.into_body();
+                    continue;
+                }
+            };
+
+            if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                let node = upgrade::on(&mut response);
+                tokio::spawn(tunnel(client, node, (visit.clone(), link.socket)));
+                return Ok(response);
+            }
+            // A request that was sent just as a stopping node closed an idle connection would be left in doubt.
+            match response.headers_mut().remove(CONNECTION) {
+                Some(word) if word == "close" => self.node_links.forget(url),
+                _ => self.node_links.keep(url, link),
+            }
+            let has_time = began_at.elapsed() < self.config.tuning.request_timeout;
+            match spare.filter(|_| has_time && is_turned_down(&response)) {
+                Some(spare) => (body, refusal) = (spare, Some(response)),
+                None => return Ok(response),
+            }
+        }
+
+        if let PassedBody::Right(unread) = body {
+            _ = routes::body(&mut hyper::Request::from_parts(head, unread), 0).await;
+        }
+        let unreachable = "this node has no copy of that world, and cannot reach one that has";
+        refusal.ok_or_else(|| ErrorCode::Unavailable.because(unreachable))
+    }
+
+    /// A confined reader names a voter, in place of saying that it cannot check a token.
+    pub(super) fn refer_to_voter(
+        &self,
+        request: &HttpRequest,
+        error: Error,
+    ) -> Result<HttpResponse, Error> {
+        let is_beyond_it = error.code == ErrorCode::Unavailable
+            && routes::bearer_token(request)
+                .is_ok_and(|it| self.config.auth.must_sign_in_elsewhere(Some(it)));
+        let path = request.uri().path().strip_prefix("/v1/worlds/");
+        let world = path
+            .and_then(|it| it.split('/').next())
+            .filter(|_| is_beyond_it);
+        let voter = world.and_then(|it| self.gauges.actors.any_voter(it, &self.config));
+        voter.map(|it| redirect(&it, request.uri())).ok_or(error)
     }
 
     /// A request may rightly take minutes, so it is given up only when its node is.
@@ -189,65 +243,38 @@ impl Front {
     }
 }
 
-impl Forwarder {
-    pub(super) fn new(trust: Trust) -> Self {
-        Self {
-            trust,
-            kept: Mutex::default(),
-        }
+/// The head with which a request goes to the node at `url`, which may lead through a proxy that goes by path or host.
+fn readdressed(head: &Parts, url: &str, address: &Address) -> Option<Parts> {
+    let mut head = head.clone();
+    head.uri = format!("{}{}", address.path, head.uri.path_and_query()?)
+        .parse()
+        .ok()?;
+    head.headers.insert(HOST, host_of(url)?.parse().ok()?);
+    // Otherwise the answer could close the connection, which is how a node says that it is stopping.
+    if !head.headers.contains_key(UPGRADE) {
+        head.headers.remove(CONNECTION);
     }
+    head.version = Version::HTTP_11;
+    Some(head)
+}
 
-    async fn connect_to_any<'a>(
-        &self,
-        urls: &'a [String],
-    ) -> Option<(&'a str, SendRequest<Incoming>)> {
-        for url in urls {
-            if let Some(sender) = self.take_idle(url) {
-                return Some((url, sender));
-            }
-            if let Ok(Ok(sender)) = timeout(FORWARD_CONNECT_TIMEOUT, self.connect(url)).await {
-                return Some((url, sender));
-            }
-        }
-        None
-    }
+fn host_of(url: &str) -> Option<&str> {
+    url.split('/').nth(2)
+}
 
-    async fn connect(&self, url: &str) -> io::Result<SendRequest<Incoming>> {
-        let address = Address::parse(url).ok_or(io::ErrorKind::InvalidInput)?;
-        let stream = TcpStream::connect(&address.host_and_port).await?;
-        stream.set_nodelay(true)?;
-        // A tunnel to a machine that has lost power would otherwise stay open for ever.
-        let probes = socket2::TcpKeepalive::new()
-            .with_time(FORWARD_IDLE)
-            .with_interval(FORWARD_REVIEW);
-        socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
-        let stream = match address.tls_name {
-            Some(name) => Either::Right(
-                TlsConnector::from(self.trust.for_sockets())
-                    .connect(name, stream)
-                    .await?,
-            ),
-            None => Either::Left(stream),
-        };
-        let (sender, connection) =
-            (http1::handshake(TokioIo::new(stream)).await).map_err(io::Error::other)?;
-        tokio::spawn(connection.with_upgrades());
-        Ok(sender)
-    }
+/// Whether a node says that it has not run a request. A proxy's own page proves nothing.
+fn is_turned_down(response: &Response<Incoming>) -> bool {
+    let statuses = [
+        StatusCode::SERVICE_UNAVAILABLE,
+        StatusCode::TEMPORARY_REDIRECT,
+    ];
+    let media_type = response.headers().get(CONTENT_TYPE);
+    statuses.contains(&response.status()) && media_type.is_some_and(|it| it == "application/json")
+}
 
-    fn take_idle(&self, url: &str) -> Option<SendRequest<Incoming>> {
-        let mut all = self.kept.lock();
-        let kept = all.get_mut(url)?;
-        kept.retain(|(since, sender)| since.elapsed() < FORWARD_IDLE && !sender.is_closed());
-        let place = kept.iter().rposition(|it| it.1.is_ready())?;
-        Some(kept.remove(place).1)
-    }
-
-    fn keep(&self, url: &str, sender: SendRequest<Incoming>) {
-        let mut all = self.kept.lock();
-        let kept = all.entry(url.to_owned()).or_default();
-        if kept.len() < MAX_IDLE_FORWARDS {
-            kept.push((Instant::now(), sender));
-        }
+/// Carries a WebSocket. Its client is not this node's to send elsewhere, so it does not hold up a stop.
+async fn tunnel(client: OnUpgrade, node: OnUpgrade, _counted: impl Send) {
+    if let Ok((client, node)) = tokio::try_join!(client, node) {
+        _ = copy_bidirectional(&mut TokioIo::new(client), &mut TokioIo::new(node)).await;
     }
 }

@@ -9,6 +9,7 @@ mod export;
 mod failed_timers;
 mod forwarding;
 mod matches;
+mod node_links;
 mod options;
 mod outside;
 mod probes;
@@ -20,12 +21,13 @@ mod upgrade;
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use http_body_util::{Either as EitherBody, Full};
 use hyper::body::Incoming;
-use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -40,6 +42,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
 
 use self::answers::Answers;
 pub(crate) use self::answers::{Caller, Charge, Unread};
@@ -88,10 +91,16 @@ pub(crate) struct Front {
     metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
+    /// Cancelled once the node takes no more requests.
+    closing: CancellationToken,
+    /// Cancelled once connections are to end, as soon as they have sent what they owe.
+    ending: CancellationToken,
+    /// Shared by every connection that may owe an answer.
+    answering: RwLock<()>,
     bodies: Arc<Bodies>,
     pub(crate) answers: Answers,
     historian: Historian,
-    forwarder: forwarding::Forwarder,
+    node_links: node_links::NodeLinks,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
 }
@@ -115,17 +124,29 @@ impl Front {
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
             metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
+            closing: CancellationToken::new(),
+            ending: CancellationToken::new(),
+            answering: RwLock::default(),
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
             historian: Historian::default(),
-            forwarder: forwarding::Forwarder::new(settings.defences.trust.clone()),
+            node_links: node_links::NodeLinks::new(settings.defences.trust.clone()),
         })
     }
 
     pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
         let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let (stream, visit) = self.address_limiter.accept(&listener).await;
+        loop {
+            let arrival = async {
+                let place = places.clone().acquire_owned().await;
+                (place, self.address_limiter.accept(&listener).await)
+            };
+            // Those who have connected already are owed an answer, and closing the port would reset them.
+            let (place, (stream, visit)) = tokio::select! {
+                biased;
+                arrival = arrival => arrival,
+                () = self.closing.cancelled() => return,
+            };
             let (front, visit) = (self.clone(), Arc::new(visit));
             tokio::spawn(async move {
                 // A connection that fails is the client's own affair.
@@ -139,10 +160,22 @@ impl Front {
     }
 
     /// Waits for the requests in flight to be answered, and for the WebSockets to be sent elsewhere.
-    /// From now until the result is dropped, other requests are told that they did not run, which a
-    /// connection cut by the exit could not tell them.
-    pub(crate) async fn close(&self) -> impl Sized {
-        self.door.write().await
+    /// From now on, other requests are told that they did not run, which a connection cut by the exit
+    /// could not tell them.
+    pub(crate) async fn close(&self) {
+        self.closing.cancel();
+        drop(self.door.write().await);
+    }
+
+    /// Ends the connections that are idle, and waits for the others to send their answers.
+    pub(crate) async fn finish_answers(&self) {
+        self.ending.cancel();
+        drop(self.answering.write().await);
+    }
+
+    /// Holds up the exit until the result is dropped, unless it has begun.
+    pub(crate) fn begin_answering(&self) -> impl Send {
+        self.answering.try_read().ok()
     }
 
     pub(crate) fn tls(&self) -> Option<&Arc<ServerConfig>> {
@@ -165,7 +198,12 @@ impl Front {
         };
 
         let service = service_fn(|request: HttpRequest| async {
-            Ok::<_, Infallible>(self.answer_or_forward(request, &visit).await)
+            let mut response = self.answer_or_forward(request, &visit).await;
+            if self.closing.is_cancelled() {
+                let close = HeaderValue::from_static("close");
+                response.headers_mut().entry(CONNECTION).or_insert(close);
+            }
+            Ok::<_, Infallible>(response)
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());
@@ -174,7 +212,14 @@ impl Front {
         // The buffer may overshoot, and is measured only while the headers are incomplete.
         builder.max_header_size(limits::MAX_HEADER_BYTES);
         let connection = builder.serve_connection(TokioIo::new(stream), service);
-        connection.with_upgrades().await.map_err(io::Error::other)
+        let (mut connection, _answering) =
+            (pin!(connection.with_upgrades()), self.begin_answering());
+        tokio::select! {
+            biased;
+            ended = &mut connection => return ended.map_err(io::Error::other),
+            () = self.ending.cancelled() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await.map_err(io::Error::other)
     }
 
     async fn answer_or_forward(
@@ -207,7 +252,10 @@ impl Front {
         visit: &Arc<Visit>,
     ) -> Result<HttpResponse, Error> {
         options::begin(&mut request);
-        let route = self.route(&mut request, visit).await?;
+        let route = match self.route(&mut request, visit).await {
+            Ok(route) => route,
+            Err(error) => return self.refer_to_voter(&request, error),
+        };
         // A browser's preflight has the options of the request that is to follow it.
         if request.method() != hyper::Method::OPTIONS {
             options::refuse_unread(&mut request).await?;
@@ -247,8 +295,7 @@ impl Front {
             Some(Open::Webhook(world, reducer)) => {
                 visit.arrive()?;
                 // Anyone may send one, so its body is held as a guest's is.
-                let sender = xxhash_rust::xxh3::xxh3_128(&wire::encode(&visit.address()));
-                let body = self.bodies.begin(Identity::guest(sender));
+                let body = self.bodies.begin(stranger(visit));
                 request.extensions_mut().insert(body.clone());
                 (
                     world,
@@ -313,6 +360,7 @@ impl Front {
             Answer::Elsewhere(node) => {
                 return match webhook {
                     Some(webhook) => {
+                        let _counted = self.address_limiter.take_socket()?;
                         webhook
                             .send(&self.relay, &format!("{node}{}", request.uri().path()))
                             .await
@@ -429,7 +477,9 @@ impl Front {
     }
 
     fn pass(&self) -> Result<Pass, Error> {
-        (self.door.clone().try_read_owned()).map_err(|_| stopping(ErrorCode::Unavailable))
+        let pass = self.door.clone().try_read_owned().ok();
+        let pass = pass.filter(|_| !self.closing.is_cancelled());
+        pass.ok_or_else(|| stopping(ErrorCode::Unavailable))
     }
 
     fn next_gateway(&self) -> &Mailbox<Mail> {
@@ -448,6 +498,11 @@ fn decoded_bytes(kind: &RequestKind) -> usize {
         RequestKind::Restore { step, .. } => wire::Size::of(step).decoded_bytes(),
         _ => 0,
     }
+}
+
+/// Stands for whoever sends a body without a token.
+fn stranger(visit: &Visit) -> Identity {
+    Identity::guest(xxhash_rust::xxh3::xxh3_128(&wire::encode(&visit.address())))
 }
 
 fn stopping(code: ErrorCode) -> Error {

@@ -14,9 +14,6 @@ use super::routes::{body, idempotency_key, unknown_path};
 use super::{HttpRequest, HttpResponse, respond_with_text};
 use crate::fetch::Relay;
 
-/// A webhook's headers go into the log, so those that may hold credentials are left out.
-const PRIVATE_HEADERS: [&str; 3] = ["authorization", "proxy-authorization", "cookie"];
-
 pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKind, Error> {
     let method = http.method().clone();
     let order = match (method.as_str(), steps) {
@@ -55,11 +52,7 @@ pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<Re
 
 /// Reads a provider's request, byte for byte.
 pub(super) async fn webhook(http: &mut HttpRequest, reducer: String) -> Result<RequestKind, Error> {
-    let headers = http
-        .headers()
-        .iter()
-        .filter(|it| !PRIVATE_HEADERS.contains(&it.0.as_str()));
-    let headers = headers.map(|(name, value)| Header {
+    let headers = http.headers().iter().map(|(name, value)| Header {
         name: name.to_string(),
         value: String::from_utf8_lossy(value.as_bytes()).into_owned(),
     });

@@ -111,6 +111,7 @@ impl<'a> Session<'a> {
         let mut is_waited_for = false;
         loop {
             let message = self.hear(is_waited_for).await?;
+            let _answering = self.reader.front.begin_answering();
             let is_last = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
             is_waited_for = matches!(message, Frontend::Flush(_));
             if matches!(message, Frontend::Terminate(_)) {

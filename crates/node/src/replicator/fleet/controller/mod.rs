@@ -69,6 +69,7 @@ struct Reign {
     since: Moment,
     /// In how many rounds it is named again.
     rounds: u32,
+    is_asleep: bool,
 }
 
 impl Reign {
@@ -122,6 +123,7 @@ impl FleetController {
         for (world, weight) in node_report.reigns {
             let last = state.worlds.get(&world);
             let last = last.filter(|it| it.is_current(&host.process.config.tuning, now));
+            let is_asleep = node_report.asleep.binary_search(&world).is_ok();
             let reign = Reign {
                 observed: Observed {
                     primary: from,
@@ -129,10 +131,11 @@ impl FleetController {
                 },
                 at: now,
                 since: last.map_or(now, |it| it.since),
-                rounds: match node_report.asleep.binary_search(&world) {
-                    Ok(_) => node_report.rounds_per_pass,
-                    Err(_) => 1,
+                rounds: match is_asleep {
+                    true => node_report.rounds_per_pass,
+                    false => 1,
                 },
+                is_asleep,
             };
             state.worlds.insert(world, reign);
         }
@@ -321,7 +324,9 @@ impl ControllerState {
             let rounds = if self.moved_at.is_empty() { rounds } else { 1 };
             self.balance_at = now + tuning.survey_interval * rounds as u32;
         }
+        let asleep = self.worlds.iter().filter(|it| it.1.is_asleep);
         let mut survey = Survey {
+            asleep: asleep.map(|it| *it.0).collect(),
             young: self.young(tuning, now),
             lately_moved: self.moved_at.keys().copied().collect(),
             is_resting,
@@ -405,6 +410,7 @@ mod tests {
             at: since,
             since,
             rounds: 1,
+            is_asleep: false,
         };
         let later = Moment(0) + tuning.settling_time;
         state.worlds.insert(WorldId(1), heard(Moment(0)));
