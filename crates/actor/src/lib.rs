@@ -74,7 +74,7 @@ pub use request::{
     Until,
 };
 pub use rope::Rope;
-pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
+pub use status::{ArchiveStatus, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{DisconnectCosts, Stopwatch, Timing, Timings};

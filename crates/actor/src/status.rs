@@ -95,5 +95,8 @@ pub enum Ending {
 
 /// Why a copy that knows of its world's end turns clients away.
 pub const ENDED: &str = "the world is being deleted";
+/// Why a copy takes no players once it has heard of its world's closure from a peer, and not from the directory.
+pub const CLOSED_ELSEWHERE: &str =
+    "the world has been closed to players, and this node is out of touch with the directory";
 /// Why a world takes no writes while too few of its disks have room.
 pub const OUT_OF_ROOM: &str = "the world's disks are full; writes resume when two have room";

@@ -18,6 +18,12 @@ pub fn testers(tables: &Tables, world: WorldId) -> Option<Vec<Identity>> {
     get(tables, CLOSED_WORLDS, world.0).map(|it: ClosedWorld| it.testers)
 }
 
+/// Every world that is closed, with its testers.
+pub fn closed_worlds(tables: &Tables) -> impl Iterator<Item = (WorldId, Vec<Identity>)> {
+    let rows = tables.rows(CLOSED_WORLDS).map(super::unpack);
+    rows.map(|it: ClosedWorld| (it.world, it.testers))
+}
+
 /// Whether the world of this name is closed, and this player is not one of its testers.
 pub fn is_closed_to(tables: &Tables, name: &str, player: Identity) -> bool {
     let listed = || testers(tables, find(tables, name)?.id);

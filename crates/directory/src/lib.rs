@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::checksums::Checksums;
-pub use self::closed::{is_closed_to, set_access, testers};
+pub use self::closed::{closed_worlds, is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::growth::{grow, hash};
 pub use self::matches::{

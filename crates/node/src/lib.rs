@@ -39,12 +39,12 @@ pub use outside::parcel_posted;
 pub use pass::{PASS_INTERVAL, Pass};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Actor, AgreedCalendar, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,
-    ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job,
-    Member, Now, OutsideRequest, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report,
-    Request, RequestKind, Role, Rope, Severity, Shortfall, Stopwatch, ToGateway, ToReplicator,
-    TokenRequest, Tuning, Until, ViewActorId, ViewEvent, WaitingWrites, date_of_key, dated_key,
-    metrics, survey,
+    Actor, AgreedCalendar, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId,
+    CrashRecord, ENDED, Effect, ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent,
+    GatewayId, ImportOptions, Job, Member, Now, OutsideRequest, Publication, Reach,
+    RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Rope, Severity,
+    Shortfall, Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
+    ViewEvent, WaitingWrites, date_of_key, dated_key, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};

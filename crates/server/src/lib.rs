@@ -14,6 +14,7 @@
 //! `journal/decisions/threads.md` gives the reasons.
 
 mod fetch;
+mod files;
 mod front;
 mod keys;
 mod limits;
@@ -39,4 +40,6 @@ pub use storage::disk::{
     FoundingNotes, RestoreSigns, create_durably, default_mark_folder, holder, mark_path, note_path,
     reach_path,
 };
-pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};
+pub use storage::verify::{
+    Verification, WorldVerification, read_kept_log, read_kept_testers, verify,
+};

@@ -176,8 +176,13 @@ pub(crate) const POSTGRES_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The arrivals that an address may make at once, as the time that they would take at its rate.
 pub(crate) const ARRIVAL_BURST: Duration = Duration::from_secs(5);
-/// Clients leave one in this many of the process's files to the log, the snapshots and the peers.
+/// One in this many of the process's files is kept for the log, the snapshots and the peers. Worlds' HTTP calls
+/// have at most as many.
 pub(crate) const FILES_KEPT_DIVISOR: usize = 8;
+/// The attempts at HTTP calls that a node makes at once, for all its worlds, if it has the files.
+pub(crate) const MAX_ATTEMPTS: usize = 1024;
+/// An attempt may try IPv6 and IPv4 at once, while an earlier one's connection is idle.
+pub(crate) const FILES_PER_ATTEMPT: usize = 3;
 
 /// How often an issuer's keys are fetched, and so how long one that it withdraws stays good.
 pub(crate) const KEY_REFRESH: Duration = Duration::from_mins(5);

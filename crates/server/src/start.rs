@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use reprise_node::{Config, Node};
 use reprise_os::fs::HeldFolder;
-use reprise_os::process::{file_limit, raise_file_limit};
+use reprise_os::process::raise_file_limit;
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 
+use crate::files::FileShares;
 use crate::front::clients::GatewayPart;
 use crate::front::http::Front;
 use crate::front::metrics::Gauges;
@@ -34,7 +35,7 @@ use crate::storage::disk::{self, CrumbFiles, DataFolder, Generation, MarkFile, m
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
 pub fn run(settings: Settings) -> Result<Exit> {
-    let files = allow_many_files();
+    allow_many_files();
     let folder = take_over(|| DataFolder::lock(&settings.data))
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
     let (data, folder) = (folder.held().clone(), Arc::new(folder));
@@ -89,7 +90,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     });
     tokio.spawn(disk::report_replacement(data, settings.data.clone()));
     tokio.block_on(async {
-        let sockets = files - files / limits::FILES_KEPT_DIVISOR;
+        let sockets = FileShares::of_process().clients;
         tracing::info!("the limit on open files allows {sockets} clients");
         let front = Front::new(addresses.clone(), gauges, &settings, sockets);
         let listener = tokio::net::TcpListener::from_std(public)?;
@@ -236,11 +237,9 @@ fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// Raises the soft limit on open files to the hard one, which is the operator's to set, and
-/// returns it.
-pub(crate) fn allow_many_files() -> usize {
+/// Raises the soft limit on open files to the hard one, which is the operator's to set.
+pub(crate) fn allow_many_files() {
     if let Err(error) = raise_file_limit() {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
-    file_limit()
 }

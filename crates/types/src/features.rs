@@ -163,6 +163,8 @@ features! {
     forced_ends: 7,
     /// A match counts against the limit on worlds of the token that makes it.
     matches_count_as_worlds: 7,
+    /// A node tells a peer whose directory is behind which of its worlds are closed.
+    peers_tell_of_closures: 7,
 
     // The directory.
 

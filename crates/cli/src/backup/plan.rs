@@ -219,9 +219,10 @@ impl Planner<'_> {
     }
 
     fn find(&self, name: &str, earlier: Option<Attempt>) -> Result<Found> {
-        if self.source.is_folder() {
-            let past = self.source.open(name, Namesakes::Refuse)?;
-            return self.replay(name, past).map(Found::World);
+        if let Some(data) = self.source.folder() {
+            let mut world = self.replay(name, self.source.open(name, Namesakes::Refuse)?)?;
+            world.settings.testers = reprise_server::read_kept_testers(data, name)?;
+            return Ok(Found::World(world));
         }
         let bucket = self.source.bucket()?;
         let lives = Archive::lives(&bucket, name)?;

@@ -147,6 +147,10 @@ impl Source {
         })
     }
 
+    pub(crate) fn folder(&self) -> Option<&Path> {
+        self.data.as_deref()
+    }
+
     pub(crate) fn is_folder(&self) -> bool {
         self.data.is_some()
     }

@@ -74,7 +74,9 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         }
         Rule::SetAccess => closed::set(store, unpack(arguments))?,
         Rule::SetTemplate => matches::set(store, unpack(arguments))?,
-        Rule::CreateMatch => return Ok(matches::create(store, unpack(arguments), revision)?.to_packed()),
+        Rule::CreateMatch => {
+            return Ok(matches::create(store, unpack(arguments), revision)?.to_packed());
+        }
         Rule::AdoptMatch => matches::adopt(store, &unpack(arguments))?,
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
         Rule::Order => worlds::order(store, unpack(arguments))?,

@@ -148,6 +148,11 @@ impl WorldCopy {
         self.lifecycle.is_vacant()
     }
 
+    /// A peer says that the directory with this stamp has the world closed.
+    pub(crate) fn on_closed_elsewhere(&mut self, stamp: (u64, reprise_types::Position)) {
+        self.service.closed_as_of.get_or_insert(stamp);
+    }
+
     pub(crate) fn is_serving(&self) -> bool {
         self.service.is_serving()
     }

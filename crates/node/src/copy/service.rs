@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use reprise_actor::metrics::{CopyMeter, Headway};
 use reprise_actor::{
-    ENDED, INCOMPLETE, INCOMPLETE_ALONE, OUT_OF_ROOM, Report, Role, Status, TWO_HISTORIES,
-    ToGateway, WORLD_HAS_TWO_HISTORIES,
+    CLOSED_ELSEWHERE, ENDED, INCOMPLETE, INCOMPLETE_ALONE, OUT_OF_ROOM, Report, Role, Status,
+    TWO_HISTORIES, ToGateway, WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
 use reprise_types::membership::LEAST_SEATS;
-use reprise_types::{Error, ErrorCode, Moment, WorldId};
+use reprise_types::{Error, ErrorCode, Moment, Position, WorldId};
 
 use super::comeback::Comeback;
 use super::lifecycle::Lifecycle;
@@ -54,6 +54,8 @@ pub(crate) struct Service {
     is_sound: bool,
     /// Whether the whole world waits, for an absent voter or for room, and not only this copy.
     is_world_waiting: bool,
+    /// The stamp of a directory that has the world closed, until this node's own has come as far.
+    pub(super) closed_as_of: Option<(u64, Position)>,
     meter: Option<Arc<CopyMeter>>,
 }
 
@@ -123,7 +125,9 @@ impl Service {
         let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
         let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
         let trouble = trouble(role, fence, stopped, hindrance, cut_off.as_ref());
-        let trouble = absence(lifecycle, context).or(trouble);
+        let trouble = absence(lifecycle, context)
+            .or(trouble)
+            .or(self.closure(context));
         self.is_sound = (self.is_sound || self.is_serving())
             && trouble == cut_off
             && matches!(role, Role::Primary | Role::Replica)
@@ -171,6 +175,14 @@ impl Service {
         };
         self.meter(context).on_headway(headway(delivery));
         self.announce(status, context);
+    }
+
+    fn closure(&mut self, context: &mut Context<'_>) -> Option<String> {
+        self.closed_as_of
+            .take_if(|it| *it <= context.host.directory.stamp());
+        self.closed_as_of?;
+        context.wake_after(context.tuning().peer_retry);
+        Some(CLOSED_ELSEWHERE.to_owned())
     }
 
     /// Whether this node's disk has stalled, while the world goes on without it, or will once it has been handed over.

@@ -54,6 +54,18 @@ pub(crate) enum Body {
     /// Some of a world's message that is large, or has waited behind one.
     Part(super::Part),
     Note(Note),
+    /// For a node whose directory is behind the sender's. From revision 7.
+    Closed(Closure),
+}
+
+/// A world that is closed to players.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Closure {
+    pub world: WorldId,
+    /// Those who may still enter, in order.
+    pub testers: Vec<reprise_types::Identity>,
+    /// The era and the position of the directory that says so.
+    pub as_of: (u64, Position),
 }
 
 /// Between a node that stops cleanly and the peer that keeps its note.

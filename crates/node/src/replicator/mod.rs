@@ -81,6 +81,7 @@ pub struct Replicator {
     calls: Calls,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
+    tell_of_closures_at: Moment,
     heartbeat: heartbeat::HeartbeatSender,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
@@ -204,6 +205,7 @@ impl Actor for Replicator {
         };
         if is_ping_due || !self.host.calendar.is_settled() {
             self.share_calendars(now);
+            self.tell_of_closures(now.steady, effects);
         }
         self.host.peers.send_parts(now.steady, effects);
         self.host.peers.ping(health, now, effects);
@@ -259,6 +261,7 @@ impl Replicator {
             calls: Calls::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
+            tell_of_closures_at: now.steady,
             heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {

@@ -108,6 +108,15 @@ pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Resu
     Ok(kept)
 }
 
+/// The testers of a world, if a data folder's directory has it closed. One that the directory does not list may have
+/// been closed, and so is taken to be.
+pub fn read_kept_testers(data: &Path, name: &str) -> Result<Option<Vec<reprise_types::Identity>>> {
+    let (_, listing) = read_to_its_end(data)?;
+    let tables = listing.world.as_ref().map(|it| it.tables());
+    let listed = tables.and_then(|it| Some(directory::testers(it, directory::find(it, name)?.id)));
+    Ok(listed.unwrap_or(Some(Vec::new())))
+}
+
 /// A node runs on with holes in its log, which hide no later state. But a log that has lost its end would give
 /// an old state for the latest. One that is being written may only seem to have, so it is read again.
 fn read_to_its_end(data: &Path) -> Result<(Recovered, Verified)> {

@@ -2,6 +2,7 @@
 //! placing and moving their copies, and dealing with machines that are lost.
 
 pub(crate) mod abandoning;
+mod closures;
 pub(crate) mod controller;
 pub(crate) mod ending;
 pub(crate) mod founding;

@@ -10,7 +10,8 @@ use std::{io, thread};
 
 use reprise_os::fs::{is_unlinked, open_folder};
 
-use crate::limits::{MAX_FILES_TO_SHRED, SHRED_BYTES, SHRED_PAUSE};
+use crate::files::FileShares;
+use crate::limits::{SHRED_BYTES, SHRED_PAUSE};
 
 /// Leads to a thread that has nothing else to do.
 pub(super) struct Shredder(mpsc::SyncSender<File>);
@@ -19,7 +20,7 @@ impl Shredder {
     pub(super) fn start(folder: &Path) -> io::Result<Self> {
         // A handle of its own, so that it can hide no failed sync from anyone else.
         let folder = open_folder(folder)?;
-        let (sender, removed) = mpsc::sync_channel(MAX_FILES_TO_SHRED);
+        let (sender, removed) = mpsc::sync_channel(FileShares::of_process().shredded);
         let work = move || {
             removed
                 .into_iter()
