@@ -474,6 +474,7 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | Schema
                 | FailedTimers { .. }
                 | Publish(_)
+                | RequestKind::Fleet(FleetRequest::CreateMatch(_))
                 | RequestKind::Outside { .. }
         ),
     }

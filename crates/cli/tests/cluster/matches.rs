@@ -170,3 +170,20 @@ fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before
     wait_until("the first to expire", || !is_listed("west--one"));
     assert_eq!(crates(&stage, "east"), [2]);
 }
+
+#[test]
+fn a_player_whom_the_template_turns_away_makes_no_match_on_any_node() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena --per-player 2 --guests --expire-after 600");
+    let without_copy = crate::rig::Newcomer::reader(&stage);
+    let [ann, bob] = [0, 1].map(|node| Player::starting_at(&stage, node));
+    stage.run("ban", json!({"who": ann.identity.to_string()}));
+    stage.settle();
+
+    for (api, key) in [(&**stage, "a"), (&without_copy.api, "b")] {
+        let path = format!("worlds/arena/matches/{key}");
+        let ask = |token| stage.insist([0], |node| api.http(node, "PUT", &path, token, b""));
+        assert_says(ask(&ann.token).body, "you are banned");
+        assert_eq!(ask(&bob.token).body["name"], format!("arena--{key}"));
+    }
+}

@@ -148,3 +148,27 @@ fn the_shipped_unit_may_read_the_kernels_log() {
         assert_eq!(Vec::from_iter(values), ["CAP_SYSLOG"]);
     }
 }
+
+#[test]
+fn a_process_starts_again_though_its_binary_has_been_replaced() {
+    let (hypervisor, mut stage) = Hypervisor::with_stage(Sign::Counter);
+    let binary = std::path::Path::new(env!("CARGO_BIN_EXE_reprise"));
+    let folder = TempDir::new_in(binary.parent().unwrap()).unwrap();
+    let installed = folder.path().join("reprise");
+    fs::hard_link(binary, &installed).unwrap();
+    stage.terminate(A).unwrap();
+    stage.set_binary(A, &installed);
+    stage.restart(A).unwrap();
+    stage.wait_until_ready(A);
+
+    fs::remove_file(&installed).unwrap();
+    fs::hard_link(binary, &installed).unwrap();
+    hypervisor.tell_of_restore();
+
+    wait_until("the node to start again", || {
+        let log = stage.log(A).unwrap();
+        assert!(!log.contains("cannot start again"), "{log}");
+        log.split_once("has been restored").is_some_and(|it| it.1.contains("listening for clients"))
+    });
+    stage.wait_until_ready(A);
+}

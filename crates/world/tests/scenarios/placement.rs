@@ -506,3 +506,44 @@ fn the_leads_of_busy_worlds_are_parted_though_each_node_leads_as_many() {
     let primary = |world| fleet.survey.worlds[&WorldId(world)].primary;
     assert_ne!(primary(1), primary(2));
 }
+
+/// Every world takes a twentieth of a node's memory.
+fn fleet_of_large_worlds(nodes: u64, worlds: u64) -> Fleet {
+    let mut fleet = Fleet::new(nodes, 3, worlds);
+    (1..=worlds).for_each(|world| fleet.weigh(world, MEMORY_BYTES / 20, 0));
+    fleet.settle();
+    fleet
+}
+
+fn fullest_percent(fleet: &Fleet) -> usize {
+    let bytes = |node| directory::burden(fleet.tables(), node).weight.bytes;
+    fleet.range(|node| (bytes(node) * 100).div_ceil(MEMORY_BYTES) as usize).1
+}
+
+#[test]
+fn a_repair_leaves_its_zone_rather_than_overfill_a_node_and_the_zones_part_again_later() {
+    let mut fleet = fleet_of_large_worlds(6, 18);
+
+    fleet.lose(6);
+    fleet.settle();
+
+    assert_eq!(fullest_percent(&fleet), 70);
+    assert!(directory::votes_of(fleet.tables(), NodeId(6)).is_empty());
+    (fleet.survey.absent, fleet.survey.lost) = Default::default();
+    fleet.settle();
+    fleet.assert_zones_are_distinct();
+}
+
+#[test]
+fn a_repair_that_fits_nowhere_waits_until_other_worlds_sleep() {
+    let mut fleet = fleet_of_large_worlds(6, 27);
+    let unrepaired = |fleet: &Fleet| directory::votes_of(fleet.tables(), NodeId(6)).len();
+
+    fleet.lose(6);
+    fleet.settle();
+
+    assert!(fullest_percent(&fleet) <= 75 && unrepaired(&fleet) > 0);
+    fleet.survey.asleep = (1..=27).map(WorldId).collect();
+    fleet.settle();
+    assert_eq!(unrepaired(&fleet), 0);
+}

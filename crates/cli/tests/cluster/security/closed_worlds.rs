@@ -123,3 +123,20 @@ fn a_restore_is_open_unless_it_is_of_a_closed_world_and_a_name_is_not_left_close
     delete("heir");
     assert!(is_open_after("restore --world heir", "heir"));
 }
+
+#[test]
+fn a_restore_from_a_data_folder_is_closed_if_the_world_was() {
+    let old = Stage::start("mischief", &["staging", "live"], &[]);
+    old.order("world close staging");
+    ask(&old, 0, &old.token, "GET worlds", "");
+    let folder = old.into_folder();
+    let stage = Stage::with("mischief");
+    let guest = Player::starting_at(&stage, 0).token;
+
+    let statuses = ["staging", "live"].map(|world| {
+        stage.order(&format!("restore --world {world} --unconfirmed --data {}", folder.path().display()));
+        query_status(&stage, 0, &guest, world)
+    });
+
+    assert_eq!(statuses, [403, 200]);
+}

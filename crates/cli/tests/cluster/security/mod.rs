@@ -3,6 +3,7 @@
 mod closed_worlds;
 mod compilers;
 mod confinement;
+mod doors;
 mod escaping;
 mod intruder;
 mod players;

@@ -17,15 +17,15 @@ use crate::clocks::{DAY, allow_skew, skew};
 use crate::rig::{Player, Stage, assert_says, finish, wait_until};
 
 /// An OpenID Connect issuer.
-struct Studio {
-    url: String,
+pub(super) struct Studio {
+    pub(super) url: String,
     keys: Arc<Mutex<Vec<Jwk>>>,
 }
 
-struct Key(Header, EncodingKey);
+pub(super) struct Key(Header, EncodingKey);
 
 impl Key {
-    fn new(id: &str, algorithm: Algorithm) -> Self {
+    pub(super) fn new(id: &str, algorithm: Algorithm) -> Self {
         let pem = |kind| KeyPair::generate_for(kind).unwrap().serialize_pem();
         let key = match algorithm {
             Algorithm::RS256 => EncodingKey::from_rsa_pem(pem(&PKCS_RSA_SHA256).as_bytes()),
@@ -47,7 +47,7 @@ impl Key {
     }
 
     /// A token for Ann, unless `changes` say otherwise.
-    fn sign(&self, issuer: &str, changes: Json) -> String {
+    pub(super) fn sign(&self, issuer: &str, changes: Json) -> String {
         let expiry = get_current_timestamp() + 3600;
         let mut claims = json!({"iss": issuer, "aud": "game", "sub": "ann", "exp": expiry});
         let fields = claims.as_object_mut().unwrap();
@@ -58,7 +58,7 @@ impl Key {
 }
 
 impl Studio {
-    fn open(key: &Key) -> Self {
+    pub(super) fn open(key: &Key) -> Self {
         Self::with_name_ending_in(key, "")
     }
 
@@ -470,4 +470,25 @@ fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_account
         ann.call("role", &()).value::<String>().is_some()
     });
     assert_eq!(ann.run::<String>("role", &()), "moderator");
+}
+
+#[test]
+fn a_confined_reader_without_the_issuers_secret_names_a_voter() {
+    let key = Key::with("key", Algorithm::HS256, EncodingKey::from_secret(&[7; 32]).unwrap());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, json!({"keys": [key.listed()]}).to_string()).unwrap();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let issuer = format!("http://{}", silent.local_addr().unwrap());
+    let keys = format!("--issuer-keys={}", file.path().display());
+    let stage = Stage::start("mischief", &["mischief"], &["--issuer", &issuer, "--audience=game", &keys]);
+    let flags = ["--issuer", &issuer, "--audience=game", "--reader"];
+    let reader = crate::rig::Newcomer::join_with(&stage, "d", &flags, |folder, flags| {
+        super::confinement::make_secrets(&stage, folder, flags)
+    });
+
+    let token = key.sign(&issuer, json!({}));
+    let answer = reader.api.http(0, "GET", "worlds/mischief/schema", &token, b"").unwrap();
+
+    assert_eq!(answer.status, 307, "{}", answer.body);
+    assert!(stage.urls.iter().any(|it| answer.body.to_string().contains(it)));
 }

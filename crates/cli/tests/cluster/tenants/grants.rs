@@ -104,3 +104,30 @@ fn a_quota_outlives_its_world() {
     run("POST worlds/t-1/publish", &module);
     assert_eq!(quota(), 3 << 20);
 }
+
+#[test]
+fn a_match_is_held_to_the_names_the_count_and_the_quota_of_its_token() {
+    let stage = Stage::start("mischief", &["vale"], &[]);
+    stage.order("world template vale --expire-after 0");
+    let narrow = tenant(&stage, "narrow", &["--worlds=vale"]);
+    let token = tenant(&stage, "studio", &["--worlds=vale*", "--max-worlds=2", "--quota-mb=3"]);
+    let run = |request| ask(&stage, &token, request, b"").success().unwrap();
+    let quota = || -> Json {
+        run("GET worlds/vale--one/schema");
+        run("GET worlds/vale--one/status")["quota_bytes"].take()
+    };
+    let make = "PUT worlds/vale/matches/one";
+
+    assert_says(ask(&stage, &narrow, make, b"").body, "not for `vale--one`");
+    run(make);
+    assert_eq!(quota(), 3 << 20, "the token's");
+    let another = ask(&stage, &token, "PUT worlds/vale/matches/two", b"");
+    assert_says(another.body, "limit on worlds is 2");
+    run(make);
+
+    let set = "PUT worlds/vale--one/quota?bytes=500000";
+    ask(&stage, &stage.token, set, b"").success().unwrap();
+    run("DELETE worlds/vale--one");
+    run(make);
+    assert_eq!(quota(), 500_000, "the name's");
+}

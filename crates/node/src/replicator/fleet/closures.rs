@@ -5,7 +5,7 @@
 
 use reprise_actor::Effect;
 use reprise_directory as directory;
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Features, Moment};
 
 use crate::peers::message::{Body, Closure};
@@ -53,6 +53,7 @@ impl Replicator {
         let admits_more =
             known.is_none_or(|all| all.iter().any(|it| testers.binary_search(it).is_err()));
         if admits_more
+ && !planted("keep-a-closure-quiet")
             && self.host.directory.stamp() < as_of
             && let Some(copy) = self.copies.get_mut(&world)
         {

@@ -199,12 +199,16 @@ impl Front {
                 return Ok(response);
             }
             // A request that was sent just as a stopping node closed an idle connection would be left in doubt.
-            match response.headers_mut().remove(CONNECTION) {
-                Some(word) if word == "close" => self.node_links.forget(url),
-                _ => self.node_links.keep(url, link),
+            let word = response.headers_mut().remove(CONNECTION);
+            let is_stopping = word.is_some_and(|it| it == "close");
+            match is_stopping {
+                true => self.node_links.forget(url),
+                false => self.node_links.keep(url, link),
             }
             let has_time = began_at.elapsed() < self.config.tuning.request_timeout;
             match spare.filter(|_| has_time && is_turned_down(&response)) {
+                // That another node is stopping would tell the caller nothing about the world.
+                Some(spare) if is_stopping => body = spare,
                 Some(spare) => (body, refusal) = (spare, Some(response)),
                 None => return Ok(response),
             }
