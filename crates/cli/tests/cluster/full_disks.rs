@@ -25,6 +25,28 @@ fn has_run_in_namespace() -> bool {
     true
 }
 
+fn move_to_small_disks(stage: &mut Stage) {
+    stage.kill_together(&NODES);
+    for node in NODES {
+        let files = stage.back_up(node).unwrap();
+        run(Command::new("mount")
+            .args(["-t", "tmpfs", "-o", "size=280m", "disk"])
+            .arg(stage.data(node)));
+        run(Command::new("cp")
+            .arg("-R")
+            .arg(files.path().join("."))
+            .arg(stage.data(node)));
+    }
+    stage.restart_all(&NODES);
+}
+
+fn unmount(mut stage: Stage) {
+    stage.kill_together(&NODES);
+    NODES
+        .iter()
+        .for_each(|&node| run(Command::new("umount").arg("--lazy").arg(stage.data(node))));
+}
+
 /// Adds about a megabyte of rows that hardly compress.
 fn grow(stage: &Stage, world: &str, step: u32) -> Response {
     let row = |it: u32| {
@@ -46,18 +68,7 @@ fn growth_stops_before_the_disks_are_full_and_play_reads_and_deletes_go_on() {
         return;
     }
     let mut stage = Stage::start("mischief", &["game", "junk"], &[]);
-    stage.kill_together(&NODES);
-    for node in NODES {
-        let files = stage.back_up(node).unwrap();
-        run(Command::new("mount")
-            .args(["-t", "tmpfs", "-o", "size=280m", "disk"])
-            .arg(stage.data(node)));
-        run(Command::new("cp")
-            .arg("-R")
-            .arg(files.path().join("."))
-            .arg(stage.data(node)));
-    }
-    stage.restart_all(&NODES);
+    move_to_small_disks(&mut stage);
     let crowd = Crowd::gather_at(&stage, &["game"], &NODES);
 
     let mut steps = 0..;
@@ -77,8 +88,27 @@ fn growth_stops_before_the_disks_are_full_and_play_reads_and_deletes_go_on() {
     wait_until("room again", || grow(&stage, "game", 0).status == 200);
     crowd.disperse().assert_kept(&stage);
 
-    stage.kill_together(&NODES);
-    NODES
-        .iter()
-        .for_each(|&node| run(Command::new("umount").arg("--lazy").arg(stage.data(node))));
+    unmount(stage);
+}
+
+#[test]
+fn rows_that_a_reducer_makes_have_room_kept_for_them_before_they_are_saved() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let mut stage = Stage::start("mischief/terrain", &["terrain"], &[]);
+    move_to_small_disks(&mut stage);
+
+    let refusal = (0..14_000).find_map(|id| {
+        Some(stage.attempt("shape", json!({ "id": id }))).filter(|it| it.status != 200)
+    });
+
+    assert_says(
+        refusal.expect("the world has outgrown its disks").body,
+        "nearly full",
+    );
+    let used = stage.copy(0, "terrain")["used_bytes"].as_u64().unwrap();
+    assert!(used < (280 - 192) << 20, "it has {used} bytes");
+    stage.run("erase", json!({"id": 0}));
+    unmount(stage);
 }

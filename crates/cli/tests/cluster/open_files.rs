@@ -22,7 +22,11 @@ fn calls_to_silent_services_leave_files_for_the_log_and_for_other_calls() {
     let mut stage = Stage::of_size(1, "caravan", &WORLDS, &["--", &allowed]);
     let wrapper = stage.data(0).with_extension("sh");
     let binary = env!("CARGO_BIN_EXE_reprise");
-    fs::write(&wrapper, format!("#!/bin/sh\nulimit -n {FILES}\nexec '{binary}' \"$@\"\n")).unwrap();
+    fs::write(
+        &wrapper,
+        format!("#!/bin/sh\nulimit -n {FILES}\nexec '{binary}' \"$@\"\n"),
+    )
+    .unwrap();
     fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
     stage.terminate(0).unwrap();
     stage.set_binary(0, &wrapper);

@@ -387,13 +387,16 @@ fn a_change_feed_follows_a_failover_and_resumes_from_a_position() {
 fn a_webhooks_signature_may_be_in_the_authorization_header() {
     let stage = Stage::start("caravan", &["west"], &[]);
     set_secret(&stage, "signing", "hush");
-    stage.order("webhook set paid --scheme hmac-sha256:Authorization --secret signing --world west");
+    stage
+        .order("webhook set paid --scheme hmac-sha256:Authorization --secret signing --world west");
     let request = "POST /v1/worlds/west/webhooks/paid HTTP/1.1\r\nContent-Length: 7\r\n\
         Authorization: 253acf346526405ef49b321e29e5e19da106b28af72133d80f85a1c9c93736f5\r\n\r\norder 7";
 
     let status = find("an answer", || {
         let stream = crate::rig::send_raw(&stage.urls[0], request.as_bytes());
-        crate::rig::read_status(&stream).ok().filter(|it| ![429, 503, 504].contains(it))
+        crate::rig::read_status(&stream)
+            .ok()
+            .filter(|it| ![429, 503, 504].contains(it))
     });
 
     assert_eq!(status, 200);

@@ -168,7 +168,8 @@ fn a_process_starts_again_though_its_binary_has_been_replaced() {
     wait_until("the node to start again", || {
         let log = stage.log(A).unwrap();
         assert!(!log.contains("cannot start again"), "{log}");
-        log.split_once("has been restored").is_some_and(|it| it.1.contains("listening for clients"))
+        log.split_once("has been restored")
+            .is_some_and(|it| it.1.contains("listening for clients"))
     });
     stage.wait_until_ready(A);
 }

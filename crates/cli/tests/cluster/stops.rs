@@ -52,10 +52,16 @@ fn it_finishes_an_answer_that_it_has_begun() {
 
     let mut rest = Vec::new();
     _ = stream.read_to_end(&mut rest);
-    let is_whole = String::from_utf8_lossy(&rest).matches("\"ticket\":").count() == 32_000;
+    let is_whole = String::from_utf8_lossy(&rest)
+        .matches("\"ticket\":")
+        .count()
+        == 32_000;
     if !is_whole {
         wait_until("the node to say that its time ran out", || {
-            stage.log(0).unwrap().contains("not every answer has been sent")
+            stage
+                .log(0)
+                .unwrap()
+                .contains("not every answer has been sent")
         });
     }
 }
@@ -92,7 +98,10 @@ fn a_call_that_a_stopping_voter_turns_down_is_passed_to_another() {
     });
 
     // On a busy machine the other two may be unable to serve as well, and their word is then the one passed back.
-    assert!(!refusals.iter().any(|it| it.contains("shutting down")), "{refusals:?}");
+    assert!(
+        !refusals.iter().any(|it| it.contains("shutting down")),
+        "{refusals:?}"
+    );
     let counted = stage.run("bump", json!({"name": "own"})).as_u64().unwrap() - 1;
     let ran = ran.into_inner();
     assert!((ran..=ran + refusals.len() as u64).contains(&counted));

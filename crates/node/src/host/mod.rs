@@ -94,6 +94,16 @@ pub(crate) struct Fullness {
     pub sleepers: BTreeSet<(u64, WorldId)>,
 }
 
+/// What decides how much more of the disk a copy will take, even if its world grows no more.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskNeed {
+    pub world_bytes: u64,
+    /// How much the world has grown since its last snapshot.
+    pub unsaved_bytes: u64,
+    /// What that takes on disk.
+    pub snapshot_bytes: u64,
+}
+
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()

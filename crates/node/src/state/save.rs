@@ -8,6 +8,7 @@ use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{
     self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
 };
+use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 use reprise_world::Frozen;
@@ -16,8 +17,11 @@ use super::replay_time::{Reading, ReplayTime};
 use super::shards::Shards;
 use super::snapshot_store::SnapshotStore;
 use crate::commit::delivery::Delivery;
+use crate::host::DiskNeed;
 use crate::host::context::Context;
-use crate::limits::{MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS};
+use crate::limits::{
+    MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS, WORLD_BYTES_PER_FREE_BYTE,
+};
 
 #[derive(Default)]
 pub(super) struct Saver {
@@ -26,6 +30,9 @@ pub(super) struct Saver {
     previous: Option<Snapshot>,
     /// What the executor had done when the last one was begun.
     saved: Option<Effort>,
+    /// What the rows weighed in `previous`, and in the one that is being taken.
+    saved_bytes: u64,
+    frozen_bytes: u64,
     replay_time: ReplayTime,
     /// From when a log that is long only beside its small world is reason enough for another.
     small_log_at: Option<Moment>,
@@ -57,6 +64,7 @@ enum Step {
 impl From<Option<Snapshot>> for Saver {
     fn from(previous: Option<Snapshot>) -> Self {
         Self {
+            saved_bytes: previous.as_ref().map_or(0, Snapshot::loaded_bytes),
             previous,
             ..Self::default()
         }
@@ -238,7 +246,7 @@ impl Saver {
                     let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
                     self.wanted.take_if(is_met);
                     self.wanted_unproven.take_if(is_met);
-                    self.previous = Some(snapshot.clone());
+                    (self.previous, self.saved_bytes) = (Some(snapshot.clone()), self.frozen_bytes);
                     self.replay_time.on_saved(context.now());
                     snapshot_store.add(snapshot.clone(), self.is_confirmed);
                     context.again();
@@ -291,12 +299,14 @@ impl Saver {
         let is_owed = is_new
             && (is_wanted
                 || self.is_due(progress.effort, catch_up, context)
+                || self.may_lift_cap(progress)
                 || self.outweighs_rows(progress, context));
         // One that is not proven never will be, so another must follow it.
         if !is_owed && snapshot_store.unproven().is_none() {
             return Step::Idle;
         }
         self.replay_time.note(reading);
+        self.frozen_bytes = progress.bytes;
         (self.saved, self.small_log_at) = (Some(progress.effort), None);
         let (frozen, promise) = Pending::new(context.world);
         self.is_confirmed = self.can_await_majority(snapshot_store, delivery);
@@ -326,6 +336,21 @@ impl Saver {
         catch_up_us * 3 >= replay_us * thirds
             || (effort.log_bytes - saved.log_bytes) * 3
                 >= self.log_bytes_between(&config.tuning) * thirds
+    }
+
+    /// Rows that have yet to be saved have room kept for them on disk, which is most often more than they need.
+    fn may_lift_cap(&self, progress: &Progress) -> bool {
+        let unsaved = self.disk_need(progress.bytes).unsaved_bytes;
+        progress.cap_bytes.is_some()
+            && unsaved > LEAST_CAP_BYTES.max(progress.bytes / WORLD_BYTES_PER_FREE_BYTE)
+    }
+
+    pub(super) fn disk_need(&self, world_bytes: u64) -> DiskNeed {
+        DiskNeed {
+            world_bytes,
+            unsaved_bytes: world_bytes.saturating_sub(self.saved_bytes),
+            snapshot_bytes: self.previous.as_ref().map_or(0, Snapshot::disk_bytes),
+        }
     }
 
     /// Whether the log takes much memory beside the rows. The wait keeps a small, busy world from saving all the time.

@@ -58,6 +58,10 @@ impl StateManager {
         (self.restore.as_ref()).map_or(self.reserved_bytes, |it| it.reserved_bytes)
     }
 
+    pub(crate) fn disk_need(&self, world_bytes: u64) -> crate::host::DiskNeed {
+        self.saver.disk_need(world_bytes)
+    }
+
     pub(crate) fn is_saving(&self) -> bool {
         self.saver.is_writing()
     }

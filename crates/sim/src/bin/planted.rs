@@ -35,7 +35,10 @@ const DIRECTED: &[(&str, &str)] = &[
         "wrong_directory_raises_no_revision",
     ),
     ("relay-no-pledge", "revision_rises_across_a_cut_link"),
-    ("keep-a-closure-quiet", "world_is_closed_behind_a_nodes_back"),
+    (
+        "keep-a-closure-quiet",
+        "world_is_closed_behind_a_nodes_back",
+    ),
     ("check-a-player-once", "closed_world_is_news_to_a_node"),
     ("trust-any-entry", "flipped_entry"),
     ("trust-any-input", "flipped_input"),

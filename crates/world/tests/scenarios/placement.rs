@@ -517,7 +517,9 @@ fn fleet_of_large_worlds(nodes: u64, worlds: u64) -> Fleet {
 
 fn fullest_percent(fleet: &Fleet) -> usize {
     let bytes = |node| directory::burden(fleet.tables(), node).weight.bytes;
-    fleet.range(|node| (bytes(node) * 100).div_ceil(MEMORY_BYTES) as usize).1
+    fleet
+        .range(|node| (bytes(node) * 100).div_ceil(MEMORY_BYTES) as usize)
+        .1
 }
 
 #[test]

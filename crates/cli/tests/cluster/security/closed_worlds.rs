@@ -134,7 +134,10 @@ fn a_restore_from_a_data_folder_is_closed_if_the_world_was() {
     let guest = Player::starting_at(&stage, 0).token;
 
     let statuses = ["staging", "live"].map(|world| {
-        stage.order(&format!("restore --world {world} --unconfirmed --data {}", folder.path().display()));
+        stage.order(&format!(
+            "restore --world {world} --unconfirmed --data {}",
+            folder.path().display()
+        ));
         query_status(&stage, 0, &guest, world)
     });
 

@@ -24,13 +24,23 @@ enum Door {
     Postgres,
 }
 
-const DOORS: [Door; 6] = [Door::Session, Door::Call, Door::Query, Door::Schema, Door::Match, Door::Postgres];
+const DOORS: [Door; 6] = [
+    Door::Session,
+    Door::Call,
+    Door::Query,
+    Door::Schema,
+    Door::Match,
+    Door::Postgres,
+];
 
 impl Door {
     /// Why the holder of a token is turned away at the node with this URL, if they are.
     fn knock(self, cluster: &Cluster, url: &str, token: &str) -> Result<(), String> {
         let http = |method, path: &str, body: &str| {
-            let (node, path) = (cluster.at(vec![url.to_owned()]), format!("worlds/{WORLD}/{path}"));
+            let (node, path) = (
+                cluster.at(vec![url.to_owned()]),
+                format!("worlds/{WORLD}/{path}"),
+            );
             let answer = node.http(0, method, &path, token, body.as_bytes()).ok()?;
             match answer.status {
                 200 => Some(Ok(())),
@@ -39,22 +49,30 @@ impl Door {
             }
         };
         find("a final answer", || match self {
-            Self::Session => match finish(Client::connect(Config::new([url]).token(token), WORLD)) {
-                Err(error) if error.code.is_transient() => None,
-                entered => Some(entered.map(drop).map_err(|it| it.to_string())),
-            },
+            Self::Session => {
+                match finish(Client::connect(Config::new([url]).token(token), WORLD)) {
+                    Err(error) if error.code.is_transient() => None,
+                    entered => Some(entered.map(drop).map_err(|it| it.to_string())),
+                }
+            }
             Self::Call => http("POST", "call/wave", ""),
             Self::Query => http("POST", "sql", QUERY),
             Self::Schema => http("GET", "schema", ""),
             Self::Match => http("PUT", &format!("matches/{}", rand::random::<u64>()), ""),
             Self::Postgres => {
                 let login = format!("postgres://player@{}/{WORLD}", url.replace("http://", ""));
-                let connected = login.parse::<postgres::Config>().unwrap().password(token).connect(NoTls);
+                let connected = login
+                    .parse::<postgres::Config>()
+                    .unwrap()
+                    .password(token)
+                    .connect(NoTls);
                 let Err(error) = connected.and_then(|mut it| it.simple_query(QUERY)) else {
                     return Some(Ok(()));
                 };
                 let is_final = |code: &str| code.starts_with("28") || code == "42501";
-                let refusal = error.as_db_error().filter(|it| is_final(it.code().code()))?;
+                let refusal = error
+                    .as_db_error()
+                    .filter(|it| is_final(it.code().code()))?;
                 Some(Err(refusal.message().to_owned()))
             }
         })
@@ -73,11 +91,24 @@ impl Scene {
     fn set() -> Self {
         let key = Key::new("key", Algorithm::ES256);
         let studio = Studio::open(&key);
-        let mut stage = Stage::start("curfew", &[WORLD], &["--issuer", &studio.url, "--audience=game"]);
+        let mut stage = Stage::start(
+            "mischief/curfew",
+            &[WORLD],
+            &["--issuer", &studio.url, "--audience=game"],
+        );
         allow_skew(&mut stage);
         stage.order("world template vale --per-player 100 --expire-after 0");
-        let porter = Newcomer::join(&stage, "d", &["--reader", "--issuer", &studio.url, "--audience=game"]);
-        Self { stage, porter, studio, key }
+        let porter = Newcomer::join(
+            &stage,
+            "d",
+            &["--reader", "--issuer", &studio.url, "--audience=game"],
+        );
+        Self {
+            stage,
+            porter,
+            studio,
+            key,
+        }
     }
 
     fn jwt(&self, claims: serde_json::Value) -> String {
@@ -89,27 +120,41 @@ impl Scene {
     }
 
     fn banned_for_an_hour(&self) -> String {
-        let token = self.jwt(json!({"sub": "bob", "exp": get_current_timestamp() + 9 * DAY as u64}));
+        let token =
+            self.jwt(json!({"sub": "bob", "exp": get_current_timestamp() + 9 * DAY as u64}));
         let bob = Player::connect(&self.stage.guest_at(0).token(&token), WORLD);
-        self.stage.run("banish", json!({"who": bob.identity.to_string(), "seconds": 3600}));
+        self.stage.run(
+            "banish",
+            json!({"who": bob.identity.to_string(), "seconds": 3600}),
+        );
         token
     }
 
     fn issued(&self, name: &str, worlds: &str) -> String {
         let (stage, grant) = (&self.stage, json!({"worlds": [worlds], "write": true}));
-        let issued = ask(stage, 0, &stage.token, &format!("POST tokens/{name}"), &grant.to_string());
+        let issued = ask(
+            stage,
+            0,
+            &stage.token,
+            &format!("POST tokens/{name}"),
+            &grant.to_string(),
+        );
         issued.body["token"].as_str().unwrap().to_owned()
     }
 
     /// Every door of every node lets the token in, or else gives this reason.
     #[track_caller]
     fn expect(&self, token: &str, reason: Option<&str>) {
-        let direct = NODES.into_iter().flat_map(|node| DOORS.map(|door| (door, &*self.stage.urls[node])));
+        let direct = NODES
+            .into_iter()
+            .flat_map(|node| DOORS.map(|door| (door, &*self.stage.urls[node])));
         let passed_on = DOORS.into_iter().filter(|&it| it != Door::Postgres);
         for (door, url) in direct.chain(passed_on.map(|door| (door, self.porter.url()))) {
             match (door.knock(&self.stage, url, token), reason) {
                 (Ok(()), None) => {}
-                (Err(said), Some(reason)) => assert_says(format!("{door:?} at {url}: {said}"), reason),
+                (Err(said), Some(reason)) => {
+                    assert_says(format!("{door:?} at {url}: {said}"), reason)
+                }
                 (answer, _) => panic!("{door:?} at {url} answers {answer:?}, and not {reason:?}"),
             }
         }
@@ -124,7 +169,10 @@ fn every_door_has_every_guard() {
     scene.stage.order("token revoke gone");
 
     for (token, reason) in [
-        (format!("{}.00", reprise_types::Identity::guest(1)), "did not issue"),
+        (
+            format!("{}.00", reprise_types::Identity::guest(1)),
+            "did not issue",
+        ),
         (scene.expired(), "expired"),
         (scene.jwt(json!({"worlds": ["frost"]})), "not for `vale`"),
         (scene.issued("other", "frost"), "not for `vale`"),
@@ -151,7 +199,11 @@ fn one_wrong_calendar_lifts_no_ban_and_revives_no_token() {
     skew(stage, replica, DAY);
     scene.expect(&banned, Some("you are banned"));
     let good = scene.jwt(json!({}));
-    wait_until("a good token to be taken there", || Door::Query.knock(stage, &stage.urls[replica], &good).is_ok());
+    wait_until("a good token to be taken there", || {
+        Door::Query
+            .knock(stage, &stage.urls[replica], &good)
+            .is_ok()
+    });
 
     skew(stage, replica, -DAY);
     scene.expect(&scene.expired(), Some("expired"));

@@ -474,21 +474,37 @@ fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_account
 
 #[test]
 fn a_confined_reader_without_the_issuers_secret_names_a_voter() {
-    let key = Key::with("key", Algorithm::HS256, EncodingKey::from_secret(&[7; 32]).unwrap());
+    let key = Key::with(
+        "key",
+        Algorithm::HS256,
+        EncodingKey::from_secret(&[7; 32]).unwrap(),
+    );
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, json!({"keys": [key.listed()]}).to_string()).unwrap();
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let issuer = format!("http://{}", silent.local_addr().unwrap());
     let keys = format!("--issuer-keys={}", file.path().display());
-    let stage = Stage::start("mischief", &["mischief"], &["--issuer", &issuer, "--audience=game", &keys]);
+    let stage = Stage::start(
+        "mischief",
+        &["mischief"],
+        &["--issuer", &issuer, "--audience=game", &keys],
+    );
     let flags = ["--issuer", &issuer, "--audience=game", "--reader"];
     let reader = crate::rig::Newcomer::join_with(&stage, "d", &flags, |folder, flags| {
         super::confinement::make_secrets(&stage, folder, flags)
     });
 
     let token = key.sign(&issuer, json!({}));
-    let answer = reader.api.http(0, "GET", "worlds/mischief/schema", &token, b"").unwrap();
+    let answer = reader
+        .api
+        .http(0, "GET", "worlds/mischief/schema", &token, b"")
+        .unwrap();
 
     assert_eq!(answer.status, 307, "{}", answer.body);
-    assert!(stage.urls.iter().any(|it| answer.body.to_string().contains(it)));
+    assert!(
+        stage
+            .urls
+            .iter()
+            .any(|it| answer.body.to_string().contains(it))
+    );
 }

@@ -110,7 +110,11 @@ fn a_match_is_held_to_the_names_the_count_and_the_quota_of_its_token() {
     let stage = Stage::start("mischief", &["vale"], &[]);
     stage.order("world template vale --expire-after 0");
     let narrow = tenant(&stage, "narrow", &["--worlds=vale"]);
-    let token = tenant(&stage, "studio", &["--worlds=vale*", "--max-worlds=2", "--quota-mb=3"]);
+    let token = tenant(
+        &stage,
+        "studio",
+        &["--worlds=vale*", "--max-worlds=2", "--quota-mb=3"],
+    );
     let run = |request| ask(&stage, &token, request, b"").success().unwrap();
     let quota = || -> Json {
         run("GET worlds/vale--one/schema");

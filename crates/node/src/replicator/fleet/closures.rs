@@ -53,7 +53,7 @@ impl Replicator {
         let admits_more =
             known.is_none_or(|all| all.iter().any(|it| testers.binary_search(it).is_err()));
         if admits_more
- && !planted("keep-a-closure-quiet")
+            && !planted("keep-a-closure-quiet")
             && self.host.directory.stamp() < as_of
             && let Some(copy) = self.copies.get_mut(&world)
         {

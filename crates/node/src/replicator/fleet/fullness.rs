@@ -7,9 +7,10 @@ use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment, WorldId};
 
 use crate::copy::WorldCopy;
+use crate::host::DiskNeed;
 use crate::host::load_queue::Claim;
 use crate::limits::{
-    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
+    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_AWAKE_COPIES,
     MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
 };
 use crate::peers::reports::Memory;
@@ -35,7 +36,17 @@ impl Replicator {
 
     /// What they take that the directory's weights leave out: that, rows too few to have been weighed, and the memory
     /// that their modules declare. A module may never touch that, so it guides placement and caps no world.
+    ///
+    /// A node that is running out of addresses has no use for the memory that is left, and says that it has none.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
+        if self
+            .active_copies()
+            .filter(|it| it.sleeping_bytes().is_none())
+            .count()
+            > MAX_AWAKE_COPIES
+        {
+            return self.host.process.config.machine.memory_bytes;
+        }
         let tables = self.host.directory.tables();
         let rows = self
             .active
@@ -113,11 +124,15 @@ impl Replicator {
             self.host.process.metrics.heavy_copies.set(heavy as u64);
             (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
-            let largest = self.active_copies().map(|copy| copy.used_bytes()).max();
-            let free_bytes = free_bytes.min(
-                self.disk_room
-                    .for_growth(largest.unwrap_or(0).max(largest_sleeper)),
-            );
+            let sleeper = DiskNeed {
+                world_bytes: largest_sleeper,
+                ..DiskNeed::default()
+            };
+            let needs = self
+                .active_copies()
+                .map(WorldCopy::disk_need)
+                .chain([sleeper]);
+            let free_bytes = free_bytes.min(self.disk_room.for_growth(needs));
             self.host.fullness.memory = Some(Memory {
                 free_bytes,
                 spare_bytes,

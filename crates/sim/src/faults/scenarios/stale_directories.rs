@@ -117,7 +117,11 @@ impl Simulation {
     pub(super) fn world_is_closed_behind_a_nodes_back(&mut self) -> Checked {
         self.play()?;
         let [primary, _, behind] = self.cast(WorldId::DIRECTORY);
-        self.ask_as_operator(primary, RequestKind::Fleet(FleetRequest::CreateWorld), "staging".into());
+        self.ask_as_operator(
+            primary,
+            RequestKind::Fleet(FleetRequest::CreateWorld),
+            "staging".into(),
+        );
         self.until("every node to list the world", |it| {
             let processes = it.machines.iter().flat_map(|it| &it.process);
             let mut gateways = processes.flat_map(|it| it.gateways());
@@ -128,7 +132,9 @@ impl Simulation {
         self.inflict(Fault::HungExecutor(WorldId::DIRECTORY), behind, NEVER);
         let order = RequestKind::Fleet(FleetRequest::SetAccess(Some(Vec::new())));
         self.ask_as_operator(primary, order, "staging".into());
-        self.until("the world to be closed", |it| directory::closed_worlds(it.directory()).next().is_some())?;
+        self.until("the world to be closed", |it| {
+            directory::closed_worlds(it.directory()).next().is_some()
+        })?;
         self.run_for(ms(3000))?;
         for _ in 0..20 {
             self.trespass(behind, "staging");
