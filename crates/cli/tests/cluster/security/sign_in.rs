@@ -508,3 +508,23 @@ fn a_confined_reader_without_the_issuers_secret_names_a_voter() {
             .any(|it| answer.body.to_string().contains(it))
     );
 }
+
+#[test]
+fn a_jwt_that_is_no_longer_good_stops_reading_by_postgres_protocol_too() {
+    let [old, new] = ["old", "new"].map(|it| Key::new(it, Algorithm::ES256));
+    let studio = Studio::open(&old);
+    let stage = studio.stage(&["mischief"], &[]);
+    let mut open = crate::psql::connect(&stage, &old.sign(&studio.url, json!({})));
+
+    *studio.keys.lock().unwrap() = vec![new.listed()];
+    let fresh = new.sign(&studio.url, json!({}));
+    wait_until("the new key", || {
+        stage.post(1, "call/context", &fresh, b"").status == 200
+    });
+
+    let refusal = open.simple_query("SELECT * FROM tally").unwrap_err();
+    assert_eq!(
+        refusal.code(),
+        Some(&postgres::error::SqlState::INVALID_PASSWORD)
+    );
+}
