@@ -3,6 +3,7 @@
 //! It follows no redirect and uses no proxy, so a call reaches only the host that was allowed.
 
 mod addresses;
+mod idle;
 mod redaction;
 #[cfg(test)]
 mod tests;
@@ -20,12 +21,12 @@ use reqwest::{Client, Url};
 use tokio::sync::Semaphore;
 
 use self::addresses::Resolver;
+use self::idle::IdleClients;
 use self::redaction::redacted;
+use crate::files::FileShares;
 
 /// How long one attempt may take, from looking up the host to the last byte.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
-/// The attempts that a node makes at once, for all its worlds.
-const MAX_ATTEMPTS: usize = 1024;
 /// These decide where a request goes or where it ends, so no module may set them.
 const RESERVED_HEADERS: [&str; 6] = [
     "host",
@@ -38,24 +39,23 @@ const RESERVED_HEADERS: [&str; 6] = [
 
 struct Fetcher {
     runtime: tokio::runtime::Runtime,
-    /// For hosts that a pattern allows, and for those that are named in full.
-    clients: [Client; 2],
+    idle: IdleClients,
     attempts: Semaphore,
 }
 
 static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let attempts = FileShares::of_process().attempts;
     Ok(Fetcher {
         runtime: builder
             .worker_threads(1)
+            // Each looks up a name, on a socket of its own, and may outlast its attempt.
+            .max_blocking_threads(attempts / 2)
             .thread_name("fetch")
             .enable_all()
             .build()?,
-        clients: [
-            client(&Trust::default(), false, ATTEMPT_TIMEOUT)?,
-            client(&Trust::default(), true, ATTEMPT_TIMEOUT)?,
-        ],
-        attempts: Semaphore::new(MAX_ATTEMPTS),
+        idle: IdleClients::new(attempts),
+        attempts: Semaphore::new(attempts),
     })
 });
 
@@ -66,15 +66,22 @@ pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
         Err(error) => return done(fetch.promise.keep(Fetched::Failed(format!("{error:#}")))),
     };
     fetcher.runtime.spawn(async move {
+        let origin = Url::parse(&fetch.request.url).map(|it| it.origin().ascii_serialization());
+        let service = (origin.unwrap_or_default(), fetch.is_named);
         let _turn = fetcher.attempts.acquire().await;
-        let client = &fetcher.clients[usize::from(fetch.is_named)];
+        let fresh = || client(&Trust::default(), fetch.is_named, ATTEMPT_TIMEOUT);
+        let client = match fetcher.idle.take(&service).map_or_else(fresh, Ok) {
+            Ok(client) => client,
+            Err(error) => return done(fetch.promise.keep(Fetched::Failed(error.to_string()))),
+        };
         let fetched = attempt(
-            client,
+            &client,
             &fetch.request,
             &fetch.secrets,
             Some(&fetch.idempotency_key),
         )
         .await;
+        fetcher.idle.keep(service, client);
         done(fetch.promise.keep(fetched));
     });
 }
@@ -117,6 +124,7 @@ fn client(trust: &Trust, allows_private: bool, timeout: Duration) -> reqwest::Re
         .dns_resolver(Arc::new(Resolver { allows_private }))
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy()
+        .pool_max_idle_per_host(1)
         .user_agent(concat!("reprise/", env!("CARGO_PKG_VERSION")))
         .timeout(timeout)
         .build()
