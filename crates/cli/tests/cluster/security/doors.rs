@@ -97,7 +97,7 @@ impl Scene {
             &["--issuer", &studio.url, "--audience=game"],
         );
         allow_skew(&mut stage);
-        stage.order("world template vale --per-player 100 --expire-after 0");
+        stage.order("world template vale --per-player 100 --expire-after 600");
         let porter = Newcomer::join(
             &stage,
             "d",
