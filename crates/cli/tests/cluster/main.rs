@@ -69,6 +69,8 @@ mod reboots;
 mod rejoining;
 mod repairs;
 mod restore_plans;
+#[cfg(debug_assertions)]
+mod restore_seeds;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;
@@ -89,6 +91,7 @@ mod slow_peers;
 mod snapshots;
 mod spreading;
 mod stops;
+mod store_answers;
 mod stores;
 mod tenants;
 mod throttling;

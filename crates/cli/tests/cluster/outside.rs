@@ -154,6 +154,23 @@ fn a_busy_senders_crates_are_each_in_one_place_after_its_receivers_name_is_used_
 }
 
 #[test]
+fn a_fork_leaves_the_messages_that_wait_to_its_original() {
+    let (stage, _folder, archive) = trading_pair();
+    stage.order("outbox hold --world west");
+    ship(&stage, "east");
+    stage.order(&format!("fork --world west --as rehearsal {archive}"));
+
+    stage.order("outbox release --world rehearsal");
+    wait_until("the fork's outbox to empty", || {
+        stage.order("outbox show --world rehearsal")["outbox"]["waiting"] == 0
+    });
+    stage.order("outbox release --world west");
+
+    assert_eq!(wait_for_outbox(&stage)["outbox"]["delivered"], 1);
+    assert_eq!(crates(&stage, "east"), [1]);
+}
+
+#[test]
 fn a_player_is_shown_only_triggers_that_every_client_can_read() {
     let stage = Stage::start("caravan", &["west"], &[]);
     let player = Player::starting_at(&stage, 0);

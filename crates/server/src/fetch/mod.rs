@@ -7,22 +7,23 @@ mod idle;
 mod redaction;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use reprise_node::{Effect, Fetch, Fetched};
 use reprise_tls::Trust;
 use reprise_types::outside::{Header, HttpRequest, MAX_BODY_BYTES, Payload, Response};
 use reqwest::header::{
-    ACCEPT_ENCODING, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE,
+    ACCEPT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE,
 };
-use reqwest::{Client, Url};
-use tokio::sync::Semaphore;
+use reqwest::{Client, Method, Url};
 
 use self::addresses::Resolver;
 use self::idle::IdleClients;
 use self::redaction::redacted;
+use self::turns::Turns;
 use crate::files::FileShares;
 
 /// How long one attempt may take, from looking up the host to the last byte.
@@ -40,7 +41,7 @@ const RESERVED_HEADERS: [&str; 6] = [
 struct Fetcher {
     runtime: tokio::runtime::Runtime,
     idle: IdleClients,
-    attempts: Semaphore,
+    turns: Turns,
 }
 
 static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
@@ -55,7 +56,7 @@ static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
             .enable_all()
             .build()?,
         idle: IdleClients::new(attempts),
-        attempts: Semaphore::new(attempts),
+        turns: Turns::new(attempts),
     })
 });
 
@@ -68,7 +69,7 @@ pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
     fetcher.runtime.spawn(async move {
         let origin = Url::parse(&fetch.request.url).map(|it| it.origin().ascii_serialization());
         let service = (origin.unwrap_or_default(), fetch.is_named);
-        let _turn = fetcher.attempts.acquire().await;
+        let _turn = fetcher.turns.take(fetch.world, service.0.clone()).await;
         let fresh = || client(&Trust::default(), fetch.is_named, ATTEMPT_TIMEOUT);
         let client = match fetcher.idle.take(&service).map_or_else(fresh, Ok) {
             Ok(client) => client,
@@ -138,6 +139,12 @@ async fn attempt(
 ) -> Fetched {
     let request = match build(call, secrets, key) {
         Ok(request) => request,
+        // A secret may have had another value in an earlier attempt, which did leave.
+        Err(_) if build(call, &vec![String::new(); secrets.len()], key).is_ok() => {
+            return Fetched::Hopeless(
+                "a secret has a character that no header may have; set it again".into(),
+            );
+        }
         Err(problem) => return Fetched::Invalid(format!("{problem:#}")),
     };
     // The URL may have a secret in its query.
@@ -181,10 +188,31 @@ fn build(
         headers.entry("idempotency-key").or_insert(key.try_into()?);
     }
 
-    let mut request = reqwest::Request::new(call.method.parse()?, url);
+    let method = call.method.parse()?;
+    // The client gives no length to an empty body, and some services then answer 411.
+    if call.body.is_empty() && matches!(method, Method::POST | Method::PUT | Method::PATCH) {
+        headers.try_insert(CONTENT_LENGTH, 0.into())?;
+    }
+
+    let mut request = reqwest::Request::new(method, url);
     *request.headers_mut() = headers;
     *request.body_mut() = Some(call.body.clone().into());
     Ok(request)
+}
+
+/// Reads a `Retry-After`, which is a number of seconds or a date.
+fn wait_in(header: &str) -> Option<Duration> {
+    let until_date = || {
+        httpdate::parse_http_date(header)
+            .ok()?
+            .duration_since(SystemTime::now())
+            .ok()
+    };
+    header
+        .parse()
+        .ok()
+        .map(Duration::from_secs)
+        .or_else(until_date)
 }
 
 async fn exchange(
@@ -202,7 +230,7 @@ async fn exchange(
     let retry_after = response
         .headers()
         .get(RETRY_AFTER)
-        .and_then(|it| it.to_str().ok()?.parse().ok());
+        .and_then(|it| wait_in(it.to_str().ok()?));
 
     let (mut body, head_bytes) = (
         Vec::new(),
@@ -217,10 +245,7 @@ async fn exchange(
                 headers,
                 body: redacted(body, secrets).into(),
             };
-            return Ok(Fetched::Answered(
-                Response { status, payload },
-                retry_after.map(Duration::from_secs),
-            ));
+            return Ok(Fetched::Answered(Response { status, payload }, retry_after));
         };
         body.extend_from_slice(&chunk);
     }

@@ -103,11 +103,15 @@ impl World {
     /// Copies no row or receipt: only a pointer for each table and each session. The tables
     /// are checkpoints, so a snapshot can tell what was written since an earlier one.
     pub fn freeze(&mut self) -> Frozen {
-        let (header, module) = self.header();
+        let ((mut header, module), mut tables) = (self.header(), self.game.checkpoint());
+        if self.is_directory() {
+            tables = reprise_directory::shrink(tables, self.revision());
+            header.checksums = header.checksums.map(|it| it.with_tables(&tables, self));
+        }
         Frozen {
             header,
             module,
-            tables: self.game.checkpoint(),
+            tables,
             receipts: self.keys.checkpoint(),
         }
     }
@@ -131,6 +135,7 @@ impl World {
                 upgrade_room: self.game.upgrades.room(),
                 receipt_limit_bytes: self.receipt_limit_bytes(),
                 is_carrying: self.is_carrying,
+                carried_accounts: self.carried_accounts.clone(),
                 session_offset: self.clock.session_offset,
                 accounts: Default::default(),
                 service: self.service.clone(),
@@ -174,6 +179,7 @@ impl World {
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
             service: header.sections.service,
             is_carrying: header.sections.is_carrying,
+            carried_accounts: header.sections.carried_accounts.clone(),
         };
         world.game.relapses = header.sections.relapses;
         world.game.failed_timers = Some(header.sections.failed_timers)

@@ -549,3 +549,15 @@ fn a_repair_that_fits_nowhere_waits_until_other_worlds_sleep() {
     fleet.settle();
     assert_eq!(unrepaired(&fleet), 0);
 }
+
+#[test]
+fn a_world_that_has_become_small_enough_for_a_template_is_weighed_again() {
+    let mut fleet = Fleet::new(3, 1, 1);
+
+    for bytes in [18 << 20, 4 << 20] {
+        fleet.weigh(1, bytes, 0);
+        fleet.plan();
+
+        assert_eq!(fleet.placements().last().unwrap().weight.bytes, bytes);
+    }
+}
