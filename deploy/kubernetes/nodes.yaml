@@ -8,6 +8,8 @@ spec:
   replicas: 3
   # No node is ready until its peers run, so none may wait for another before it is created.
   podManagementPolicy: Parallel
+  # Under that policy a rolling update takes a pod while another is down. roll.sh evicts them instead, which heeds the budget below.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: { app: reprise }
   template:
@@ -63,7 +65,7 @@ spec:
             httpGet: { path: /v1/alive, port: public, scheme: HTTPS }
             timeoutSeconds: 5
             failureThreshold: 6
-          # A new pod counts as a reboot, and needs both peers. This keeps an update from taking the next one too soon.
+          # A new pod counts as a reboot, and needs both peers. This keeps an eviction from taking the next one too soon.
           readinessProbe:
             httpGet: { path: /v1/ready, port: public, scheme: HTTPS }
             periodSeconds: 2

@@ -46,6 +46,17 @@ fn each_pod_reads_its_file_and_finds_a_volume_under_every_path_in_it() {
     }
 }
 
+/// Kubernetes' own rolling update heeds neither the disruption budget nor, for pods that start together, a pod that is down.
+#[test]
+fn only_an_eviction_replaces_a_pod() {
+    let pods = include_str!("../../../../deploy/kubernetes/nodes.yaml");
+    assert_says(pods, "updateStrategy: { type: OnDelete");
+    assert_says(
+        pods.split_once("PodDisruptionBudget").unwrap().1,
+        "maxUnavailable: 1",
+    );
+}
+
 #[test]
 fn a_mistake_is_named_by_its_key() {
     let with = |line: &str| format!("{line}\n{EXAMPLE}");
