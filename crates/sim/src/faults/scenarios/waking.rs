@@ -110,7 +110,7 @@ impl Simulation {
                 ..Publication::default()
             };
             match is_published {
-                _ if self.has_crates(name) => break,
+                _ if self.crates_in(name) > 0 => break,
                 true => self.ask_caravan(name, call("stock", &json!({"first": 0, "count": 20}))),
                 false => self.ask_caravan(name, RequestKind::Publish(publication)),
             }
@@ -118,7 +118,7 @@ impl Simulation {
         }
         require!(
             Promise::Upkeep,
-            self.has_crates(name),
+            self.crates_in(name) > 0,
             "{name} is never stocked"
         );
         Ok(reprise_directory::find(self.directory(), name)
