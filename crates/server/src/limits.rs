@@ -96,6 +96,10 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const FORWARD_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long it goes on using a connection that has been idle. The other end waits far longer before it closes one.
 pub(crate) const FORWARD_IDLE: Duration = Duration::from_secs(5);
+/// After this long it first makes sure that the other end is not stopping...
+pub(crate) const FORWARD_UNCHECKED: Duration = Duration::from_millis(50);
+/// ...since a stopping node keeps its idle connections for only so long.
+pub(crate) const STOP_LINGER: Duration = Duration::from_millis(400);
 /// How many such connections it keeps to each node.
 pub(crate) const MAX_IDLE_FORWARDS: usize = 16;
 /// How often it asks whether a node that has yet to answer is still up.

@@ -96,7 +96,12 @@ fn rows_that_a_reducer_makes_have_room_kept_for_them_before_they_are_saved() {
     if has_run_in_namespace() {
         return;
     }
-    let mut stage = Stage::start("mischief/terrain", &["terrain"], &[]);
+    // A reducer in Rust makes as many rows before its work calls for a snapshot.
+    let mut stage = Stage::start(
+        "mischief/terrain",
+        &["terrain"],
+        &["--snapshot-replay-ms=600000"],
+    );
     move_to_small_disks(&mut stage);
 
     let refusal = (0..14_000).find_map(|id| {

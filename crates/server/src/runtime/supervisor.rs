@@ -138,8 +138,6 @@ impl Reports {
             Ok((ended, ())) => _ = ended?,
             Err(_) => tracing::warn!("stopping, though not everything has been handed over"),
         }
-        // Meanwhile, callers who are about to use an idle connection hear that it is closing.
-        sleep(limits::EXIT_GRACE).await;
         if timeout_at(deadline, front.finish_answers()).await.is_err() {
             tracing::warn!("stopping, though not every answer has been sent");
         }

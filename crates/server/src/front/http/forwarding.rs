@@ -18,7 +18,7 @@ use reprise_types::{Error, ErrorCode};
 use tokio::io::copy_bidirectional;
 use tokio::time::{Instant, sleep};
 
-use super::node_links::PassedBody;
+use super::node_links::{Link, PassedBody, is_closing};
 use super::{Front, HttpRequest, HttpResponse, redirect, routes, stranger};
 use crate::front::address_limiter::{FORWARDED_FOR, Visit};
 use crate::limits::{FORWARD_REVIEW, MAX_JSON_BYTES};
@@ -165,15 +165,14 @@ impl Front {
             let Some(address) = Address::parse(url) else {
                 continue;
             };
-            let link = match self.node_links.take_idle(url) {
-                None => {
-                    self.node_links
-                        .open(&address, self.address_limiter.take_socket()?)
-                        .await
-                }
-                idle => idle,
+            let Some(head) = readdressed(&head, url, &address) else {
+                continue;
             };
-            let Some((mut link, head)) = link.zip(readdressed(&head, url, &address)) else {
+            let link = tokio::select! {
+                link = self.link_to(url, &address, &head) => link?,
+                () = self.until_down(url) => None,
+            };
+            let Some(mut link) = link else {
                 continue;
             };
 
@@ -198,9 +197,8 @@ impl Front {
                 tokio::spawn(tunnel(client, node, (visit.clone(), link.socket)));
                 return Ok(response);
             }
-            // A request that was sent just as a stopping node closed an idle connection would be left in doubt.
-            let word = response.headers_mut().remove(CONNECTION);
-            let is_stopping = word.is_some_and(|it| it == "close");
+            let is_stopping = is_closing(&response);
+            response.headers_mut().remove(CONNECTION);
             match is_stopping {
                 true => self.node_links.forget(url),
                 false => self.node_links.keep(url, link),
@@ -219,6 +217,26 @@ impl Front {
         }
         let unreachable = "this node has no copy of that world, and cannot reach one that has";
         refusal.ok_or_else(|| ErrorCode::Unavailable.because(unreachable))
+    }
+
+    /// A connection on which a node will read this request.
+    async fn link_to(
+        &self,
+        url: &str,
+        address: &Address,
+        head: &Parts,
+    ) -> Result<Option<Link>, Error> {
+        if let Some(mut idle) = self.node_links.take_idle(url) {
+            if idle.is_listened_to(head).await {
+                return Ok(Some(idle));
+            }
+            self.node_links.forget(url);
+        }
+        let socket = self.address_limiter.take_socket()?;
+        let Some(mut new) = self.node_links.open(address, socket).await else {
+            return Ok(None);
+        };
+        Ok(new.is_listened_to(head).await.then_some(new))
     }
 
     /// A confined reader names a voter, in place of saying that it cannot check a token.

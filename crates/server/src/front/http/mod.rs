@@ -169,6 +169,8 @@ impl Front {
 
     /// Ends the connections that are idle, and waits for the others to send their answers.
     pub(crate) async fn finish_answers(&self) {
+        // Meanwhile, callers who are about to use one are told that their requests have not run.
+        _ = timeout(limits::STOP_LINGER, self.answering.write()).await;
         self.ending.cancel();
         drop(self.answering.write().await);
     }

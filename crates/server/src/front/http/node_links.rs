@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use http_body_util::{Either as EitherBody, Full};
+use http_body_util::{BodyExt, Either as EitherBody, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
+use hyper::header::{CONNECTION, HOST};
+use hyper::http::request::Parts;
+use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use reprise_tls::{Address, Trust};
@@ -17,21 +21,59 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
-use crate::limits::{FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, MAX_IDLE_FORWARDS};
+use crate::limits::{
+    FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, FORWARD_UNCHECKED, MAX_IDLE_FORWARDS,
+    SMALL_ANSWER_BYTES,
+};
 
 /// A body that is held here, or one that is streamed.
 pub(super) type PassedBody = EitherBody<Full<Bytes>, Incoming>;
 
 pub(super) struct NodeLinks {
     trust: Trust,
-    /// The idle ones by URL, each with when it was last answered.
-    kept: Mutex<BTreeMap<String, Vec<(Instant, Link)>>>,
+    /// The idle ones by URL.
+    kept: Mutex<BTreeMap<String, Vec<Link>>>,
 }
 
 pub(super) struct Link {
     pub(super) sender: SendRequest<PassedBody>,
     /// Counts its file for as long as it is open.
     pub(super) socket: Arc<OwnedSemaphorePermit>,
+    /// When it was last answered by a node that was not stopping.
+    answered_at: Option<Instant>,
+}
+
+impl Link {
+    /// Whether the other end will read what is sent now. A stopping node closes the connections that are idle, and
+    /// those that it has yet to accept, and a request that crossed that would be left in doubt.
+    pub(super) async fn is_listened_to(&mut self, head: &Parts) -> bool {
+        if self.was_answered_within(FORWARD_UNCHECKED) {
+            return true;
+        }
+        let mut probe = Request::new(PassedBody::Left(Full::default()));
+        (*probe.method_mut(), *probe.uri_mut()) = (Method::OPTIONS, head.uri.clone());
+        probe
+            .headers_mut()
+            .extend(head.headers.get(HOST).map(|it| (HOST, it.clone())));
+        let Ok(answer) = self.sender.send_request(probe).await else {
+            return false;
+        };
+        let is_staying = !is_closing(&answer);
+        let body = Limited::new(answer.into_body(), SMALL_ANSWER_BYTES);
+        is_staying && body.collect().await.is_ok() && self.sender.ready().await.is_ok()
+    }
+
+    fn was_answered_within(&self, time: Duration) -> bool {
+        self.answered_at.is_some_and(|it| it.elapsed() < time)
+    }
+}
+
+/// Whether an answer ends its connection, which is how a node says that it is stopping.
+pub(super) fn is_closing(answer: &Response<Incoming>) -> bool {
+    answer
+        .headers()
+        .get(CONNECTION)
+        .is_some_and(|it| it == "close")
 }
 
 impl NodeLinks {
@@ -81,22 +123,27 @@ impl NodeLinks {
             _ = connection.with_upgrades().await;
             drop(counted);
         });
-        Ok(Link { sender, socket })
+        Ok(Link {
+            sender,
+            socket,
+            answered_at: None,
+        })
     }
 
     pub(super) fn take_idle(&self, url: &str) -> Option<Link> {
         let mut all = self.kept.lock();
         let kept = all.get_mut(url)?;
-        kept.retain(|(since, link)| since.elapsed() < FORWARD_IDLE && !link.sender.is_closed());
-        let place = kept.iter().rposition(|it| it.1.sender.is_ready())?;
-        Some(kept.remove(place).1)
+        kept.retain(|it| it.was_answered_within(FORWARD_IDLE) && !it.sender.is_closed());
+        let place = kept.iter().rposition(|it| it.sender.is_ready())?;
+        Some(kept.remove(place))
     }
 
-    pub(super) fn keep(&self, url: &str, link: Link) {
+    pub(super) fn keep(&self, url: &str, mut link: Link) {
         let mut all = self.kept.lock();
         let kept = all.entry(url.to_owned()).or_default();
         if kept.len() < MAX_IDLE_FORWARDS {
-            kept.push((Instant::now(), link));
+            link.answered_at = Some(Instant::now());
+            kept.push(link);
         }
     }
 

@@ -154,6 +154,7 @@ mod tests {
             work_us_per_s: 0,
         };
         let reign = Reign {
+            is_asleep: false,
             observed: Observed {
                 primary: NodeId(1),
                 weight,
