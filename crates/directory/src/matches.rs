@@ -124,7 +124,7 @@ pub(super) fn create(
     let testers = closed::testers(tables, source);
     let token = creator.administrator_number();
     let token = token.filter(|_| Features::at(revision).matches_count_as_worlds);
-    let world = create_for(store, ((name, nonce, token), 0, lost), false)?;
+    let world = create_for(store, ((name, nonce, token), 0, lost), false, revision)?;
     closed::set(store, (world, testers))?;
     let row = Match {
         world,

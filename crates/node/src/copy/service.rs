@@ -173,7 +173,7 @@ impl Service {
             is_outrun: apply_lag.is_outrun(context),
             archive: archiver.status().map(Box::new),
         };
-        self.meter(context).on_headway(headway(delivery));
+        self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
     }
 
@@ -357,7 +357,7 @@ fn as_error(reason: String) -> Error {
     }
 }
 
-fn headway(delivery: &Delivery) -> Headway {
+fn headway(delivery: &Delivery, sleep: &Sleep) -> Headway {
     let progress = delivery.progress();
     Headway {
         position: progress.position,
@@ -365,6 +365,7 @@ fn headway(delivery: &Delivery) -> Headway {
         behind_since: delivery.behind_since(),
         agreed: progress.checks.agreed,
         is_disputed: progress.checks.is_disputed,
+        is_unchecked: sleep.is_unchecked(),
     }
 }
 

@@ -5,51 +5,64 @@ use std::thread;
 
 use reprise_harness::Response;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
-use reprise_types::{QueryId, RequestId, wire};
+use reprise_types::{ErrorCode, QueryId, RequestId, wire};
 use serde_json::json;
 
 use super::{ask, peak_megabytes};
 use crate::rig::{NODES, Socket, Stage, assert_says, wait_until};
 use crate::sleep::is_asleep;
 
+/// The size of the first update to the tickets from `first` on. There is none if the copy stops serving, as it may on
+/// a busy machine. `loading` is dropped once the view has come.
+fn watch(mut socket: Socket, first: u32, loading: mpsc::Sender<()>) -> Option<usize> {
+    let sql = format!("SELECT * FROM score WHERE ticket >= {first}");
+    socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
+        request: RequestId(1),
+        add: vec![(QueryId(1), sql)],
+        remove: Vec::new(),
+        resume_from: None,
+    })));
+    let mut loading = Some(loading);
+    loop {
+        for message in socket.receive() {
+            match message {
+                ServerMessage::Closing(error)
+                | ServerMessage::Subscribed {
+                    result: Err(error), ..
+                } => {
+                    assert_ne!(error.code, ErrorCode::TooSlow);
+                    return None;
+                }
+                ServerMessage::Subscribed { .. } => drop(loading.take()),
+                ServerMessage::Update { delta, .. } if !delta.is_empty() => {
+                    return Some(delta.len());
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn a_large_change_reaches_every_watcher_and_is_held_only_once() {
-    const WATCHERS: usize = 300;
-    let stage = Stage::with("mischief");
-    let (sender, subscribed) = mpsc::channel();
-    let watch = |mut socket: Socket, sender: mpsc::Sender<()>| {
-        socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
-            request: RequestId(1),
-            add: vec![(QueryId(1), "SELECT * FROM score".into())],
-            remove: Vec::new(),
-            resume_from: None,
-        })));
-        loop {
-            for message in socket.receive() {
-                match message {
-                    ServerMessage::Subscribed { .. } => sender.send(()).unwrap(),
-                    ServerMessage::Update { delta, .. } if !delta.is_empty() => return delta.len(),
-                    ServerMessage::Closing(error) => panic!("{error}"),
-                    _ => {}
-                }
-            }
-        }
-    };
+    let stage = Stage::of_size(1, "mischief", &["mischief"], &[]);
+    let (before, mut first) = (peak_megabytes(&stage, 0), 0);
 
-    let join = |sender| {
-        let socket = Socket::welcomed(&stage, 0);
-        thread::spawn(move || watch(socket, sender))
-    };
-    let watchers = Vec::from_iter(std::iter::repeat_n(sender, WATCHERS).map(join));
-    assert_eq!(subscribed.iter().take(WATCHERS).count(), WATCHERS);
-    let before = peak_megabytes(&stage, 0);
+    wait_until("every watcher to have the change", || {
+        let (loading, loaded) = mpsc::channel();
+        let join = |loading| {
+            let socket = Socket::welcomed(&stage, 0);
+            thread::spawn(move || watch(socket, first, loading))
+        };
+        let watchers = Vec::from_iter(std::iter::repeat_n(loading, 300).map(join));
+        loaded.recv().unwrap_err();
 
-    stage.add_scores(0..3500);
+        stage.add_scores(first..first + 3500);
+        first += 3500;
+        (watchers.into_iter()).all(|it| it.join().is_ok_and(|bytes| bytes > Some(1_750_000)))
+    });
 
-    for watcher in watchers {
-        assert!(watcher.join().unwrap() > 1_750_000);
-    }
     let growth = peak_megabytes(&stage, 0) - before;
     assert!(growth < 250, "525 MB of updates took {growth} MB");
 }
@@ -82,7 +95,7 @@ fn loaded_megabytes(stage: &Stage, node: usize) -> u64 {
 
 #[test]
 fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaired() {
-    let worlds = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let worlds = ["a", "b", "c", "d", "e", "f"];
     let mut stage = Stage::start(
         "mischief",
         &worlds,

@@ -103,6 +103,10 @@ impl Simulation {
 
     /// Makes a world that has some rows, and nothing to do.
     fn stock(&mut self, name: &str) -> Checked<WorldId> {
+        let has_rows = |it: &Self| {
+            it.caravan(name)
+                .is_some_and(|it| it.1.tables().logical_bytes() > 0)
+        };
         for _ in 0..60 {
             let is_published = self.caravan(name).is_some_and(|it| it.1.is_published());
             let publication = Publication {
@@ -110,17 +114,13 @@ impl Simulation {
                 ..Publication::default()
             };
             match is_published {
-                _ if self.crates_in(name) > 0 => break,
+                _ if has_rows(self) => break,
                 true => self.ask_caravan(name, call("stock", &json!({"first": 0, "count": 20}))),
                 false => self.ask_caravan(name, RequestKind::Publish(publication)),
             }
             self.run_for(ms(1000))?;
         }
-        require!(
-            Promise::Upkeep,
-            self.crates_in(name) > 0,
-            "{name} is never stocked"
-        );
+        require!(Promise::Upkeep, has_rows(self), "{name} is never stocked");
         Ok(reprise_directory::find(self.directory(), name)
             .expect("it has rows")
             .id)
