@@ -28,6 +28,8 @@ use crate::files::FileShares;
 
 /// How long one attempt may take, from looking up the host to the last byte.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
+/// A response with more cannot be told from a broken connection.
+const MAX_RESPONSE_HEADERS: usize = 1024;
 /// These decide where a request goes or where it ends, so no module may set them.
 const RESERVED_HEADERS: [&str; 6] = [
     "host",
@@ -126,6 +128,7 @@ fn client(trust: &Trust, allows_private: bool, timeout: Duration) -> reqwest::Re
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy()
         .pool_max_idle_per_host(1)
+        .http1_max_headers(MAX_RESPONSE_HEADERS)
         .user_agent(concat!("reprise/", env!("CARGO_PKG_VERSION")))
         .timeout(timeout)
         .build()
@@ -249,7 +252,9 @@ async fn exchange(
         };
         body.extend_from_slice(&chunk);
     }
-    Ok(Fetched::Hopeless(format!(
-        "the service answered {status}, with more than {MAX_BODY_BYTES} bytes"
-    )))
+    let problem = format!("the service answered {status}, with more than {MAX_BODY_BYTES} bytes");
+    Ok(match Fetched::may_pass(status) {
+        true => Fetched::Failed(problem),
+        false => Fetched::Hopeless(problem),
+    })
 }
