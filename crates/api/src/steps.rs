@@ -476,6 +476,7 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | Publish(_)
                 | RequestKind::Fleet(FleetRequest::CreateMatch(_))
                 | RequestKind::Outside { .. }
+                | RequestKind::Logs { .. }
         ),
     }
 }

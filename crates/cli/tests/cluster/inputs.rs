@@ -550,3 +550,56 @@ fn a_part_of_an_import_omits_nothing_from_its_answer() {
     );
     assert_eq!(part.success().unwrap().get("omitted"), None);
 }
+
+#[test]
+fn a_csharp_query_names_a_variant_as_its_world_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let module = r#"import { t, table } from "@reprise/module";
+        table("lobby", { columns: { id: t.u32, mode: t.enum("Free", "_1v1") }, key: "id", public: true });"#;
+    let program = r#"class Program { static void Main() {
+        var world = new Bindings.World(new Reprise.Options("game", new[] { System.Environment.GetEnvironmentVariable("NODE") }));
+        System.Console.WriteLine(world.Tables.Lobby.Where(it => it.Mode.Eq(Bindings.LobbyMode.Item_1v1)));
+        System.Environment.Exit(0);
+    } }"#;
+    let script = r#""$0" new game --language typescript && echo "$1" > game/src/index.ts && echo "$2" > Main.cs &&
+        "$0" generate game --language csharp --out bindings && mcs Main.cs '-recurse:bindings/*.cs' && mono Main.exe"#;
+    let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script, env!("CARGO_BIN_EXE_reprise"), module, program]);
+    shell.env("NODE", format!("http://{}", node.local_addr().unwrap()));
+    let tools = crate::rig::repository("node_modules");
+    std::os::unix::fs::symlink(tools, folder.path().join("node_modules")).unwrap();
+
+    assert_says(output(shell.current_dir(&folder)).unwrap(), "= '_1v1'");
+}
+
+#[test]
+fn a_follower_of_the_log_never_goes_back_and_is_told_of_a_gap() {
+    let stage = Stage::with("mischief");
+    let player = crate::rig::Player::starting_at(&stage, 0);
+    let logs = |node: usize, after: u64| {
+        let path = format!("worlds/mischief/logs?after={after}");
+        find("the log", || {
+            stage
+                .http(node, "GET", &path, &stage.token, &[])
+                .ok()?
+                .success()
+                .ok()
+        })
+    };
+
+    let mut position = 0;
+    for turn in 0..60 {
+        let answer = stage
+            .attempt("mutter", json!({"text": "a"}))
+            .success()
+            .unwrap();
+        position = answer["position"].as_u64().unwrap();
+        assert!(logs(turn % 3, position)["position"].as_u64() >= Some(position));
+    }
+    assert_eq!(logs(0, 0)["dropped"], Json::Null);
+
+    // Each call logs four lines.
+    (0..1030).for_each(|_| player.run("mutter", &("b".to_owned(),)));
+    assert!(logs(0, position)["dropped"].as_u64() > Some(position));
+}
