@@ -141,7 +141,7 @@ impl Simulation {
             self.run_for(ms(20))?;
         }
 
-        self.machine(behind).hung.clear();
+        self.release_hung_actors();
         self.finish()
     }
 }
