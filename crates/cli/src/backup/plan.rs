@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
+use super::rewind::rewound_id;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
 use crate::past::live::state_at;
@@ -65,7 +66,11 @@ pub(super) struct Planner<'a> {
     pub scope: Scope,
     pub at: Point,
     pub max_rollback: Option<Duration>,
+    /// Whether the operator vouches for a recording that ends before the time.
+    pub assumes_idle: bool,
     pub jobs: u8,
+    /// The names in the archive that a rewind would give to a spare.
+    pub spares: Vec<String>,
 }
 
 #[derive(Default)]
@@ -258,10 +263,13 @@ impl Planner<'_> {
                 continue;
             }
             let found = match self.scope == Scope::All && self.was_deleted(life)? {
-                true => Ok(Found::LeftOut(
-                    Outcome::Deleted,
-                    lost_among(&lineage.unopened)?,
-                )),
+                true => {
+                    self.check_not_rewound(name, life)?;
+                    Ok(Found::LeftOut(
+                        Outcome::Deleted,
+                        lost_among(&lineage.unopened)?,
+                    ))
+                }
                 false => self.replay_life(name, life.clone()).map(|mut it| {
                     it.nonces.extend(&passed);
                     Found::World(it)
@@ -283,6 +291,29 @@ impl Planner<'_> {
         ))
     }
 
+    /// A rewind deletes a world before it makes the new one, and its spare only afterwards.
+    fn check_not_rewound(&self, name: &str, life: &Archive) -> Result<()> {
+        let birth = (!self.spares.is_empty()).then(|| life.birth());
+        let Some(birth) = birth.transpose()?.flatten() else {
+            return Ok(());
+        };
+        for spare in self
+            .spares
+            .iter()
+            .filter(|it| rewound_id(it) == Some(birth.world))
+        {
+            for life in self.source.lives(spare)? {
+                ensure!(
+                    life.deletion()?.is_some()
+                        || life.birth()?.is_none_or(|it| it.cluster != birth.cluster),
+                    "it was being rewound; run `reprise restore --world {spare} --life {} --as {name}`, or name it in --except",
+                    life.life()
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn was_deleted(&self, life: &Archive) -> Result<bool> {
         Ok(match (life.deletion()?, self.at.time()) {
             (Some(deletion), Some(time)) => deletion.time <= time && last_time(life)? <= Some(time),
@@ -297,13 +328,30 @@ impl Planner<'_> {
         }
         let mut world = self.replay(name, self.source.open_life(life.clone())?)?;
         world.life = life.life();
-        (world.settings, world.is_deleted) = (life.settings()?, life.deletion()?.is_some());
+        let deletion = life.deletion()?;
+        (world.settings, world.is_deleted) = (life.settings()?, deletion.is_some());
+        if let Some(deletion) = deletion
+            && self.was_deleted(&life)?
+        {
+            // A match that has ended is brought back to be looked at, and must not expire again.
+            world.settings.match_of = None;
+            if life.end()? < deletion.last {
+                eprintln!("note: `{name}` was deleted before the archive had the end of its log");
+            }
+        }
         Ok(world)
     }
 
     fn replay(&self, name: &str, past: Past) -> Result<Box<Planned>> {
         let live = Target::named(name.to_owned(), self.cluster.clone());
-        let state = state_at(&past, self.at, &live)?;
+        let state = state_at(&past, self.at, &live).or_else(|error| match error.downcast_ref() {
+            Some(&Unrecorded::LaterTime(end)) if self.assumes_idle => past.state_at(Point::Position(end)),
+            Some(Unrecorded::LaterTime(end)) if self.scope != Scope::One => bail!(
+                "the recording ends before that time, at position {end}, and nothing shows that the world was idle. \
+                 If `reprise backups` shows no end that is too early, add --assume-idle"
+            ),
+            _ => Err(error),
+        })?;
         let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
         let parent = Attempt::that_made(&state);
         let former = parent.map(|it| it.life.nonce);
