@@ -1,10 +1,11 @@
 //! What requests need to know of the worlds that are closed to players.
 
+use reprise_actor::CLOSED_ELSEWHERE;
 use reprise_directory as directory;
 use reprise_types::{Error, ErrorCode, Features, Identity, WorldId};
 use serde_json::{Value as Json, json};
 
-use crate::Api;
+use crate::{Api, PendingRequest};
 
 impl Api<'_> {
     /// Fails while some node may run a binary that would let every player in.
@@ -17,6 +18,24 @@ impl Api<'_> {
                  {live}; it rises once every node runs a new enough binary, without --max-revision. \
                  Until then a fork needs --open"
             ))),
+        }
+    }
+
+    /// Fails for a player, if only a peer has told this node that the world is closed.
+    pub(crate) fn check_not_closed_elsewhere(
+        &mut self,
+        world: WorldId,
+        pending: &PendingRequest,
+    ) -> Result<(), Error> {
+        match self.host.route(world).refusal() {
+            Some(it)
+                if it.message == CLOSED_ELSEWHERE
+                    && !pending.caller.is_owner()
+                    && pending.unchecked.is_some() =>
+            {
+                Err(it)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use reprise_actor::{
-    Admit, CLOSED_ELSEWHERE, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind,
-    Ticket, ToExecutor, ToReplicator, Until, date_of_key, unknown_world,
+    Admit, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
+    ToReplicator, Until, date_of_key, unknown_world,
 };
 use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
@@ -99,7 +99,10 @@ impl Api<'_> {
                         })
                 })
             }
-            (Some(world), _) => self.step_in(world, ticket, pending),
+            (Some(world), _) => {
+                self.check_not_closed_elsewhere(world, pending)?;
+                self.step_in(world, ticket, pending)
+            }
             (None, _) if !self.knows_the_fleet(pending) => {
                 match self.host.route(WorldId::DIRECTORY).stopped() {
                     Some(refusal) => Err(refusal),
@@ -158,13 +161,6 @@ impl Api<'_> {
             self.tell_replicator(world, ToReplicator::Use);
         }
         let status = self.host.route(world).status();
-        if let Some(refusal) = status.and_then(|it| it.refusal.as_ref())
-            && refusal.message == CLOSED_ELSEWHERE
-            && pending.unchecked.is_some()
-            && !pending.caller.is_owner()
-        {
-            return Err(refusal.clone());
-        }
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
         let is_serving = status.is_some_and(|it| serves(it, &pending.kind));

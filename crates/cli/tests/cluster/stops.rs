@@ -106,3 +106,24 @@ fn a_call_that_a_stopping_voter_turns_down_is_passed_to_another() {
     let ran = ran.into_inner();
     assert!((ran..=ran + refusals.len() as u64).contains(&counted));
 }
+
+#[test]
+fn a_node_goes_on_passing_calls_on_while_its_new_copy_catches_up() {
+    let stage = Stage::with("mischief");
+    (0..16).for_each(|it| stage.add_scores(it * 2000..(it + 1) * 2000));
+    let node = Newcomer::reader(&stage);
+    let order = |method, path| {
+        stage
+            .insist([0], |it| stage.http(it, method, path, &stage.token, b""))
+            .success()
+            .unwrap()
+    };
+
+    order("PUT", "worlds/mischief/copies/d");
+
+    wait_until("the copy to be ready", || {
+        let answer = node.api.call(0, "mischief", "context", &json!({}), None);
+        assert!(!answer.is_ok_and(|it| it.status == 307));
+        order("GET", "worlds/mischief/copies")["copies"][3]["ready"] == true
+    });
+}

@@ -18,7 +18,7 @@ use reprise_types::{Error, ErrorCode};
 use tokio::io::copy_bidirectional;
 use tokio::time::{Instant, sleep};
 
-use super::node_links::{Link, PassedBody, is_closing};
+use super::node_links::{Checked, Link, PassedBody, STOPPING};
 use super::{Front, HttpRequest, HttpResponse, redirect, routes, stranger};
 use crate::front::address_limiter::{FORWARDED_FOR, Visit};
 use crate::limits::{FORWARD_REVIEW, MAX_JSON_BYTES};
@@ -197,7 +197,7 @@ impl Front {
                 tokio::spawn(tunnel(client, node, (visit.clone(), link.socket)));
                 return Ok(response);
             }
-            let is_stopping = is_closing(&response);
+            let is_stopping = response.headers_mut().remove(STOPPING).is_some();
             response.headers_mut().remove(CONNECTION);
             match is_stopping {
                 true => self.node_links.forget(url),
@@ -227,7 +227,7 @@ impl Front {
         head: &Parts,
     ) -> Result<Option<Link>, Error> {
         if let Some(mut idle) = self.node_links.take_idle(url) {
-            if idle.is_listened_to(head).await {
+            if idle.check(head).await == Checked::Listening {
                 return Ok(Some(idle));
             }
             self.node_links.forget(url);
@@ -236,7 +236,15 @@ impl Front {
         let Some(mut new) = self.node_links.open(address, socket).await else {
             return Ok(None);
         };
-        Ok(new.is_listened_to(head).await.then_some(new))
+        Ok(match new.check(head).await {
+            Checked::Listening => Some(new),
+            Checked::Unheard => None,
+            Checked::Spent => {
+                self.node_links
+                    .open(address, self.address_limiter.take_socket()?)
+                    .await
+            }
+        })
     }
 
     /// A confined reader names a voter, in place of saying that it cannot check a token.
@@ -272,7 +280,7 @@ fn readdressed(head: &Parts, url: &str, address: &Address) -> Option<Parts> {
         .parse()
         .ok()?;
     head.headers.insert(HOST, host_of(url)?.parse().ok()?);
-    // Otherwise the answer could close the connection, which is how a node says that it is stopping.
+    // That header is about the client's connection, and not this one.
     if !head.headers.contains_key(UPGRADE) {
         head.headers.remove(CONNECTION);
     }
@@ -298,5 +306,28 @@ fn is_turned_down(response: &Response<Incoming>) -> bool {
 async fn tunnel(client: OnUpgrade, node: OnUpgrade, _counted: impl Send) {
     if let Ok((client, node)) = tokio::try_join!(client, node) {
         _ = copy_bidirectional(&mut TokioIo::new(client), &mut TokioIo::new(node)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_goes_by_the_path_and_the_host_of_the_voters_url() {
+        let (url, path) = ("http://proxy.example/a", "/v1/worlds/w/sql?freshness=local");
+        let request = hyper::Request::post(path)
+            .header(HOST, "d.example")
+            .body(());
+
+        let head = readdressed(
+            &request.unwrap().into_parts().0,
+            url,
+            &Address::parse(url).unwrap(),
+        )
+        .unwrap();
+
+        assert_eq!(head.uri.to_string(), format!("/a{path}"));
+        assert_eq!(head.headers[HOST], "proxy.example");
     }
 }

@@ -204,6 +204,9 @@ impl Front {
             if self.closing.is_cancelled() {
                 let close = HeaderValue::from_static("close");
                 response.headers_mut().entry(CONNECTION).or_insert(close);
+                response
+                    .headers_mut()
+                    .insert(node_links::STOPPING, 1.into());
             }
             Ok::<_, Infallible>(response)
         });

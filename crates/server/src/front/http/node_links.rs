@@ -8,9 +8,9 @@ use std::time::Duration;
 use http_body_util::{BodyExt, Either as EitherBody, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{CONNECTION, HOST};
+use hyper::header::HOST;
 use hyper::http::request::Parts;
-use hyper::{Method, Request, Response};
+use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use reprise_tls::{Address, Trust};
@@ -25,6 +25,9 @@ use crate::limits::{
     FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, FORWARD_UNCHECKED, MAX_IDLE_FORWARDS,
     SMALL_ANSWER_BYTES,
 };
+
+/// Every answer of a node that is stopping has this header.
+pub(super) const STOPPING: &str = "reprise-stopping";
 
 /// A body that is held here, or one that is streamed.
 pub(super) type PassedBody = EitherBody<Full<Bytes>, Incoming>;
@@ -43,12 +46,22 @@ pub(super) struct Link {
     answered_at: Option<Instant>,
 }
 
+/// What has been found out about a connection.
+#[derive(Debug, PartialEq)]
+pub(super) enum Checked {
+    Listening,
+    /// The node is stopping, or did not answer.
+    Unheard,
+    /// It has ended with its answer, as it does through a proxy that takes one request on each.
+    Spent,
+}
+
 impl Link {
-    /// Whether the other end will read what is sent now. A stopping node closes the connections that are idle, and
+    /// Finds out whether the other end will read what is sent now. A stopping node closes the connections that are idle, and
     /// those that it has yet to accept, and a request that crossed that would be left in doubt.
-    pub(super) async fn is_listened_to(&mut self, head: &Parts) -> bool {
+    pub(super) async fn check(&mut self, head: &Parts) -> Checked {
         if self.was_answered_within(FORWARD_UNCHECKED) {
-            return true;
+            return Checked::Listening;
         }
         let mut probe = Request::new(PassedBody::Left(Full::default()));
         (*probe.method_mut(), *probe.uri_mut()) = (Method::OPTIONS, head.uri.clone());
@@ -56,24 +69,21 @@ impl Link {
             .headers_mut()
             .extend(head.headers.get(HOST).map(|it| (HOST, it.clone())));
         let Ok(answer) = self.sender.send_request(probe).await else {
-            return false;
+            return Checked::Unheard;
         };
-        let is_staying = !is_closing(&answer);
+        if answer.headers().contains_key(STOPPING) {
+            return Checked::Unheard;
+        }
         let body = Limited::new(answer.into_body(), SMALL_ANSWER_BYTES);
-        is_staying && body.collect().await.is_ok() && self.sender.ready().await.is_ok()
+        match body.collect().await.is_ok() && self.sender.ready().await.is_ok() {
+            true => Checked::Listening,
+            false => Checked::Spent,
+        }
     }
 
     fn was_answered_within(&self, time: Duration) -> bool {
         self.answered_at.is_some_and(|it| it.elapsed() < time)
     }
-}
-
-/// Whether an answer ends its connection, which is how a node says that it is stopping.
-pub(super) fn is_closing(answer: &Response<Incoming>) -> bool {
-    answer
-        .headers()
-        .get(CONNECTION)
-        .is_some_and(|it| it == "close")
 }
 
 impl NodeLinks {
@@ -149,5 +159,43 @@ impl NodeLinks {
 
     pub(super) fn forget(&self, url: &str) {
         self.kept.lock().remove(url);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_proxy_that_closes_each_connection_is_not_taken_for_a_stopping_node() {
+        for (answer, expected) in [
+            ("HTTP/1.1 204 OK", Checked::Listening),
+            ("HTTP/1.0 204 OK", Checked::Spent),
+            ("HTTP/1.1 204 OK\r\nconnection: close", Checked::Spent),
+            ("HTTP/1.1 204 OK\r\nreprise-stopping: 1", Checked::Unheard),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = Address::parse(&format!("http://{}", listener.local_addr().unwrap()));
+            tokio::spawn(async move {
+                let mut stream = listener.accept().await.unwrap().0;
+                _ = stream.read_u8().await;
+                _ = stream
+                    .write_all(format!("{answer}\r\n\r\n").as_bytes())
+                    .await;
+                _ = stream.read_to_end(&mut Vec::new()).await;
+            });
+            let socket = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+            let links = NodeLinks::new(Trust::default());
+            let mut link = links
+                .connect(&address.unwrap(), socket.into())
+                .await
+                .unwrap();
+
+            assert_eq!(link.check(&Request::new(()).into_parts().0).await, expected);
+        }
     }
 }
