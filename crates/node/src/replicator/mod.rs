@@ -81,7 +81,6 @@ pub struct Replicator {
     calls: Calls,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
-    tell_of_closures_at: Moment,
     heartbeat: heartbeat::HeartbeatSender,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
@@ -258,7 +257,6 @@ impl Replicator {
             calls: Calls::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
-            tell_of_closures_at: now.steady,
             heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {

@@ -14,12 +14,12 @@ use crate::replicator::Replicator;
 impl Replicator {
     pub(crate) fn tell_of_closures(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         let (listing, peers) = (&self.host.directory, &mut self.host.peers);
-        if now < self.tell_of_closures_at
+        if now < self.partners.tell_of_closures_at
             || !Features::at(listing.revision()).peers_tell_of_closures
         {
             return;
         }
-        self.tell_of_closures_at = now + self.host.process.config.tuning.input_retry;
+        self.partners.tell_of_closures_at = now + self.host.process.config.tuning.input_retry;
         let (tables, as_of) = (listing.tables(), listing.stamp());
         let laggards = peers
             .linked()
