@@ -32,13 +32,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::checksums::Checksums;
-pub use self::closed::{is_closed_to, set_access, testers};
+pub use self::closed::{closed_worlds, is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::final_receipts::{delete_world_with, final_receipts};
 pub use self::growth::{grow, hash, shrink};
 pub use self::limits::MAX_TEMPLATE_BYTES;
 pub use self::matches::{
-    adopt_match, check_match, create_match, match_name, match_of, set_template, template,
+    adopt_match, check_match, create_match, match_name, match_of, match_quota, set_template,
+    template,
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::plan::{Headway, Observed, Plan, Survey};
