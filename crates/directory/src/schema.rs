@@ -151,21 +151,17 @@ impl Rule {
 
     fn signature(self) -> (&'static str, Vec<reprise_types::Field>) {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
+        let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
+        let (nonce, token) = (field::<u64>("nonce"), field::<Option<u64>>("token"));
+        let testers = field::<Option<Vec<Identity>>>("testers");
         let terms = field::<Option<Template>>("terms");
         match self {
-            Self::Found => {
-                let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
-                ("found", vec![founders])
-            }
+            Self::Found => ("found", vec![founders]),
             Self::Join => ("join", fields::<Newcomer>()),
             Self::Sight => ("sight", vec![node, field::<Sighting>("sighting")]),
             Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
             Self::Retire => ("retire", vec![node]),
-            Self::CreateWorld => {
-                let nonce = field::<u64>("nonce");
-                let token = field::<Option<u64>>("token");
-                ("create_world", vec![field::<String>("name"), nonce, token])
-            }
+            Self::CreateWorld => ("create_world", vec![field::<String>("name"), nonce, token]),
             Self::DeleteWorld => ("delete_world", vec![world]),
             Self::Order => {
                 let goal = field::<Vec<NodeId>>("goal");
@@ -208,10 +204,7 @@ impl Rule {
                 parameters.push(field::<bool>("is_forced"));
                 ("create_closed_world", parameters)
             }
-            Self::SetAccess => {
-                let testers = field::<Option<Vec<Identity>>>("testers");
-                ("set_access", vec![world, testers])
-            }
+            Self::SetAccess => ("set_access", vec![world, testers]),
             Self::SetTemplate => ("set_template", vec![world, terms]),
             Self::AdoptMatch => ("adopt_match", fields::<Match>()),
             Self::CreateMatch => {

@@ -8,7 +8,7 @@
 
 **Fix.** It fails if there is no such world, or only one without a module, and says where the state is.
 
-**Not done, or failed.** A cancel in time still leaves the spare and the saved file. It has no folder, so it cannot check that the spare is the rewind's own.
+**Not done, or failed.** A cancel in time still leaves the spare and the saved file. [B2010](B2010-cancelled-rewinds-file.md) makes them harmless. It has no folder, so it cannot check that the spare is the rewind's own.
 
 **Test.** `restored_settings::a_rewind_that_has_deleted_the_world_cannot_be_cancelled`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** An upload has 30 s and the time for its bytes at 16 KiB/s. Any other request is given up only after 30 s of silence.
 
-**Test.** `store_answers::an_upload_has_time_for_its_size_and_not_the_librarys_fixed_time`.
+**Not done, or failed.** The first fix told an upload by `HttpRequestBody::is_empty`, which `object_store` 0.14.3 has the wrong way round for a file. Its test only shortened the library's own timeout, and passed, while the script still showed the bug.
+
+**Test.** `store_answers::a_large_upload_may_take_longer_than_a_small_request_may`, which really takes 32 s.
 
 **Cost.** A full segment's upload that hangs is given up after nine minutes. The alarm still rings after 30 s. `AWS_TIMEOUT` has no effect.

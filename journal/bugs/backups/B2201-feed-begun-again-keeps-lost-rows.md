@@ -8,6 +8,6 @@
 
 **Fix.** The feed also resets where a new era begins, which is beyond them all.
 
-**Test.** `lives::after_an_accepted_loss_the_archive_has_the_new_history_and_keeps_the_old_one_apart` checks the reset. The script `feed_keeps_lost_rows.py` shows the bug.
+**Test.** `trading::a_feed_resets_where_a_loss_was_accepted`, in `crates/past`.
 
 **Cost.** None.

@@ -57,7 +57,7 @@ fn after_an_accepted_loss_the_archive_has_the_new_history_and_keeps_the_old_one_
     crowd.disperse();
     stage.settle();
     stage.kill(2).unwrap();
-    let given_up = write(&stage, "given up", 30);
+    write(&stage, "given up", 30);
     stage.wait_for_archive();
     let (old_life, old_notes) = (life(&stage), stage.rows(NOTES));
 
@@ -75,11 +75,6 @@ fn after_an_accepted_loss_the_archive_has_the_new_history_and_keeps_the_old_one_
 
     assert_archived(&operator, &stage);
     assert_eq!(notes_in(&old_life, &operator), old_notes);
-
-    // A feed that is begun again undoes what its reader had stored of the old history.
-    let feed = crate::rig::json_lines(&mut operator.command(&["changes", "--tables=note"]));
-    let reset = feed.iter().rfind(|it| it["op"] == "reset").unwrap();
-    assert!(reset["position"].as_u64() > Some(given_up));
 }
 
 /// Puts every disk back from an image, after `meanwhile`.

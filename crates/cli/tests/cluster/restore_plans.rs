@@ -114,13 +114,15 @@ fn a_world_goes_back_no_further_than_is_allowed_and_a_drill_says_so() {
 fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
     let (mut first, folder, _) = trading_pair();
     let cut = TempDir::new().unwrap();
+    ship(&first, "east");
+    wait_for_outbox(&first);
     wait_for_archives(&mut first);
     copy_world("east", folder.path(), cut.path());
     ship(&first, "east");
     wait_for_outbox(&first);
     wait_for_archives(&mut first);
     let outcome = first.order(&format!(
-        "history --world west --reducer shipped {}",
+        "history --world west --reducer shipped -n 1 {}",
         flag(&folder)
     ));
     let on_its_way = outcome["position"].as_u64().unwrap() - 1;

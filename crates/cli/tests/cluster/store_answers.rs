@@ -8,11 +8,7 @@ use std::time::Duration;
 use reprise_archive::Bucket;
 
 /// A store that answers every request with this page, after a pause.
-fn answering(
-    page: &'static str,
-    pause: Duration,
-    more: &[(&'static str, String)],
-) -> Arc<dyn Bucket> {
+fn answering(page: &'static str, pause: Duration) -> Arc<dyn Bucket> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let variables = [
         (
@@ -29,22 +25,19 @@ fn answering(
                 .lines()
                 .map_while(Result::ok)
                 .find(String::is_empty);
+            let mut body = stream.try_clone().unwrap();
+            std::thread::spawn(move || body.read_to_end(&mut Vec::new()));
             std::thread::sleep(pause);
             let head = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nConnection: close\r\nContent-Length";
             _ = write!(stream, "{head}: {}\r\n\r\n{page}", page.len());
-            _ = stream.read_to_end(&mut Vec::new());
         }
     });
-    reprise_server::open_bucket_with("s3://backups/studio", &[&variables, more].concat()).unwrap()
+    reprise_server::open_bucket_with("s3://backups/studio", &variables).unwrap()
 }
 
 #[test]
 fn only_a_whole_listing_is_believed() {
-    let lists = |page| {
-        answering(page, Duration::ZERO, &[])
-            .files("log", "")
-            .is_ok()
-    };
+    let lists = |page| answering(page, Duration::ZERO).files("log", "").is_ok();
 
     assert!(lists(
         "<?xml version=\"1.0\"?><ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
@@ -57,9 +50,8 @@ fn only_a_whole_listing_is_believed() {
 }
 
 #[test]
-fn an_upload_has_time_for_its_size_and_not_the_librarys_fixed_time() {
-    let fixed_time = [("AWS_TIMEOUT", "1ms".to_owned())];
-    let bucket = answering("", Duration::from_millis(200), &fixed_time);
+fn a_large_upload_may_take_longer_than_a_small_request_may() {
+    let bucket = answering("", Duration::from_secs(32));
 
-    bucket.put("file", vec![0; 100].into()).unwrap();
+    bucket.put("file", vec![0; 4 << 20].into()).unwrap();
 }

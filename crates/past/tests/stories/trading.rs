@@ -128,3 +128,25 @@ fn a_module_that_sends_other_messages_is_not_the_same() {
             .contains_key(&Verdict::Same)
     );
 }
+
+#[test]
+fn a_feed_resets_where_a_loss_was_accepted() {
+    let mut studio = sender();
+    let beginning = Beginning {
+        era: 1,
+        revision: Revision::NEWEST,
+        predecessors: None,
+    };
+    let leap = studio.log(|it| it.inputs.push(Input::Begin(beginning)));
+
+    let (past, mut last) = (studio.past(), None);
+    let read = past.feed(Vec::new(), None).unwrap().catch_up(|mut commit| {
+        last = commit
+            .changes
+            .any(|it| it["op"] == "reset")
+            .then_some(commit.position);
+        Ok(())
+    });
+
+    assert_eq!(read.map(|()| last).unwrap(), Some(leap));
+}
