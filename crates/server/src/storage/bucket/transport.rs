@@ -60,9 +60,10 @@ impl HttpService for Transport {
     where
         'own: 'call,
     {
-        match request.body().is_empty() {
-            true => Box::pin(self.read(request)),
-            false => Box::pin(self.write(request)),
+        // The library's `is_empty` has it the wrong way round for a file.
+        match request.body().content_length() {
+            0 => Box::pin(self.read(request)),
+            _ => Box::pin(self.write(request)),
         }
     }
 }
