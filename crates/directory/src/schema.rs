@@ -151,17 +151,24 @@ impl Rule {
 
     fn signature(self) -> (&'static str, Vec<reprise_types::Field>) {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
-        let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
-        let (nonce, token) = (field::<u64>("nonce"), field::<Option<u64>>("token"));
-        let testers = field::<Option<Vec<Identity>>>("testers");
         let terms = field::<Option<Template>>("terms");
+        let after = |rule: Self, more| [rule.describe().parameters, vec![more]].concat();
+        let receipts = field::<reprise_types::Blob>("receipts");
+        let is_forced = field::<bool>("is_forced");
         match self {
-            Self::Found => ("found", vec![founders]),
+            Self::Found => {
+                let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
+                ("found", vec![founders])
+            }
             Self::Join => ("join", fields::<Newcomer>()),
             Self::Sight => ("sight", vec![node, field::<Sighting>("sighting")]),
             Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
             Self::Retire => ("retire", vec![node]),
-            Self::CreateWorld => ("create_world", vec![field::<String>("name"), nonce, token]),
+            Self::CreateWorld => {
+                let nonce = field::<u64>("nonce");
+                let token = field::<Option<u64>>("token");
+                ("create_world", vec![field::<String>("name"), nonce, token])
+            }
             Self::DeleteWorld => ("delete_world", vec![world]),
             Self::Order => {
                 let goal = field::<Vec<NodeId>>("goal");
@@ -179,11 +186,7 @@ impl Rule {
                 ("set_quota", vec![field::<String>("world"), bytes])
             }
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
-            Self::DeleteWorldWith => {
-                let mut parameters = Self::DeleteWorldAt.describe().parameters;
-                parameters.push(field::<reprise_types::Blob>("receipts"));
-                ("delete_world_with", parameters)
-            }
+            Self::DeleteWorldWith => ("delete_world_with", after(Self::DeleteWorldAt, receipts)),
             Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
             Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
             Self::JoinAfter => {
@@ -199,12 +202,11 @@ impl Rule {
                 ("create_world_for", parameters)
             }
             Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
-            Self::CreateClosedWorld => {
-                let mut parameters = Self::CreateWorldFor.describe().parameters;
-                parameters.push(field::<bool>("is_forced"));
-                ("create_closed_world", parameters)
+            Self::CreateClosedWorld => ("create_closed_world", after(Self::ForceWorld, is_forced)),
+            Self::SetAccess => {
+                let testers = field::<Option<Vec<Identity>>>("testers");
+                ("set_access", vec![world, testers])
             }
-            Self::SetAccess => ("set_access", vec![world, testers]),
             Self::SetTemplate => ("set_template", vec![world, terms]),
             Self::AdoptMatch => ("adopt_match", fields::<Match>()),
             Self::CreateMatch => {
