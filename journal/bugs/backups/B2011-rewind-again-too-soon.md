@@ -8,6 +8,6 @@
 
 **Fix.** It does, if the world has gone by the time that it fails.
 
-**Test.** None in the repository's harness, which cannot hold a deletion half way. The script `rewind_again_too_soon.py` shows it.
+**Test.** None in the repository's harness. The script `rewind_again_too_soon.py` shows it.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A lone restore or a fork removes that one.
 
-**Test.** None in the repository's harness. The script `copy_carries_restore_mark.py` shows it.
+**Test.** `restore_plans::a_copy_is_no_part_of_the_unfinished_restore_that_opened_its_original`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A folder's own word does for a world that keeps its name.
 
-**Test.** None in the repository's harness. The script `folder_without_archive.py` shows it.
+**Test.** `restore_plans::a_restore_from_a_folder_does_without_the_archive`.
 
 **Cost.** None.

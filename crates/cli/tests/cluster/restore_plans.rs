@@ -495,3 +495,38 @@ fn a_world_with_all_the_settings_that_it_may_have_stays_part_of_a_restore_that_i
 
     assert_each_crate_is_in_one_place(&new);
 }
+
+#[test]
+fn a_copy_is_no_part_of_the_unfinished_restore_that_opened_its_original() {
+    let cut = cut_at_the_first_message("west", "east");
+    let new = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
+    let restore = ["restore", "--world=west", "--with=east", &flag(&cut)];
+    let broken = refusing("east/restore", &new.urls[0]);
+    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
+
+    new.order(&format!("fork --world west --as copy {}", flag(&cut)));
+
+    assert_says(new.order("setting list --world west"), "reprise-restore");
+    assert_eq!(
+        new.order("setting list --world copy")["settings"],
+        json!([])
+    );
+}
+
+#[test]
+fn a_restore_from_a_folder_does_without_the_archive() {
+    let (mut old, _folder, _) = trading_pair();
+    old.settle();
+    old.kill_together(&NODES);
+    let (new, no_folder) = (
+        Stage::start("caravan", &[], &[]),
+        tempfile::NamedTempFile::new().unwrap(),
+    );
+
+    let (archive, data) = (no_folder.path().display(), old.data(0).display());
+    new.order(&format!(
+        "restore --world west --archive {archive} --data {data} --unconfirmed"
+    ));
+
+    assert_eq!(crates(&new, "west").len(), 6);
+}
