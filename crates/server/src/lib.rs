@@ -14,6 +14,7 @@
 //! `journal/decisions/threads.md` gives the reasons.
 
 mod fetch;
+mod files;
 mod front;
 mod keys;
 mod limits;
@@ -40,4 +41,6 @@ pub use storage::disk::{
     reach_path,
 };
 pub use storage::readmit::readmit;
-pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};
+pub use storage::verify::{
+    Verification, WorldVerification, read_kept_log, read_kept_testers, verify,
+};
