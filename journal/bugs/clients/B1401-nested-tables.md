@@ -10,6 +10,8 @@
 
 **Other ways.** If no reader waited, threads whose guards overlap could keep updates out for good. Handing out copies would need new bindings, and a copy of the indexes for each frame.
 
+The limit of 100 ms brought [B2302](B2302-starved-update.md).
+
 **Test.** `the_tables_can_be_read_again_while_an_update_waits_for_them` in the conformance suite.
 
 **Cost.** The client depends on `parking_lot`, and the guard is a `TablesGuard`.

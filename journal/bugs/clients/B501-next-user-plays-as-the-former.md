@@ -12,6 +12,8 @@
 
 **Left.** The former connection stays until the new function has answered. A changed `WebSocket` class makes no new connection.
 
+[B2303](B2303-former-player-stays.md) has since changed when the functions are asked.
+
 **Test.** The first three in `sdk/typescript/tests/hooks.test.js`.
 
 **Cost.** Such a page's function is called up to once a second while it is new at each render.

@@ -186,7 +186,7 @@ static ALWAYS_INLINE JSValue write_row(JSValueConst self, JSValueConst value, Wr
         write_big_endian((uint8_t *)call.input, size, number);
         written = unpack_row(&table->row, row.bytes);
     } else if (kind == WRITE_INSERT) {
-        written = js_dup(value);
+        written = call.has_omitted ? unpack_row(&table->row, row.bytes) : js_dup(value);
     }
     if (unlikely(call.open_scans))
         tell_scans(table, kind, row);

@@ -12,6 +12,8 @@ static struct {
     bool is_migration;
     // Whether the row that is being packed takes the place of another.
     bool is_replacing;
+    // Whether an optional field has been left out, so that the row as it was given is not the whole row.
+    bool has_omitted;
     CallHeader header;
     // The caller as a string, once the script has asked for it.
     JSValue caller;

@@ -448,8 +448,9 @@ static bool pack_found(const Type *type, JSValue found) {
 // A row that replaces another cannot leave out an optional field, since that would erase its value.
 static bool pack_field(const Type *field, JSValueConst object) {
     JSValue found = JS_GetProperty(context, object, field->name);
-    if (JS_IsUndefined(found) && field->kind == KIND_OPTION && call.is_replacing) {
-        int is_given = JS_HasProperty(context, object, field->name);
+    if (JS_IsUndefined(found) && field->kind == KIND_OPTION) {
+        call.has_omitted = true;
+        int is_given = call.is_replacing ? JS_HasProperty(context, object, field->name) : 1;
         if (is_given <= 0)
             return is_given == 0 && reject(field, found);
     }

@@ -5,8 +5,9 @@
 
 import { engine } from "./engine.js";
 import type { Tx } from "./reducers.js";
+import type { TableDeclaration } from "./registry.js";
 import type { AnyTable, Table } from "./tables.js";
-import type { Timestamp } from "./types.js";
+import type { Timestamp, Type } from "./types.js";
 
 /** Keeps the next slice out of the tick that ran this one. */
 const PAUSE_US = 1000n;
@@ -16,6 +17,9 @@ const TIME_BYTES = 8;
 
 type Job = Record<string, unknown>;
 type Jobs = Table<Job, unknown[], unknown>;
+
+/** The repeating job that this call is for, as it was when it fired. */
+let firing: { table: TableDeclaration; columns: string[] } | undefined;
 
 export function sweep(
   this: Jobs,
@@ -36,40 +40,59 @@ export function sweep(
 
   let reached = keyIn(job[cursorColumn] as Uint8Array);
   // Slices overwrite the due time, so the cursor carries the one that the first slice found.
-  let nextSweep = nextDue(this, job, dueColumn);
-  if (nextSweep !== undefined && reached.endsWith(NEXT_SWEEP_MARK)) {
-    [reached, nextSweep] = splitNextSweep(reached);
-  }
+  let nextSweep: Timestamp | undefined;
+  const fired = firing?.table === this.declaration ? firing.columns : undefined;
+  if (fired && reached.endsWith(NEXT_SWEEP_MARK)) [reached, nextSweep] = splitNextSweep(reached);
+  const given = fired && packColumns(row, job);
 
-  for (let visited = 0; visited < sliceRows; visited++) {
+  let hasEnded = false;
+  for (let visited = 0; visited < sliceRows && !hasEnded; visited++) {
     // Each row is read just before its visit, which an earlier visit may have changed.
     const next = engine.rowAfter(over, reached);
-    if (next === undefined) {
-      job[cursorColumn] = new Uint8Array();
-      // A visit may have deleted the row, to stop it repeating.
-      if (nextSweep !== undefined && nextDue(this, job, dueColumn) !== undefined) {
-        job[dueColumn] = nextSweep;
-        this.update(job);
-      }
-      return true;
+    hasEnded = next === undefined;
+    if (next) {
+      reached = next[0];
+      visit(next[1]);
     }
-    reached = next[0];
-    visit(next[1]);
   }
 
-  if (nextSweep !== undefined) reached = noteNextSweep(reached, nextSweep);
-  job[cursorColumn] = cursorAt(reached, over.declaration.name);
-  job[dueColumn] = (engine.tx as Tx).time + PAUSE_US;
-  this.upsert(job);
-  return false;
+  // The row of a job that repeats is there while it runs, so its reducer may have written or deleted it.
+  const stored = fired && storedRow(this, job);
+  if (fired && stored) {
+    const left = packColumns(row, job);
+    for (const [place, column] of row.names.entries()) {
+      if (given?.[place] === fired[place] && left[place] === fired[place])
+        job[column] = stored[column];
+    }
+    nextSweep ??= stored[dueColumn] as Timestamp;
+    reached = noteNextSweep(reached, nextSweep);
+  }
+  job[cursorColumn] = hasEnded ? new Uint8Array() : cursorAt(reached, over.declaration.name);
+  job[dueColumn] = hasEnded ? (nextSweep ?? job[dueColumn]) : (engine.tx as Tx).time + PAUSE_US;
+  if (fired ? stored : !hasEnded) this.upsert(job);
+  return hasEnded;
 }
 
-/** When the job's stored row is due, if it repeats. The row of one that does not is deleted as it fires. */
-function nextDue(jobs: Jobs, job: Job, dueColumn: string): Timestamp | undefined {
-  const { row, indexes, every } = jobs.declaration;
-  if (every < 0) return undefined;
-  const key = indexes[0]?.columns.map((place) => job[row.names[place] ?? ""]) ?? [];
-  return jobs.get(...key)?.[dueColumn] as Timestamp | undefined;
+/** Notes a timer's row as it fires, if it is a job that repeats. */
+export function noteFiring(table: TableDeclaration, job: Job): void {
+  if (job[table.row.names[table.every] ?? ""] !== null)
+    firing = { table, columns: packColumns(table.row, job) };
+}
+
+/** Each column as text that is equal only for equal values. */
+function packColumns({ parts, names }: Type, job: Job): string[] {
+  return parts.map((type, place) => {
+    const name = names[place] ?? "";
+    const value = job[name];
+    return typeof value === "object" && value !== null
+      ? engine.pack(name, type, value).join()
+      : `${typeof value} ${value}`;
+  });
+}
+
+function storedRow(jobs: Jobs, job: Job): Job | undefined {
+  const { row, indexes } = jobs.declaration;
+  return jobs.get(...(indexes[0]?.columns.map((place) => job[row.names[place] ?? ""]) ?? []));
 }
 
 function noteNextSweep(key: string, due: Timestamp): string {

@@ -1,5 +1,6 @@
 // Declaring reducers. Each is known by the name under which `src/index.ts` exports it.
 
+import { noteFiring } from "./jobs.js";
 import {
   checkDeclaration,
   type Declared,
@@ -138,7 +139,16 @@ export function timer<Row>(
   const declaration = declarationOf(table);
   if (declaration.due < 0) throw new TypeError(`\`${declaration.name}\` has no \`due\` column`);
   const rest = { args: declaration.row, table: declaration, budgetUs: options.budgetUs };
-  return declare(options.background ? "background" : "timer", run, rest);
+  const trigger = options.background ? "background" : "timer";
+  if (declaration.cursor < 0 || declaration.every < 0) return declare(trigger, run, rest);
+
+  checkFunction(run);
+  const runJob = (tx: Tx, job: Row & Record<string, unknown>) => {
+    noteFiring(declaration, job);
+    return run(tx, job);
+  };
+  // Another reducer that runs this one is no firing.
+  return Object.assign(declare<Row, void>(trigger, runJob, rest), { run });
 }
 
 export interface MigrationOptions<Old extends Fields> {

@@ -21,7 +21,7 @@ export function useWorld<World extends Client>(
   options: Options,
 ): Connection<World> {
   const [playerChanges, setPlayerChanges] = useState(0);
-  const key = JSON.stringify([options, Boolean(options.refreshToken), playerChanges]);
+  const key = JSON.stringify([options, playerChanges]);
   const currentSignIn = useRef<SignIn>(undefined);
   const [latest, setLatest] = useState<{ key: string; connection: Connection<World> }>();
 
@@ -36,10 +36,10 @@ export function useWorld<World extends Client>(
     };
     const connect = async (): Promise<void> => {
       if (!isWanted) return;
-      world = await Kind.connect<World>({
-        ...options,
-        refreshToken: options.refreshToken && signIn.refresh,
-      });
+      // A world that admits guests would never ask for the new player's token.
+      const token = options.token || (playerChanges > 0 ? await signIn.refresh() : undefined);
+      if (!isWanted) return;
+      world = await Kind.connect<World>({ ...options, token, refreshToken: signIn.refresh });
       if (!isWanted) return world.close();
       world.onConnected(() => show(true));
       world.onDisconnected(() => show(false));

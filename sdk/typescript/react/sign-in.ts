@@ -6,21 +6,25 @@ import type { Options } from "@reprise/client";
 
 type Refresh = Options["refreshToken"];
 
-/** The least time between two checks, which a page that renders often would otherwise cause each time. */
-const CHECK_PAUSE_MS = 1000;
+/** The least time between two checks, so that a function which causes a render does not spin. */
+const CHECK_PAUSE_MS = 100;
+/** How long to wait before asking again, if a function has failed. */
+const RETRY_MS = 1000;
 
 export class SignIn {
-  readonly #hasToken: boolean;
   readonly #onOtherPlayer: () => void;
   #newest: Refresh;
-  /** Who was signed in by which function, if the options have no token to stand for the player. */
-  #known: { player: string; by: Refresh } | undefined;
-  #isChecking = false;
-  #isOver = false;
+  /** The latest function that there has been no reason to check, or that is being checked. */
+  #checked: Refresh;
+  /** Who has been signed in by a function. A guest has not. */
+  #player: string | undefined;
+  #isPausing = false;
+  /** A token in the options stands for its player, and leaves nothing to check. */
+  #isWatching: boolean;
 
   constructor({ token, refreshToken }: Options, onOtherPlayer: () => void) {
-    this.#hasToken = Boolean(token);
-    this.#newest = refreshToken;
+    this.#isWatching = !token;
+    this.#newest = this.#checked = refreshToken;
     this.#onOtherPlayer = onOtherPlayer;
   }
 
@@ -28,7 +32,7 @@ export class SignIn {
   readonly refresh = async (): Promise<string> => {
     const by = this.#newest;
     const token = (await by?.()) ?? "";
-    if (!this.#hasToken) this.#known ??= { player: playerOf(token), by };
+    if (this.#player === undefined) [this.#player, this.#checked] = [playerOf(token), by];
     void this.#check();
     return token;
   };
@@ -39,24 +43,25 @@ export class SignIn {
   }
 
   end(): void {
-    this.#isOver = true;
+    this.#isWatching = false;
   }
 
-  async #check(): Promise<void> {
-    const [known, by] = [this.#known, this.#newest];
-    if (this.#isOver || this.#isChecking || !known || known.by === by) return;
-    this.#isChecking = true;
-    try {
-      const player = playerOf((await by?.()) ?? "");
-      known.by = by;
-      if (player !== known.player && !this.#isOver) this.#onOtherPlayer();
-    } catch {
-      // Its issuer may be out of reach, so it is asked again after the pause.
-    }
+  /** It does not wait for an earlier function, which may never answer. */
+  async #check(isRetry = false): Promise<void> {
+    const by = this.#newest;
+    if (!this.#isWatching || this.#isPausing || (this.#checked === by && !isRetry)) return;
+    [this.#checked, this.#isPausing] = [by, true];
     setTimeout(() => {
-      this.#isChecking = false;
+      this.#isPausing = false;
       void this.#check();
     }, CHECK_PAUSE_MS);
+    try {
+      const player = playerOf((await by?.()) ?? "");
+      if (player !== (this.#player ?? "") && this.#isWatching) this.#onOtherPlayer();
+    } catch {
+      // Its issuer may be out of reach.
+      setTimeout(() => by === this.#newest && this.#check(true), RETRY_MS);
+    }
   }
 }
 

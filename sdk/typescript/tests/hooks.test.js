@@ -29,9 +29,10 @@ class FakeWorld {
   requests = [];
   touched = new Signal();
 
-  /** Its world admits no guests. */
+  /** Only the world "open" admits guests. */
   static async connect(options) {
-    const token = options.token ?? (await options.refreshToken());
+    const token =
+      options.token || (options.world === "open" ? "guest" : await options.refreshToken());
     return Object.assign(new FakeWorld(), { options, token });
   }
 
@@ -111,6 +112,31 @@ test("it keeps its connection if a new function speaks for the same player", asy
   const world = await render({ refreshToken: () => jwt("ann") });
 
   assert.equal(await render({ refreshToken: () => jwt("ann") }), world);
+});
+
+/** Renders until the page is connected as Bob, and says whether it came to be. */
+async function becomesBob(render, more = {}) {
+  const refreshToken = () => jwt("bob");
+  for (let turn = 0; turn < 25; turn++) {
+    if ((await render({ ...more, refreshToken }))?.token.endsWith("bob")) return true;
+    await act(() => sleep(20));
+  }
+  return false;
+}
+
+test("a function that never answers does not keep the former player connected", async () => {
+  const render = mount();
+  await render({ refreshToken: () => jwt("ann") });
+  await render({ refreshToken: () => new Promise(() => {}) });
+
+  assert.ok(await becomesBob(render));
+});
+
+test("a guest who signs in by `refreshToken` is connected again", async () => {
+  const render = mount();
+  assert.equal((await render({ world: "open" })).token, "guest");
+
+  assert.ok(await becomesBob(render, { world: "open" }));
 });
 
 test("a query that is shown again is loading while its former rows leave", async () => {

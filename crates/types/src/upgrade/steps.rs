@@ -92,17 +92,30 @@ impl Role {
         descent: &Descent,
         revision: Revision,
     ) -> Option<Step> {
-        let (verb, table, place) = match (before, after) {
-            (Some(place), None) => ("stop", old, place),
-            _ if before.and_then(|it| descent.place_of(it)) == after => return None,
-            _ => ("start", new, after?),
-        };
-        let (name, column) = (&table.name, &table.columns[usize::from(place)].name);
-        let is_lost = after.is_none() && Features::at(revision).guards_counters_and_periods;
-        let loss = self.loss.filter(|_| is_lost);
+        let kept = before.and_then(|it| descent.place_of(it));
+        if kept == after && before.is_some() == after.is_some() {
+            return None;
+        }
+        let column = |table: &Table, place: u16| table.columns[usize::from(place)].name.clone();
+        let (before, after) = (
+            before.map(|it| column(old, it)),
+            after.map(|it| column(new, it)),
+        );
+        let (activity, name) = (self.activity, &old.name);
+        let phrases = [("stop", &before), ("start", &after)].map(|(verb, column)| {
+            Some(format!(
+                "{verb} {activity} `{name}` by `{}`",
+                column.as_ref()?
+            ))
+        });
+        let loss = self
+            .loss
+            .filter(|_| Features::at(revision).guards_counters_and_periods);
         Some(Step {
-            destroys: loss.map(|it| format!("{name}.{column}.{it}")),
-            ..Step::harmless(format!("{verb} {} `{name}` by `{column}`", self.activity))
+            destroys: before
+                .zip(loss)
+                .map(|(column, loss)| format!("{name}.{column}.{loss}")),
+            ..Step::harmless(Vec::from_iter(phrases.into_iter().flatten()).join(", and "))
         })
     }
 }

@@ -13,7 +13,7 @@ const paydays = table("payday", {
 });
 
 /** A job pays five purses, and then runs `atEnd`. */
-const start = (every: string, sliceRows: number, atEnd = "") =>
+const start = (every: string, sliceRows: number, atEnd = "", { before = "", visit = "" } = {}) =>
   TestWorld.start(
     {},
     project(`const purses = table("purse", { columns: { id: t.u8, gold: t.u8 }, key: "id" });
@@ -24,9 +24,11 @@ const start = (every: string, sliceRows: number, atEnd = "") =>
         paydays.insert({ id: 0, due: tx.time, every: ${every}, cursor: new Uint8Array(), paid: 0 });
       });
       export const pay = timer(paydays, (tx, job) => {
+        ${before}
         const hasEnded = paydays.sweep(job, purses, ${sliceRows}, (purse) => {
           purses.update({ ...purse, gold: purse.gold + 1 });
           job.paid++;
+          ${visit}
         });
         if (hasEnded) { ${atEnd} }
       });`),
@@ -60,4 +62,24 @@ test("a job cannot sweep a range of an index", async () => {
   await world.wait(seconds(1));
 
   assert.match((await world.logs())[0]?.message ?? "", /`sweep` takes a whole table/);
+});
+
+for (const sliceRows of [2, 9]) {
+  test(`a sweep in slices of ${sliceRows} keeps what its reducer wrote to the job's row`, async () => {
+    const before = "if (job.every) paydays.update({ ...paydays.get(0), every: 7000000n });";
+    const world = await start("1000000n", sliceRows, "", { before });
+
+    await world.wait(seconds(0.5));
+
+    const [job] = await world.rows(paydays);
+    assert.deepEqual([job?.every, job?.paid], [seconds(7), 5]);
+  });
+}
+
+test("a repeating job that a visit deletes stays deleted", async () => {
+  const world = await start("1000000n", 2, "", { visit: "paydays.delete(0);" });
+
+  await world.wait(seconds(3));
+
+  assert.deepEqual([await gold(world), await world.rows(paydays)], [[1, 1, 0, 0, 0], []]);
 });

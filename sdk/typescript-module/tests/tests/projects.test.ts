@@ -60,7 +60,7 @@ test("a row may leave out an optional column when it is inserted, but not when i
     project(`const columns = { id: t.u8, nick: t.option(t.string), pet: t.struct({ name: t.option(t.string) }) };
     const hero = table("hero", { columns, key: "id" });
     export const write = reducer({ args: { how: t.string }, run: (_, { how }) => ({
-      insert: () => hero.insert({ id: 1, pet: {} }),
+      insert: () => hero.update(hero.insert({ id: 1, pet: {} })),
       clear: () => hero.update({ id: 1, nick: undefined, pet: { name: null } }),
       update: () => hero.update({ id: 1, pet: { name: null } }),
       upsert: () => hero.upsert({ id: 1, nick: null, pet: {} }),

@@ -501,6 +501,21 @@ fn a_counter_or_a_period_is_dropped_only_with_consent() {
 }
 
 #[test]
+fn a_period_is_moved_to_another_column_only_with_consent() {
+    let moved = clockwork(|it| {
+        let period = Field::new("period", Type::Option(Box::new(Type::Duration)));
+        it.tables[0].columns.push(period);
+        it.tables[0].kind = timers(Some(3));
+    });
+
+    let consent = clockwork(|_| {})
+        .plan(&moved)
+        .check_consent(&[], Revision::NEWEST);
+
+    assert!(consent.is_err_and(|it| it.contains("purse.gap.every")));
+}
+
+#[test]
 fn a_plan_has_a_step_for_each_way_in_which_schemas_differ() {
     let changes: [fn(&mut Schema); 4] = [
         |it| it.tables[0].kind = TableKind::Rows,
