@@ -33,7 +33,7 @@ Giving it up after three seconds, whatever the reason, stranded two intact nodes
 - *With two seats, b has every write, so it could go on with a.* But c then cannot trust a rebooted b, which may have done that and been rolled back.
 - *c trusts a rebooted b only for some minutes, and b goes on with a only after longer.* That makes safety rest on clocks, and makes a wait for longer than a reboot takes.
 
-So the choice is when. The table follows from the rules. Real nodes ran the first and last columns for the first three rows.
+So the choice is when. The table follows from the rules. On real nodes, the first row was run under the first and last rules, and the others under the last.
 
 | a is away for over 3 s, and then | Always at 3 s | Never | At 3 s if silent, else 10 min |
 |---|---|---|---|
@@ -45,6 +45,9 @@ So the choice is when. The table follows from the rules. Real nodes ran the firs
 
 We chose the last. The wait that it adds is for a process on a machine that is up, which a supervisor or an operator can start. The wait that it removes was for a machine that had died.
 A knock is a TCP connection, after half a second and then ever more seldom. A seat goes only once a knock has gone unanswered for 1.5 s, so a busy machine errs towards keeping it.
+
+A second reader found that the argument stands only for three nodes alone. A witness outside them, such as the archive, could let exactly one of the two courses win. Letting only c go on with a, and only b reboot, would heal half of each case.
+Neither has been modelled or built. That reader also noted that a node which exits because its disk has failed cannot simply be started, and keeps its seat for the ten minutes unless it is declared lost.
 
 ## The note
 

@@ -211,7 +211,7 @@ pub struct Recovered {
     pub damage: Option<Damage>,
     /// The life of every copy here, but for each one's own incarnation.
     pub life: VoterId,
-    /// The life before this one, if that ended with a [note](RecordBody::Note) and the log seems whole.
+    /// The last life of this disk that ended with a [note](RecordBody::Note), if the log seems whole.
     pub predecessor: Option<VoterId>,
     /// The notes that are kept for peers, by this life or an earlier one.
     pub kept: Vec<KeptNote>,

@@ -12,7 +12,9 @@ This is also KN-1. **It is still open where the first node's machine was silent,
 No quorum rule has changed. [The decision](../../decisions/absent-voters.md#when-to-give-a-seat-up) has the options.
 
 **Test.** `reboots::a_voter_whose_process_was_dead_for_a_while_stands_in_for_the_next_that_dies`, `so_does_one_that_was_paused`, and the scenario `machine_falls_silent_after_its_process`.
-The tests of archive loans, the clients' storm and three scenarios are back on default settings (KN-57, KN-58). In two of those scenarios the voter that falls behind is now killed, where it was cut off.
+The tests of archive loans, the clients' storm and three scenarios are back on default settings (KN-57, KN-58). In two of those scenarios the voter that falls behind is now killed, where it was cut off. Each has a twin that keeps the cut and the long wait.
 Tests and episodes of a dead *machine* now make its port silent, where they only killed the process.
 
 **Cost.** If a process has been dead for under ten minutes and another voter loses power, the world waits until the first is started or declared lost. It used to go on.
+
+**What is left** is expected to fail in `reboots::a_voter_whose_machine_was_silent_stands_in_for_the_next_that_dies`. The way out is `node lost`, which loses no write there, and `node readmit` if that disk returns.

@@ -17,6 +17,6 @@ A growth could wait until every read copy has heard of it, but one that was remo
 To undo N81's fix would leave the two older ways, and a world that never grew could then go on from its read copy only by wiping its one voter, with every other world on it.
 
 **Test.** `time_alone::it_accepts_no_loss_unless_told_that_it_has_forgotten_no_voters`, on real nodes.
-`lone_losses::a_harmed_founder_and_a_learner_that_missed_the_growth_know_of_one_seat_and_wait` shows what the copies know.
+The rule itself is unchanged, so `known_bugs::a_harmed_founder_and_a_learner_that_missed_the_growth_give_up_no_voters` is still expected to fail.
 
 **Cost.** A cluster of one node needs one more flag to accept a loss.

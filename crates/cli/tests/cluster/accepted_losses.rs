@@ -445,3 +445,26 @@ fn a_number_that_is_no_nodes_name_does_not_condemn_the_listed_node_that_has_that
     stage.restart(C).unwrap();
     stage.wait_to_serve(C);
 }
+
+#[test]
+fn a_loss_is_accepted_though_an_emptied_founder_has_a_new_address() {
+    let mut stage = Stage::fleet(3, &[WORLD], &[], NO_REPAIRS);
+    let reader = Newcomer::join(&stage, "d", &["--reader"]);
+    stage.kill(C).unwrap();
+    stage.order(&format!("copy add d --world {WORLD}"));
+    wait_until("node d to have more of the directory than c", || {
+        reader
+            .api
+            .status(0, WORLD)
+            .is_ok_and(|it| it["serving"] == true)
+    });
+    stage.kill_together(&[A, B]);
+    [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&[B, C]);
+    let port = reprise_harness::Servers::free_ports(1).unwrap()[0];
+    stage
+        .restart_with(A, &[&format!("--peer=127.0.0.1:{port}")])
+        .unwrap();
+
+    revive(&stage, C);
+}

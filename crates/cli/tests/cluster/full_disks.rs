@@ -82,3 +82,29 @@ fn growth_stops_before_the_disks_are_full_and_play_reads_and_deletes_go_on() {
         .iter()
         .for_each(|&node| run(Command::new("umount").arg("--lazy").arg(stage.data(node))));
 }
+
+#[test]
+fn a_world_grows_on_beside_one_disk_that_another_program_has_filled() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let mut stage = Stage::start("mischief", &["game"], &[]);
+    stage.kill(2).unwrap();
+    run(Command::new("mount")
+        .args(["-t", "tmpfs", "-o", "size=16m", "disk"])
+        .arg(stage.data(2)));
+    stage.restart(2).unwrap();
+    stage.wait_until_ready(2);
+
+    let (mut steps, mut grown) = (0.., 0);
+    wait_until("the world to grow well beyond the least cap", || {
+        let step = steps.next().unwrap();
+        let ballast = stage.data(2).join(format!("ballast-{step}"));
+        std::fs::write(ballast, vec![0; 16 << 20]).unwrap_err();
+        grown += usize::from(grow(&stage, "game", step).status == 200);
+        grown == 4
+    });
+
+    stage.kill_together(&NODES);
+    run(Command::new("umount").arg("--lazy").arg(stage.data(2)));
+}

@@ -314,3 +314,89 @@ fn a_world_that_is_made_during_a_reboot_beside_a_dead_machine_starts() {
 
     [A, B].iter().for_each(|&it| stage.wait_until_ready(it));
 }
+
+#[test]
+fn a_claim_to_a_note_outlasts_a_restart_too() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    wait_until_whole(&stage);
+    stage.kill(A).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.terminate(B).unwrap();
+    stage.terminate(C).unwrap();
+    stage.restart(B).unwrap();
+    stage.kill(B).unwrap();
+
+    stage.restart_all(&[B, C]);
+
+    acknowledged.assert_kept_by(&stage, &[B, C]);
+}
+
+#[test]
+fn before_revision_7_two_nodes_restart_beside_a_dead_one_without_a_note() {
+    let mut stage = Stage::start("mischief", &WORLDS, &["--max-revision=6"]);
+    wait_until_whole(&stage);
+    stage.kill(A).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.terminate(B).unwrap();
+    stage.terminate(C).unwrap();
+
+    stage.restart_all(&[B, C]);
+
+    acknowledged.assert_kept_by(&stage, &[B, C]);
+}
+
+#[test]
+fn a_node_that_has_not_seen_the_third_go_leaves_no_note_on_its_account() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    wait_until_whole(&stage);
+    stage.terminate(A).unwrap();
+    stage.terminate(B).unwrap();
+    stage.restart(B).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.terminate(B).unwrap();
+    stage.terminate(C).unwrap();
+
+    stage.restart_all(&[A, B]);
+
+    acknowledged.assert_kept_by(&stage, &[A, B]);
+}
+
+/// For the open bugs below: see `tests/known-bugs/bugs`.
+fn assert_goes_on_without(stage: &Stage, name: &str) {
+    wait_until("the world to serve", || {
+        let refusal = stage
+            .status(A, stage.world())
+            .unwrap_or_default()
+            .to_string();
+        let advice = format!("reprise node lost {name}");
+        let is_advised = refusal.contains(&advice) || stage.log(A).unwrap().contains(&advice);
+        assert!(!is_advised, "it waits for an operator");
+        let answer = stage.call(A, stage.world(), "count_calls", &json!({}), None);
+        answer.is_ok_and(|it| it.status == 200)
+    });
+}
+
+/// B201.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn a_voter_whose_machine_was_silent_stands_in_for_the_next_that_dies() {
+    let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
+    let silence = stage.switch_off(&[C]);
+    wait_for_two_seats(&stage);
+    stage.kill(B).unwrap();
+    drop(silence);
+    stage.restart(C).unwrap();
+
+    assert_goes_on_without(&stage, "b");
+}
+
+/// WEAK-12.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn a_voter_may_lose_power_beside_one_that_still_has_its_seat() {
+    let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
+    stage.kill(C).unwrap();
+    reboot(&mut stage, B);
+
+    assert_goes_on_without(&stage, "c");
+}

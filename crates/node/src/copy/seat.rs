@@ -247,9 +247,7 @@ impl WorldCopy {
         let voters = self.configuration().nodes();
         self.configuration().names(self.group.life().node)
             && voters.clone().count() > LEAST_SEATS
-            && voters
-                .clone()
-                .any(|it| !peers.is_up(it) && !peers.was_stopped(it))
+            && voters.clone().any(|it| peers.has_failed(it))
     }
 
     /// Whether the world would do as well without this copy.
@@ -265,7 +263,7 @@ impl WorldCopy {
 /// reboot and need no operator. But the world then needs both, so they must be sound, and agree.
 ///
 /// A voter whose machine still answers keeps its seat far longer, since it can come back and make a majority with
-/// either of them. `journal/decisions/absent-voters.md` shows that no rule gives both.
+/// either of them. `journal/decisions/absent-voters.md` shows that no rule among the three gives both.
 pub(super) fn is_gone(
     seat: VoterId,
     group: &Group,

@@ -72,8 +72,9 @@ impl Peers {
         }
     }
 
-    /// Whether the last process that was met there said that it had been asked to stop.
-    pub(crate) fn was_stopped(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_some_and(|it| it.was_stopped)
+    /// Whether this process has seen a peer go, without its saying that it had been asked to stop.
+    pub(crate) fn has_failed(&self, peer: NodeId) -> bool {
+        let link = self.links.get(&peer);
+        link.is_some_and(|it| it.down_since.is_some() && it.life.is_some() && !it.was_stopped)
     }
 }

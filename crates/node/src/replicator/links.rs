@@ -42,17 +42,7 @@ fn alternatives(
 impl Replicator {
     /// A node keeps links to the voters of its worlds. The directory's voters keep one to every
     /// node, since any of them may have to be the fleet controller.
-    pub(crate) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if let Some(kept) = self.address_file.poll() {
-            for (node, address) in kept.iter().cloned() {
-                self.told_addresses.entry(node).or_insert(address);
-            }
-            self.host.are_links_stale = true;
-        }
-        self.choose_retiree(now.steady);
-        if !std::mem::take(&mut self.host.are_links_stale) {
-            return;
-        }
+    fn wanted_peers(&mut self, now: Now) -> BTreeSet<NodeId> {
         let (directory, config) = (&self.host.directory, &self.host.process.config);
         let mut wanted: BTreeSet<_> = config.fellow_founders().collect();
         let contacts = config.contacts.iter().map(|it| it.id);
@@ -80,6 +70,23 @@ impl Replicator {
         }
         wanted.retain(|&it| it != config.node && !directory::is_retired(directory.tables(), it));
         wanted.extend(self.calls.retiree);
+        wanted
+    }
+
+    pub(crate) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if let Some(kept) = self.address_file.poll() {
+            for (node, address) in kept.iter().cloned() {
+                self.told_addresses.entry(node).or_insert(address);
+            }
+            self.host.are_links_stale = true;
+        }
+        self.choose_retiree(now.steady);
+        if !std::mem::take(&mut self.host.are_links_stale) {
+            return;
+        }
+        let wanted = self.wanted_peers(now);
+        let (directory, config) = (&self.host.directory, &self.host.process.config);
+        let voters = *self.directory_copy().configuration();
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
 
         // Founders always want each other, so it is enough that the later dials the earlier. That

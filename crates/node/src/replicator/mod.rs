@@ -172,44 +172,7 @@ impl Actor for Replicator {
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady);
 
-        let config = &self.host.process.config;
-        let votes_in_directory = self.directory_copy().configuration().names(config.node);
-        let is_ping_due = (self.host.peers.deadline()).is_some_and(|at| at <= now.steady);
-        if is_ping_due {
-            self.fleet_revision = votes_in_directory
-                .then(|| fleet_revision(&self.host))
-                .flatten();
-            self.host.peers.knock(&self.addresses, now.steady, effects);
-        }
-        let health = Health {
-            flush_time: self.host.writes.flush_time(now.steady),
-            willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
-            is_batching: self.host.activity.is_batching(),
-            is_disk_full: self.host.writes.is_full(),
-            memory: self.host.fullness.memory,
-            is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
-            votes_in_directory,
-            lacks_addresses: self.needs_addresses(),
-            revision: config.machine.revision,
-            fleet_revision: self.fleet_revision,
-            earlier_cluster: self.earlier_cluster(),
-            archives: config.archiving.is_some(),
-            directory: self.host.directory.stamp(),
-            growth: self.directory_copy().growth(),
-            has_rival: self.host.has_rival,
-            calendar: self.host.calendar.trust(now),
-            predecessor: self.notes.predecessor,
-        };
-        let peers = &self.host.peers;
-        if is_ping_due {
-            let calendars = peers
-                .linked()
-                .filter_map(|it| peers.calendar(it, now.steady));
-            self.host.process.calendar.set(calendars, now);
-        }
-        self.host.peers.send_parts(now.steady, effects);
-        self.host.peers.ping(health, now, effects);
+        self.ping(now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
         self.review_exit(effects);
@@ -391,6 +354,48 @@ impl Replicator {
     /// The same, for the last directory snapshot that a majority has confirmed.
     pub fn agreed_directory_mut(&mut self) -> &mut DirectorySnapshot {
         &mut self.host.agreed_directory
+    }
+
+    /// Tells the peers how this node is, if that is due or owed.
+    fn ping(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let config = &self.host.process.config;
+        let votes_in_directory = self.directory_copy().configuration().names(config.node);
+        let is_ping_due = (self.host.peers.deadline()).is_some_and(|at| at <= now.steady);
+        if is_ping_due {
+            self.fleet_revision = votes_in_directory
+                .then(|| fleet_revision(&self.host))
+                .flatten();
+            self.host.peers.knock(&self.addresses, now.steady, effects);
+        }
+        let health = Health {
+            flush_time: self.host.writes.flush_time(now.steady),
+            willing_to_lead: self.host.is_willing_to_lead(),
+            is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
+            is_batching: self.host.activity.is_batching(),
+            is_disk_full: self.host.writes.is_full(),
+            memory: self.host.fullness.memory,
+            is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
+            votes_in_directory,
+            lacks_addresses: self.needs_addresses(),
+            revision: config.machine.revision,
+            fleet_revision: self.fleet_revision,
+            earlier_cluster: self.earlier_cluster(),
+            archives: config.archiving.is_some(),
+            directory: self.host.directory.stamp(),
+            growth: self.directory_copy().growth(),
+            has_rival: self.host.has_rival,
+            calendar: self.host.calendar.trust(now),
+            predecessor: self.notes.predecessor,
+        };
+        let peers = &self.host.peers;
+        if is_ping_due {
+            let calendars = peers
+                .linked()
+                .filter_map(|it| peers.calendar(it, now.steady));
+            self.host.process.calendar.set(calendars, now);
+        }
+        self.host.peers.send_parts(now.steady, effects);
+        self.host.peers.ping(health, now, effects);
     }
 
     fn on_flushed(&mut self, write: u64, now: Now) {

@@ -137,7 +137,9 @@ impl Replicator {
     /// are stopped one after another leave none, since any two of them may be the ones that are started again.
     pub(crate) fn stop(&mut self, expects_reboot: bool, now: Now, effects: &mut Vec<Effect>) {
         let peers = &self.host.peers;
-        let is_needed = expects_reboot || self.copies.values().any(|it| it.has_failed_voter(peers));
+        let is_needed = expects_reboot
+            || self.do_notes_outlast_restarts()
+                && self.copies.values().any(|it| it.has_failed_voter(peers));
         let Some(keeper) = self.choose_keeper().filter(|_| is_needed) else {
             self.notes.is_exiting = true;
             return self.review_exit(effects);

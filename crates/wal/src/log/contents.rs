@@ -140,12 +140,17 @@ impl Contents {
         self.noted.filter(|&it| it == self.life)
     }
 
+    /// The last life of this disk that left a note. A later one may restart before it has been told that it is the heir.
+    pub(super) fn last_note(&self) -> Option<VoterId> {
+        self.noted.filter(|it| it.disk == self.life.disk)
+    }
+
     /// The records that concern every world.
     pub(super) fn shared(&self) -> impl Iterator<Item = Item> {
         let losses = self.lost.iter().copied().map(RecordBody::Lost);
         let bodies = losses.chain(self.founding.map(RecordBody::Founding));
         let bodies = bodies.chain(self.deleted.runs().map(RecordBody::Deleted));
-        let bodies = bodies.chain(self.note().map(RecordBody::Note));
+        let bodies = bodies.chain(self.last_note().map(RecordBody::Note));
         let kept = self.kept.values().filter(|it| it.keeper == self.life.nonce);
         let bodies = bodies.chain(kept.map(|&it| RecordBody::Kept(Box::new(it))));
         let world = WorldId::DIRECTORY;

@@ -112,8 +112,9 @@ impl Log {
             recovery_reason => recovery_reason,
         };
         let is_whole = matches!(recovery_reason, None | Some(RecoveryReason::NoMark));
-        let predecessor = contents.note().filter(|_| is_whole);
+        let predecessor = contents.last_note().filter(|_| is_whole);
         let recovery_reason = predecessor
+            .and(contents.note())
             .map(|_| RecoveryReason::Noted)
             .or(recovery_reason);
         let recovery_reason = recovery_reason

@@ -53,7 +53,12 @@ impl Ledger {
             .predecessors
             .get(&heir)
             .filter(|it| self.notes.ended.contains(it));
-        let Some(ended) = ended.filter(|it| !self.lost.heirs.contains_key(&it.nonce)) else {
+        let Some(ended) = ended.filter(|it| {
+            self.lost
+                .heirs
+                .get(&it.nonce)
+                .is_none_or(|&it| it == heir.nonce)
+        }) else {
             let text = format!(
                 "{} succeeds a life that left no note, or has an heir",
                 describe([heir])

@@ -22,6 +22,21 @@ impl Simulation {
         self.finish()
     }
 
+    /// The same, for a replica that is still running, and so must replace its state.
+    pub(super) fn only_the_primary_can_lend_after_a_cut(&mut self) -> Checked {
+        self.keep_absent_voters();
+        let world = self.play_with_snapshots()?;
+        let [primary, other, behind] = self.cast(world);
+        self.sever(behind, &[primary, other]);
+        self.run_for(ms(8000))?;
+
+        self.doom(Fault::Stop(Ending::PowerCut), other);
+        self.mend(behind, &[primary, other]);
+        self.run_for(ms(500))?;
+        self.until_served(world)?;
+        self.finish()
+    }
+
     /// Every copy has stopped at a poison input when one loses its snapshots. It then gets a fixed binary,
     /// and is the only one that can serve.
     pub(super) fn stopped_copies_lend_a_snapshot(&mut self) -> Checked {

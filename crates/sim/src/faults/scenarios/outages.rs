@@ -158,6 +158,24 @@ impl Simulation {
         self.finish()
     }
 
+    /// The same, for a replica that is still running, and so must replace its state.
+    pub(super) fn stalled_lender_after_a_cut(&mut self) -> Checked {
+        self.keep_absent_voters();
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        let world = self.play()?;
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
+        self.run_for(ms(1000))?;
+        let [primary, lender, behind] = self.cast(world);
+        self.sever(behind, &[primary, lender]);
+        self.run_for(ms(8000))?;
+
+        self.doom(Fault::DiskStall, lender);
+        self.run_for(ms(500))?;
+        self.mend(behind, &[primary, lender]);
+        self.until_served(world)?;
+        self.finish()
+    }
+
     /// The primary's executor gets no thread, while its node answers every ping.
     pub(super) fn hung_executor(&mut self) -> Checked {
         self.hang_on_primary(Fault::HungExecutor)

@@ -137,6 +137,12 @@ impl Simulation {
         self.run_for(ms(8000))
     }
 
+    /// For a story in which a voter that was cut off must stand in for another. Call it before the nodes start.
+    pub(super) fn keep_absent_voters(&mut self) {
+        self.settings.tuning.drop_absent_after = Duration::from_secs(3600);
+        self.storm.spares_lenders = true;
+    }
+
     pub(super) fn drain(&mut self, node: NodeId) -> Checked {
         let order = || FleetRequest::Drain(node.to_string(), true);
         self.insist(order, "", |it| {
