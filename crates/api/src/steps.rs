@@ -68,6 +68,7 @@ impl Api<'_> {
             &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced, idle_at }) => {
                 return self.delete(ticket, pending, is_forced, idle_at);
             }
+            RequestKind::Fleet(_) if self.must_ask_template(pending) => {}
             RequestKind::Fleet(request) => return self.manage(ticket, pending, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, pending, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, pending, request),
@@ -98,7 +99,10 @@ impl Api<'_> {
                         })
                 })
             }
-            (Some(world), _) => self.step_in(world, ticket, pending),
+            (Some(world), _) => {
+                self.check_not_closed_elsewhere(world, pending)?;
+                self.step_in(world, ticket, pending)
+            }
             (None, _) if !self.knows_the_fleet(pending) => {
                 match self.host.route(WorldId::DIRECTORY).stopped() {
                     Some(refusal) => Err(refusal),
@@ -150,12 +154,19 @@ impl Api<'_> {
         !(copy.is_ready || is_about_copy || is_serving())
     }
 
-    fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+    /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have
+    /// announced already.
+    fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> bool {
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
         // Monitors ask for every copy's status, which is no use of a match.
-        if is_match && !matches!(pending.kind, RequestKind::Status) {
+        if is_match && !matches!(kind, RequestKind::Status) {
             self.tell_replicator(world, ToReplicator::Use);
         }
+        is_match && self.host.route(world).catalog().is_none()
+    }
+
+    fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+        let is_unfilled = self.visit_match(world, &pending.kind);
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
@@ -171,11 +182,7 @@ impl Api<'_> {
                 None,
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
-            _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
-            // Its primary may have announced it already.
-            _ if is_match && !is_synced && self.host.route(world).catalog().is_none() => {
-                Ok(self.sync(world, ticket))
-            }
+            _ if (!is_serving || is_unfilled) && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),
@@ -236,9 +243,9 @@ impl Api<'_> {
         use RequestKind::{Outline, Schema, Sql};
 
         let catalog = self.host.route(world).catalog();
-        !pending.is_admitted
-            && matches!(pending.kind, Sql { .. } | Outline { .. } | Schema)
-            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
+        let is_guarded_read = matches!(pending.kind, Sql { .. } | Outline { .. } | Schema)
+            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some());
+        !pending.is_admitted && (is_guarded_read || pending.match_key().is_some())
     }
 
     /// Pays for planning the request's query, if it has one, or else puts it in line.
@@ -258,7 +265,7 @@ impl Api<'_> {
             account: self.account(world, pending)?,
             ticket,
             player: pending.awaited.recipient().principal(),
-            time: self.wall,
+            time: self.process.calendar.worlds_time(self.now),
         };
         Ok(self.ask(world, ToExecutor::Admit(admit)))
     }
@@ -466,6 +473,7 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | Schema
                 | FailedTimers { .. }
                 | Publish(_)
+                | RequestKind::Fleet(FleetRequest::CreateMatch(_))
                 | RequestKind::Outside { .. }
                 | RequestKind::Logs { .. }
         ),

@@ -179,6 +179,10 @@ features! {
     world_judges_strangers: 7,
     /// A node tells a primary whether a deletion is forced.
     forced_ends: 7,
+    /// A match counts against the limit on worlds of the token that makes it.
+    matches_count_as_worlds: 7,
+    /// A node tells a peer whose directory is behind which of its worlds are closed.
+    peers_tell_of_closures: 7,
     /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
     keeps_final_receipts: 7,
     /// A session keeps its account through a restore, and through a resume unless `connect` admits another.

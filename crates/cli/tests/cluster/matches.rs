@@ -72,6 +72,44 @@ fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
 }
 
 #[test]
+fn a_node_is_ready_while_a_match_is_being_deleted() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    // By then it is no longer excused as new.
+    stage.order("world template arena --expire-after 3");
+    let get = |path: &str| stage.http(0, "GET", path, &stage.token, b"").unwrap();
+    let mut keys = 0..;
+
+    // A busy machine may miss the second for which an ended match is listed.
+    wait_until("a node to be ready beside an ended match", || {
+        let key = keys.next().unwrap().to_string();
+        _ = create(&stage, &stage.token, &key);
+        let status = || get(&format!("worlds/arena--{key}/status"));
+        let has_ended = || status().body["refusal"] == reprise_node::ENDED;
+        wait_until("it to end", || has_ended() || status().status == 404);
+        get("ready").status == 200 && has_ended()
+    });
+}
+
+#[test]
+fn a_match_is_filled_once_its_templates_quota_is_lifted() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.add_scores(0..2000);
+    stage.order("world template arena --expire-after 0");
+    let set_quota = |method, query| {
+        let path = format!("worlds/arena/quota{query}");
+        let ask = |it| stage.http(it, method, &path, &stage.token, b"");
+        stage.insist([0], ask).success().unwrap();
+    };
+    set_quota("PUT", "?bytes=1000");
+    let refused = stage.http(0, "PUT", "worlds/arena/matches/one", &stage.token, b"");
+    assert_ne!(refused.unwrap().status, 200);
+
+    set_quota("DELETE", "");
+
+    find("the match", || create(&stage, &stage.token, "one").ok());
+}
+
+#[test]
 fn players_make_matches_only_on_the_owners_terms() {
     let stage = Stage::start("mischief", &["arena", "arena--taken"], &[]);
     let [ann, bob, cat] = [0, 1, 2].map(|node| Player::starting_at(&stage, node).token.clone());
@@ -169,4 +207,44 @@ fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before
 
     wait_until("the first to expire", || !is_listed("west--one"));
     assert_eq!(crates(&stage, "east"), [2]);
+}
+
+/// B309. A match that cannot complete its archive stays, and counts.
+#[test]
+#[should_panic = "the empty match is in the way"]
+fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let store = folder.path().join("store");
+    let link = folder.path().join("link");
+    std::fs::create_dir(&store).unwrap();
+    std::os::unix::fs::symlink(&store, &link).unwrap();
+    let archive = format!("--archive={}/archive", link.display());
+    let stage = Stage::start("mischief", &["arena"], &[&archive]);
+    stage.order("world template arena --expire-after 1 --max-matches 1");
+    std::fs::rename(&store, folder.path().join("away")).unwrap();
+    stage.order("world match arena one");
+
+    let is_made = (0..50).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        create(&stage, &stage.token, "two").is_ok()
+    });
+
+    assert!(is_made, "the empty match is in the way");
+}
+
+#[test]
+fn a_player_whom_the_template_turns_away_makes_no_match_on_any_node() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena --per-player 2 --guests --expire-after 600");
+    let without_copy = crate::rig::Newcomer::reader(&stage);
+    let [ann, bob] = [0, 1].map(|node| Player::starting_at(&stage, node));
+    stage.run("ban", json!({"who": ann.identity.to_string()}));
+    stage.settle();
+
+    for (api, key) in [(&**stage, "a"), (&without_copy.api, "b")] {
+        let path = format!("worlds/arena/matches/{key}");
+        let ask = |token| stage.insist([0], |node| api.http(node, "PUT", &path, token, b""));
+        assert_says(ask(&ann.token).body, "you are banned");
+        assert_eq!(ask(&bob.token).body["name"], format!("arena--{key}"));
+    }
 }
