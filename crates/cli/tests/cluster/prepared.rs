@@ -233,9 +233,52 @@ fn a_parameter_is_described_as_a_type_that_holds_its_fraction() {
     );
 }
 
+/// A condition; its argument's type, format and bytes; and how many rows match, unless it is refused.
+type Case = (&'static str, Type, u8, &'static [u8], Option<u8>);
+
+const DAYS_TO_2000: i32 = 10_957;
+/// Of the first day of 1970.
+const NOON: [u8; 8] = (43_200_000_000 - DAYS_TO_2000 as i64 * 86_400_000_000).to_be_bytes();
+const CONDITIONS: [Case; 11] = [
+    (
+        "a_u64 = $1::numeric",
+        Type::UNKNOWN,
+        0,
+        b"18446744073709551614",
+        Some(0),
+    ),
+    (
+        "a_u64 = $1",
+        Type::NUMERIC,
+        0,
+        b"18446744073709551615.00",
+        Some(1),
+    ),
+    (
+        "a_u8 / $1 < 0.1",
+        Type::FLOAT8,
+        1,
+        &1000_f64.to_be_bytes(),
+        Some(4),
+    ),
+    ("a_u8 / $1 < 0.1", Type::NUMERIC, 0, b"1000", Some(4)),
+    ("a_u8 / $1 < 0.1", Type::INT4, 0, b"1000", Some(5)),
+    ("a_u8 / $1 < 0.1", Type::UNKNOWN, 0, b"1000.0", None),
+    ("moment < $1::date", Type::TIMESTAMP, 1, &NOON, Some(1)),
+    ("moment < $1", Type::TIMESTAMP, 1, &NOON, Some(5)),
+    (
+        "moment < $1",
+        Type::TIMESTAMPTZ,
+        0,
+        b"1970-01-01 09:00:00.0+09",
+        Some(1),
+    ),
+    ("a_u32 < $1", Type::TIMESTAMP, 1, &NOON, None),
+    ("span < $1", Type::INTERVAL, 0, b"5", None),
+];
+
 #[test]
 fn an_argument_keeps_the_type_that_it_was_sent_as() {
-    const DAYS_TO_2000: i32 = 10_957;
     let stage = Stage::with("mischief");
     // One row has an `a_u8` of 200, and a `moment` just before 1970. The other four have zeros.
     put_samples(&stage);
@@ -246,47 +289,9 @@ fn an_argument_keeps_the_type_that_it_was_sent_as() {
             .tags
             .pop()
     };
-    let noon = (43_200_000_000 - i64::from(DAYS_TO_2000) * 86_400_000_000).to_be_bytes();
     let day = (30 - DAYS_TO_2000).to_be_bytes();
 
-    let conditions: [(_, _, _, &[u8], _); _] = [
-        (
-            "a_u64 = $1::numeric",
-            Type::UNKNOWN,
-            0,
-            b"18446744073709551614",
-            Some(0),
-        ),
-        (
-            "a_u64 = $1",
-            Type::NUMERIC,
-            0,
-            b"18446744073709551615.00",
-            Some(1),
-        ),
-        (
-            "a_u8 / $1 < 0.1",
-            Type::FLOAT8,
-            1,
-            &1000_f64.to_be_bytes(),
-            Some(4),
-        ),
-        ("a_u8 / $1 < 0.1", Type::NUMERIC, 0, b"1000", Some(4)),
-        ("a_u8 / $1 < 0.1", Type::INT4, 0, b"1000", Some(5)),
-        ("a_u8 / $1 < 0.1", Type::UNKNOWN, 0, b"1000.0", None),
-        ("moment < $1::date", Type::TIMESTAMP, 1, &noon, Some(1)),
-        ("moment < $1", Type::TIMESTAMP, 1, &noon, Some(5)),
-        (
-            "moment < $1",
-            Type::TIMESTAMPTZ,
-            0,
-            b"1970-01-01 09:00:00.0+09",
-            Some(1),
-        ),
-        ("a_u32 < $1", Type::TIMESTAMP, 1, &noon, None),
-        ("span < $1", Type::INTERVAL, 0, b"5", None),
-    ];
-    for (condition, ty, format, argument, rows) in conditions {
+    for (condition, ty, format, argument, rows) in CONDITIONS {
         let tag = run(
             &format!("flag = flag WHERE {condition}"),
             ty,
@@ -304,7 +309,7 @@ fn an_argument_keeps_the_type_that_it_was_sent_as() {
         run("text = $1", ty, format, argument);
         assert_eq!(stage.rows("SELECT text FROM sample")[0]["text"], text);
     }
-    assert_eq!(run("text = $1", Type::TIMESTAMP, 1, &noon), None);
+    assert_eq!(run("text = $1", Type::TIMESTAMP, 1, &NOON), None);
     assert_eq!(
         run("a_u8 = a_u8 / $1 * 110", Type::FLOAT8, 0, b"1000"),
         None
