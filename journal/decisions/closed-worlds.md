@@ -46,6 +46,5 @@ as soon as the life is known. It does not hold the testers. If every voter resta
 
 ## What is left
 
-- Closing a world that was open takes effect on each node as it hears. A node that is cut off from the directory goes on serving its players, as it must for every open world.
-- A node's data folder has no mark, so `restore --data` goes by the cluster alone. The command says which it made.
+- Closing a world that was open takes effect on each node as it hears, from the directory or [from a peer](../bugs/security/KN-28-closed-world-stays-open.md).
 - No world can be closed until the cluster is at revision 6, since an older node would let everyone in.

@@ -9,4 +9,4 @@ With fewer than three readings there is no telling which is wrong, and a node go
 
 **Test.** `a_node_whose_calendar_is_wrong_issues_and_judges_passes_by_the_others` in `security/sign_in.rs`.
 
-**Cost.** If most calendars are behind, a node whose own is right takes an expired pass, as those nodes do. A sort of a few readings at each round of pings. A studio's JWT, and a pass that is sent over HTTP, are still judged by the node's own calendar, which ends no client that has been welcomed.
+**Cost.** If most calendars are behind, a node whose own is right takes an expired pass, as those nodes do. A sort of a few readings at each round of pings. A studio's JWT, and a pass that is sent over HTTP, were judged by the node's own calendar until [B904](B904-wrong-clock-lifts-a-ban.md).

@@ -24,3 +24,13 @@ The simulator allows that status only from a node that had not heard when it was
 
 **Cost.** `revoke` takes about eight seconds, though the token stops working as soon as it did. An issued token's sockets and requests end after seven seconds without the directory, and
 a status or a scrape then takes a second. Each such request reads the directory once.
+
+## The call that was on its way
+
+**Open.** No fix was built for it. There are two cases.
+
+A call may be in a primary's log, and not committed, when its world loses its majority. The survivors cannot tell that entry from one that was acknowledged, so they must keep it, and it runs when the world is back.
+Its place in the order and its time are from before the revocation. To rule that out, `revoke` would have to wait for every world that the token covers, and so fail in any outage.
+
+A call may instead still be waiting for its turn at the primary. That could be mended: the primary would check the token as it logs the call. But a session's call does not carry its caller, and a primary whose directory is behind
+would drop the calls of a token that is only new.

@@ -117,3 +117,34 @@ fn rows_that_a_reducer_makes_have_room_kept_for_them_before_they_are_saved() {
     stage.run("erase", json!({"id": 0}));
     unmount(stage);
 }
+
+/// A known bug: a deletion must itself be logged.
+#[test]
+#[should_panic = "the world cannot be deleted"]
+fn a_world_can_be_deleted_from_disks_that_are_full() {
+    // The run in the namespace passes only by failing in this way.
+    assert!(!has_run_in_namespace(), "the world cannot be deleted");
+    let mut stage = Stage::start("mischief", &["junk"], &[]);
+    move_to_small_disks(&mut stage);
+    grow(&stage, "junk", 0).success().unwrap();
+    let text = "x".repeat(100_000);
+    wait_until("the disks to be full", || {
+        for node in NODES {
+            let filler = std::fs::File::options()
+                .create(true)
+                .append(true)
+                .open(stage.data(node).join("filler"));
+            _ = std::io::copy(&mut std::io::repeat(1), &mut filler.unwrap());
+        }
+        let answer = stage.call(0, "junk", "mutter", &json!({ "text": text }), None);
+        answer.is_ok_and(|it| it.body["error"]["code"] == "disk_full")
+    });
+
+    let deleted = stage.http(0, "DELETE", "worlds/junk?force=true", &stage.token, b"");
+
+    unmount(stage);
+    assert!(
+        deleted.is_ok_and(|it| it.status < 500),
+        "the world cannot be deleted"
+    );
+}
