@@ -97,10 +97,17 @@ impl Clients {
             }
             Step::Sql(sql, arguments, freshness) => self.ask(RequestKind::Sql {
                 sql,
-                arguments: Vec::from_iter(arguments.into_iter().map(|text| reprise_query::Argument { ty: None, text })),
+                arguments: Vec::from_iter(
+                    arguments
+                        .into_iter()
+                        .map(|text| reprise_query::Argument { ty: None, text }),
+                ),
                 freshness,
             }),
-            Step::Outline(sql) => self.ask(RequestKind::Outline { sql, declared: Vec::new() }),
+            Step::Outline(sql) => self.ask(RequestKind::Outline {
+                sql,
+                declared: Vec::new(),
+            }),
             Step::Logs(after) => self.ask(RequestKind::Logs { after }),
         }
     }
