@@ -5,17 +5,18 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, Write};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use std::{panic, process, thread};
 
 /// The lines that may wait for the reader. Any more are dropped, and counted.
-const MAX_WAITING_LINES: usize = 1 << 16;
+const MAX_WAITING_LINES: u64 = 1 << 16;
 /// How long a process that is ending waits for the reader.
 const LAST_LINES_TIMEOUT: Duration = Duration::from_secs(1);
 
-static LINES: LazyLock<SyncSender<Vec<u8>>> = LazyLock::new(|| {
-    let (sender, lines) = sync_channel(MAX_WAITING_LINES);
+static LINES: LazyLock<Sender<Vec<u8>>> = LazyLock::new(|| {
+    // A bounded channel would take the memory for all its lines at once.
+    let (sender, lines) = channel();
     thread::spawn(move || write_lines(&lines));
     sender
 });
@@ -83,9 +84,10 @@ impl Write for Queue {
 }
 
 fn enqueue(line: Vec<u8>) {
-    match LINES.try_send(line) {
-        Ok(()) => QUEUED.fetch_add(1, Relaxed),
-        Err(_) => DROPPED.fetch_add(1, Relaxed),
+    let waiting = QUEUED.load(Relaxed).saturating_sub(WRITTEN.load(Relaxed));
+    match waiting < MAX_WAITING_LINES && LINES.send(line).is_ok() {
+        true => QUEUED.fetch_add(1, Relaxed),
+        false => DROPPED.fetch_add(1, Relaxed),
     };
 }
 
