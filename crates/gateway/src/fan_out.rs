@@ -1,6 +1,6 @@
 //! Handing out what a run of transactions did: first the changes, then the replies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
 use reprise_actor::{Advance, Effect, LaneId, Report, Ticket, ToExecutor};
@@ -127,11 +127,14 @@ impl Gateway {
                 });
             }
         }
+        // The feeds that are derived from one other have the very same bytes.
+        let mut by_address = BTreeMap::new();
         for (feed, operations) in changes.iter().filter(|it| is_large(it.1)) {
-            let mut shared = None;
             for watcher in watchers.of(feed) {
                 reached("node: a large change is shared by its watchers");
-                let shared = shared.get_or_insert_with(|| share(operations, &self.process.unsent));
+                let shared = by_address
+                    .entry((operations.as_ptr(), operations.len()))
+                    .or_insert_with(|| share(operations, &self.process.unsent));
                 let slot = watcher.slot as usize;
                 recipients.give(slot, &mut self.connections[slot], |outbox| {
                     outbox.add_shared(position, watcher.query, shared.clone())

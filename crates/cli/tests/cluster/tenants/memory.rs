@@ -12,10 +12,9 @@ use super::{ask, peak_megabytes};
 use crate::rig::{NODES, Socket, Stage, assert_says, wait_until};
 use crate::sleep::is_asleep;
 
-/// The size of the first update to the tickets from `first` on. There is none if the copy stops serving, as it may on
+/// The size of the first update to a query. There is none if the copy stops serving, as it may on
 /// a busy machine. `loading` is dropped once the view has come.
-fn watch(mut socket: Socket, first: u32, loading: mpsc::Sender<()>) -> Option<usize> {
-    let sql = format!("SELECT * FROM score WHERE ticket >= {first}");
+fn watch(mut socket: Socket, sql: String, loading: mpsc::Sender<()>) -> Option<usize> {
     socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
         request: RequestId(1),
         add: vec![(QueryId(1), sql)],
@@ -46,16 +45,32 @@ fn watch(mut socket: Socket, first: u32, loading: mpsc::Sender<()>) -> Option<us
 #[test]
 #[cfg(target_os = "linux")]
 fn a_large_change_reaches_every_watcher_and_is_held_only_once() {
+    assert_held_once(|_| String::new());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn so_it_is_if_each_watcher_names_those_rows_by_a_subquery_of_its_own() {
+    assert_held_once(|own| format!("AND level IN (SELECT level FROM score WHERE ticket = {own})"));
+}
+
+#[cfg(target_os = "linux")]
+fn assert_held_once(condition_of: fn(usize) -> String) {
     let stage = Stage::of_size(1, "mischief", &["mischief"], &[]);
-    let (before, mut first) = (peak_megabytes(&stage, 0), 0);
+    stage.add_scores(0..300);
+    let (before, mut first) = (peak_megabytes(&stage, 0), 300);
 
     wait_until("every watcher to have the change", || {
         let (loading, loaded) = mpsc::channel();
-        let join = |loading| {
+        let join = |(own, loading)| {
+            let sql = format!(
+                "SELECT * FROM score WHERE ticket >= {first} {}",
+                condition_of(own)
+            );
             let socket = Socket::welcomed(&stage, 0);
-            thread::spawn(move || watch(socket, first, loading))
+            thread::spawn(move || watch(socket, sql, loading))
         };
-        let watchers = Vec::from_iter(std::iter::repeat_n(loading, 300).map(join));
+        let watchers = Vec::from_iter(std::iter::repeat_n(loading, 300).enumerate().map(join));
         loaded.recv().unwrap_err();
 
         stage.add_scores(first..first + 3500);
