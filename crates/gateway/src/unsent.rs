@@ -20,6 +20,8 @@ pub(super) struct Unsent {
     permit: PoolPermit,
     /// The last frame, which a full socket keeps whole until all of it has gone.
     frame: FrameSize,
+    /// All that waited when it was last counted, shared or not.
+    counted_bytes: usize,
 }
 
 /// The bytes of a frame that are its client's alone, and those that it shares.
@@ -63,7 +65,11 @@ pub(super) struct InSockets {
 impl Unsent {
     pub(super) fn new(permit: PoolPermit) -> Self {
         let frame = FrameSize::default();
-        Self { permit, frame }
+        Self {
+            permit,
+            frame,
+            counted_bytes: 0,
+        }
     }
 }
 
@@ -75,21 +81,17 @@ impl Connection {
         };
         let asked_bytes = player.view.waiting_bytes() + player.queries.postponed_bytes();
         let bytes = self.outbox.memory() + player.unsent.frame.own + asked_bytes;
-        let (permit, counted) = (
-            &mut player.unsent.permit,
-            bytes - bytes % SMALL_UNSENT_BYTES,
-        );
-        let has_grown = counted > permit.bytes();
-        permit.resize(counted);
+        let shared = self.outbox.shared_len() + player.unsent.frame.shared;
+        let [own, shared] = [bytes, shared].map(|it| it - it % SMALL_UNSENT_BYTES);
+        let before = std::mem::replace(&mut player.unsent.counted_bytes, own + shared);
+        let has_grown = own > player.unsent.permit.bytes() || own + shared > before;
+        player.unsent.permit.resize(own);
+        player.unsent.permit.set_shared(shared);
         has_grown
     }
 
     pub(super) fn is_in_the_way(&self) -> bool {
-        let Stage::Playing(player) = &self.stage else {
-            return false;
-        };
-        let shared = self.outbox.shared_len() + player.unsent.frame.shared;
-        (player.unsent.permit).is_in_the_way_with(shared - shared % SMALL_UNSENT_BYTES)
+        matches!(&self.stage, Stage::Playing(it) if it.unsent.permit.is_in_the_way())
     }
 
     /// Reserves room for a copy of its own of what it shares, until it is next counted. Says whether there was any.

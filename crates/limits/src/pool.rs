@@ -51,6 +51,8 @@ struct Ledger<K> {
     limits: PoolLimits,
     /// What each share holds. One that holds nothing has no entry.
     held: BTreeMap<K, usize>,
+    /// The same for what it keeps alive together with others.
+    shared: BTreeMap<K, usize>,
     total: usize,
     /// The part of the total that is not held by guests.
     vouched_for: usize,
@@ -64,6 +66,7 @@ pub struct PoolPermit<K: Ord + Copy = ShareId> {
     share: K,
     class: Class,
     bytes: usize,
+    shared_bytes: usize,
 }
 
 /// A permit that is about to be dropped.
@@ -94,6 +97,7 @@ impl<K: Ord + Copy> MemoryPool<K> {
         Self(Arc::new(Mutex::new(Ledger {
             limits,
             held: BTreeMap::new(),
+            shared: BTreeMap::new(),
             total: 0,
             vouched_for: 0,
             leaving: 0,
@@ -107,6 +111,7 @@ impl<K: Ord + Copy> MemoryPool<K> {
             share,
             class,
             bytes: 0,
+            shared_bytes: 0,
         }
     }
 
@@ -222,21 +227,32 @@ impl<K: Ord + Copy> PoolPermit<K> {
     /// Whether the pool has since become so full that its share holds more than is free. If such
     /// permits are given up, a hundred hoarders still leave a hundredth of the pool.
     pub fn is_in_the_way(&self) -> bool {
-        self.is_in_the_way_with(0)
-    }
-
-    /// The same, if it also keeps alive so many bytes that it shares with others, and that another permit counts.
-    pub fn is_in_the_way_with(&self, shared_bytes: usize) -> bool {
-        self.bytes + shared_bytes > 0 && self.class != Class::Owner && {
+        self.bytes + self.shared_bytes > 0 && {
             let ledger = self.pool.lock();
             // Without this, making room for one would close all who came next until the first had gone.
             let leaving = ledger.leaving.min(ledger.limits.size / LEAVING_DIVISOR);
-            ledger.held_by(self.share) + shared_bytes > ledger.free_for(self.class, leaving)
+            let shared = ledger.shared.get(&self.share).copied().unwrap_or(0);
+            let free = ledger.free_for(self.class, leaving).saturating_sub(shared);
+            ledger.held_by(self.share) + shared > free
+        }
+    }
+
+    /// Notes that it also keeps alive so many bytes that another permit counts. They take nothing more from the pool,
+    /// but its share is [in the way](Self::is_in_the_way) as soon as it would be with copies of its own.
+    pub fn set_shared(&mut self, bytes: usize) {
+        let old = std::mem::replace(&mut self.shared_bytes, bytes);
+        if old != bytes && self.class != Class::Owner {
+            let shared = &mut self.pool.lock().shared;
+            match shared.remove(&self.share).unwrap_or(0) - old + bytes {
+                0 => {}
+                total => _ = shared.insert(self.share, total),
+            }
         }
     }
 
     /// It still takes room that others might ask for, but no one need be closed for its sake.
-    pub fn leave(self) -> Leaving<K> {
+    pub fn leave(mut self) -> Leaving<K> {
+        self.set_shared(0);
         self.pool.lock().leaving += self.counted();
         Leaving(self)
     }
@@ -252,6 +268,7 @@ impl<K: Ord + Copy> PoolPermit<K> {
 impl<K: Ord + Copy> Drop for PoolPermit<K> {
     fn drop(&mut self) {
         self.resize(0);
+        self.set_shared(0);
     }
 }
 

@@ -297,7 +297,7 @@ pub(crate) const UNSCHEDULED_OUTCOME_INTERVAL: Duration = Duration::from_millis(
 pub(crate) const LEAST_KNOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// Knocks wait in a paused process's queue of connections, so they grow this seldom.
 pub(crate) const MOST_KNOCK_INTERVAL: Duration = Duration::from_secs(5);
-/// How much of a node's memory rows may take, if a world could otherwise not be loaded at all.
+/// How much of a node's memory rows may take, if a world that was awake could otherwise not be loaded again.
 pub(crate) const MOST_LOADED_PERCENT: u64 = 90;
 /// Rows that a copy has dropped count for this long, in which a job frees them and the heap gives their pages back.
 pub(crate) const FREEING_TIME: Duration = Duration::from_secs(2);

@@ -8,6 +8,8 @@
 
 **What was weighed, and not built.** Asking the pool first is one line, but would close 1,500 of the 1,700 honest watchers. Delaying their writes until there is room would leave their pings unanswered, and they would all move to another node. Charging each watcher a fraction rounds to nothing, and lets slow readers keep changes alive for free.
 
+**What failed.** Shared bytes at first counted only against each connection, so an address with forty that read nothing was no longer closed, and an existing test failed. They now count against the caller's share, and only once against the pool.
+
 **Test.** `tenants::memory::a_large_change_reaches_every_watcher_and_is_held_only_once`. The simulator's threshold is a few bytes, and its seeds must reach that path.
 
 **Cost.** One more comparison for each feed of a batch, and a second pass over them.

@@ -14,7 +14,8 @@ The size is estimated from the manifest: each index's mean entry in its bases, t
 
 - A check in `wake` was the first plan. It misses a new disk, whose copies were never asleep.
 - Leaving it to the primary, by the room in its peers' pings, lets every primary spend the same room. It was not built.
-- The first version filled the whole 75%. With the room that is kept for [the largest sleeper](B301-sleepers-escape-the-cap.md), that capped the worlds that were being played, and four of eight honest calls failed. Loading now leaves that margin. After five seconds with no progress it may take 90%, since awake worlds can rightly be a little over their share.
+- The first version filled the whole 75%. With the room that is kept for [the largest sleeper](B301-sleepers-escape-the-cap.md), that capped the worlds that were being played, and four of eight honest calls failed. Loading now leaves that margin. It gives that up after five seconds with no progress, so on a slow machine a cap can still come, and the test's calls add no rows.
+- Its outside test then found [B2402](B2402-senders-keep-their-receiver-out.md) and [B2403](B2403-waking-takes-the-last-memory.md).
 - The script still showed 1,542 MB in one start of three. Rows that had been dropped were counted as free at once, though a job frees them and the heap gives pages back only each second. They now count for two more seconds.
 
 **Test.** `tenants::memory::sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaired`, the scenario `sleeping_worlds_take_turns_in_memory`, and the unit tests of `load_queue`.

@@ -5,7 +5,7 @@ use reprise_types::probe::reached;
 
 use super::WorldCopy;
 use crate::host::context::Context;
-use crate::host::load_queue::Claim;
+use crate::host::load_queue::{Claim, Unloaded};
 
 impl WorldCopy {
     pub(crate) fn claim(&self, now: Moment) -> Claim {
@@ -27,13 +27,18 @@ impl WorldCopy {
     /// Drops the state of an unused copy that cannot fall asleep, if a world before it in the queue needs the room.
     /// It is then loaded again in its turn, as after a restart.
     pub(super) fn make_room(&mut self, context: &mut Context<'_>) {
-        let first = context.host.fullness.loads.first();
-        if first.is_some_and(|it| it < context.world)
-            && let Some(from) = self.sleep.unused_from()
+        let loads = &context.host.fullness.loads;
+        let reason = match (loads.first(), self.has_work_pending()) {
+            (Some(first), false) if first < context.world => Unloaded::Idle,
+            (Some(_), true) if loads.is_overdue() => Unloaded::Blocked,
+            _ => return,
+        };
+        if let Some(from) = self.sleep.unused_from()
             && context.has_come(from + context.tuning().node_lost)
             && !self.state_manager.is_saving()
         {
             reached("node: a copy that cannot sleep drops its state to make room");
+            context.host.fullness.loads.note(context.world, reason);
             self.state_manager.unload(&mut self.delivery, context);
         }
     }

@@ -23,7 +23,7 @@ use crate::commit::cap::{free_bytes_to_lift, least_of_voters};
 use crate::commit::revisions::Reviser;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
-use crate::host::load_queue::LoadLimits;
+use crate::host::load_queue::{LoadLimits, Unloaded};
 use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
 
 #[derive(Default)]
@@ -189,6 +189,7 @@ impl WorldCopy {
     pub(super) fn wake(&mut self, context: &mut Context<'_>) {
         if let Phase::Asleep(Summary { through, .. }) = self.sleep.phase {
             reached("node: a copy wakes");
+            (context.host.fullness.loads).note(context.world, Unloaded::Idle);
             if std::mem::take(&mut self.sleep.has_no_actors) {
                 super::start_executor(context);
             }
@@ -333,7 +334,7 @@ impl WorldCopy {
         }
     }
 
-    /// From when the state counts as unused, unless the world has players, work or a timer that is near.
+    /// From when the state counts as unused, unless the world has players, an upgrade or a timer that is near.
     fn review_use(&mut self, context: &mut Context<'_>) -> Option<Moment> {
         let idle_time = idle_time(context).filter(|_| self.delivery.is_running())?;
         let is_serving = self.is_serving();
@@ -358,7 +359,7 @@ impl WorldCopy {
         let is_unused = progress.processes.is_empty()
             && progress.index >= self.group.commit()
             && !next_timer(progress).is_some_and(|due| is_within(near, due, context))
-            && !self.has_work_pending();
+            && progress.upgrade.is_none();
         is_unused.then_some(from)
     }
 
@@ -379,6 +380,7 @@ impl WorldCopy {
             && checks.agreed == Some(progress.position)
             && checks.owed.is_none()
             && !checks.is_invalidation_owed
+            && !self.has_work_pending()
             && !self.needs_state(context)
             && !self.finisher.is_asked()
             && self.reads.is_empty()

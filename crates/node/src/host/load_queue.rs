@@ -5,8 +5,11 @@
 //! that one may be waiting for room too. So all nodes serve the lowest world id first, and an unused copy with a higher
 //! id that cannot fall asleep [drops its state](crate::copy) and joins the queue. The lowest of all then gets its
 //! room everywhere.
+//!
+//! A world that only waits to deliver its outbox may be waiting for the very one that it keeps out. So when the queue
+//! is stuck such a copy drops its state too, and goes to the back.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use reprise_actor::Config;
@@ -31,7 +34,7 @@ pub(crate) enum Claim {
 #[derive(Clone, Copy)]
 pub(crate) struct LoadLimits {
     usual_bytes: u64,
-    /// If a world could otherwise not be loaded at all.
+    /// For a copy that has not slept, and so was in memory beside the others before a restart or a rebuild.
     most_bytes: u64,
 }
 
@@ -47,8 +50,19 @@ impl LoadLimits {
     }
 }
 
+/// Why a copy has no state, if it gave that up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unloaded {
+    /// No one was using it.
+    Idle,
+    /// It was waiting to deliver its outbox.
+    Blocked,
+}
+
 #[derive(Default)]
 pub(crate) struct LoadQueue {
+    /// Of the copies that are awake, until they have reserved room again.
+    unloaded: BTreeMap<WorldId, Unloaded>,
     /// As last measured, with what has been reserved since.
     loaded_bytes: u64,
     /// The parts of that which copies have dropped, and when each should have been freed.
@@ -59,18 +73,21 @@ pub(crate) struct LoadQueue {
     first: Option<WorldId>,
     /// Since when copies have waited and none has been let in.
     stuck_since: Option<Moment>,
-    /// Whether that has lasted so long that worlds may have more than their usual part of the memory.
+    /// Whether that has lasted so long that the margin is given up.
     is_overdue: bool,
 }
 
 impl LoadQueue {
     /// Reserves room for a copy's rows, and says whether there was any.
     pub(crate) fn reserve(&mut self, world: WorldId, bytes: u64, limits: LoadLimits) -> bool {
-        let may_load = self.first.is_none_or(|first| world <= first)
-            && fits(self.loaded_bytes, bytes, self.room(limits));
+        let may_load = self
+            .first
+            .is_none_or(|first| self.place(world) <= self.place(first))
+            && fits(self.loaded_bytes, bytes, self.room(world, limits));
         if may_load {
             self.loaded_bytes += bytes;
             self.stuck_since = None;
+            self.unloaded.remove(&world);
         }
         may_load
     }
@@ -83,6 +100,19 @@ impl LoadQueue {
     /// The copy for whose sake the unused ones must go.
     pub(crate) fn first(&self) -> Option<WorldId> {
         self.first
+    }
+
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+
+    /// Says why a copy that is about to ask for room has no state.
+    pub(crate) fn note(&mut self, world: WorldId, unloaded: Unloaded) {
+        self.unloaded.insert(world, unloaded);
+    }
+
+    fn place(&self, world: WorldId) -> (bool, WorldId) {
+        (self.unloaded.get(&world) == Some(&Unloaded::Blocked), world)
     }
 
     pub(crate) fn set_margin(&mut self, bytes: u64) {
@@ -115,8 +145,11 @@ impl LoadQueue {
         self.stuck_since = (!waiting.is_empty()).then(|| self.stuck_since.unwrap_or(now));
         self.is_overdue = (self.stuck_since).is_some_and(|since| now >= since + patience);
 
-        let (room, mut turns) = (self.room(limits), Vec::new());
+        (self.unloaded).retain(|world, _| claims.binary_search_by_key(world, |it| it.0).is_ok());
+        waiting.sort_by_key(|it| self.place(it.0));
+        let mut turns = Vec::new();
         for (world, bytes) in waiting {
+            let room = self.room(world, limits);
             if fits(in_use + unused_bytes, bytes, room) {
                 in_use += bytes;
                 turns.push(world);
@@ -139,15 +172,12 @@ impl LoadQueue {
         total(&self.freeing)
     }
 
-    fn room(&self, limits: LoadLimits) -> u64 {
+    fn room(&self, world: WorldId, limits: LoadLimits) -> u64 {
         match self.is_overdue {
+            false => limits.usual_bytes.saturating_sub(self.margin_bytes),
+            true if self.unloaded.contains_key(&world) => limits.usual_bytes,
             true => limits.most_bytes,
-            false => self.usual_room(limits),
         }
-    }
-
-    fn usual_room(&self, limits: LoadLimits) -> u64 {
-        limits.usual_bytes.saturating_sub(self.margin_bytes)
     }
 }
 
@@ -210,6 +240,16 @@ mod tests {
             ),
             [1]
         );
+    }
+
+    #[test]
+    fn a_copy_that_wakes_never_takes_the_last_of_the_memory() {
+        let (mut queue, claims) = (LoadQueue::default(), [InUse(60 * GB), Waiting(20 * GB)]);
+        queue.note(WorldId(1), Unloaded::Idle);
+
+        for second in [0, 10, 100] {
+            assert!(review(&mut queue, &claims, second).is_empty());
+        }
     }
 
     #[test]

@@ -75,7 +75,7 @@ fn assert_held_once(condition_of: fn(usize) -> String) {
 
         stage.add_scores(first..first + 3500);
         first += 3500;
-        (watchers.into_iter()).all(|it| it.join().is_ok_and(|bytes| bytes > Some(1_750_000)))
+        (watchers.into_iter()).all(|it| it.join().unwrap() > Some(1_750_000))
     });
 
     let growth = peak_megabytes(&stage, 0) - before;

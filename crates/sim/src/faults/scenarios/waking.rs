@@ -47,28 +47,8 @@ impl Simulation {
 
     /// Each node has room for one world. They wake different ones, and none can sleep again until a second node has run it.
     pub(super) fn sleeping_worlds_take_turns_in_memory(&mut self) -> Checked {
-        self.settings.tuning.sleep_after = Some(ms(1000));
-        self.settings.tuning.least_loaded_bytes = 0;
-        self.settings.make_room_for(modules::named("caravan").len());
-        self.gather()?;
-        let worlds = [
-            self.stock("idle-1")?,
-            self.stock("idle-2")?,
-            self.stock("idle-3")?,
-        ];
+        let worlds = self.crowd_sleeping_worlds()?;
         let nodes = Vec::from_iter(self.settings.node_ids());
-        let is_asleep = |it: &Self, world| {
-            let position = it.checker.history(world).ok().map(|it| it.position());
-            (nodes.iter()).all(|&node| {
-                it.copy(node, world).is_none() && it.position_at(node, world) == position
-            })
-        };
-        for world in worlds {
-            self.until("the world to sleep", |it| is_asleep(it, world))?;
-        }
-
-        nodes.iter().for_each(|&node| self.resize(node, 1));
-        self.run_for(ms(100))?;
         let is_overfull = |it: &Self| {
             let loaded = |node| {
                 worlds
@@ -84,12 +64,12 @@ impl Simulation {
                     self.deliver(node, Mail::Replicator(ReplicatorEvent::Local(world, input)));
                 }
                 self.until("a world to wake", |it| {
-                    !worlds.iter().all(|&world| is_asleep(it, world))
+                    !worlds.iter().all(|&world| it.is_asleep_everywhere(world))
                 })?;
             }
             for world in worlds {
                 self.until("the world to sleep again", |it| {
-                    is_overfull(it) || is_asleep(it, world)
+                    is_overfull(it) || it.is_asleep_everywhere(world)
                 })?;
                 require!(
                     Promise::Upkeep,
@@ -99,6 +79,56 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// The sender is awake until its message has an outcome, and the nodes have room for it or the receiver.
+    pub(super) fn sender_makes_room_for_its_receiver(&mut self) -> Checked {
+        let [_, _, receiver] = self.crowd_sleeping_worlds()?;
+        self.run_for(ms(60_000))?;
+        self.until("upkeep to end", |it| it.is_asleep_everywhere(receiver))?;
+        let has_sent = |it: &Self| {
+            it.caravan("idle-1")
+                .is_some_and(|it| it.1.outside().outbox.last_number() > 0)
+        };
+        for _ in 0..60 {
+            if !has_sent(self) {
+                self.ask_caravan("idle-1", call("ship", &json!({"to": "idle-3"})));
+                self.run_for(ms(500))?;
+            }
+        }
+        self.until("the receiver to be loaded", |it| {
+            it.settings
+                .node_ids()
+                .any(|node| it.copy(node, receiver).is_some())
+        })
+    }
+
+    /// Leaves three worlds asleep, on nodes that have room for one.
+    fn crowd_sleeping_worlds(&mut self) -> Checked<[WorldId; 3]> {
+        self.settings.tuning.sleep_after = Some(ms(1000));
+        self.settings.tuning.least_loaded_bytes = 0;
+        self.settings.make_room_for(modules::named("caravan").len());
+        self.gather()?;
+        let worlds = [
+            self.stock("idle-1")?,
+            self.stock("idle-2")?,
+            self.stock("idle-3")?,
+        ];
+        for world in worlds {
+            self.until("the world to sleep", |it| it.is_asleep_everywhere(world))?;
+        }
+        self.settings
+            .node_ids()
+            .for_each(|node| self.resize(node, 1));
+        self.run_for(ms(100))?;
+        Ok(worlds)
+    }
+
+    fn is_asleep_everywhere(&self, world: WorldId) -> bool {
+        let position = self.checker.history(world).ok().map(|it| it.position());
+        (self.settings.node_ids()).all(|node| {
+            self.copy(node, world).is_none() && self.position_at(node, world) == position
+        })
     }
 
     /// Makes a world that has some rows, and nothing to do.
