@@ -217,5 +217,7 @@ fn a_personal_rule_is_not_published_without_its_index_but_is_restored() {
     send("restore", &reprise_types::wire::encode(&begin))
         .success()
         .unwrap();
+    // A world that is half restored takes no publish.
+    stage.order("world delete sea --yes");
     send("publish", &module(&rule("x"))).success().unwrap();
 }
