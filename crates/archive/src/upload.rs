@@ -98,12 +98,18 @@ impl Upload {
             "pieces of a snapshot went while it was being sent"
         } else if self.is_sequel && self.archive.snapshots()? == [self.name] {
             "its earlier snapshots have gone"
-        } else if self.is_mending {
+        } else if self.is_mending || self.follows_broken_snapshot()? {
             "its last snapshot had lost pieces or was damaged, and has been replaced"
         } else {
             return Ok(());
         };
         Err(ArchiveError::Incomplete(loss.to_owned()))
+    }
+
+    fn follows_broken_snapshot(&self) -> Result<bool> {
+        let mut snapshots = self.archive.snapshots()?.into_iter();
+        let earlier = snapshots.rfind(|it| it.index < self.name.index);
+        earlier.map_or(Ok(false), |it| self.archive.is_broken(it))
     }
 
     fn send(&self, number: u32) -> Result<()> {

@@ -72,3 +72,16 @@ fn a_survey_does_not_count_on_a_snapshot_whose_pieces_have_gone() {
     _ = plan(&archive, false).step(usize::MAX);
     assert_eq!(archive.survey().unwrap().reach, name.index);
 }
+
+#[test]
+fn a_whole_snapshot_does_not_hide_that_the_one_before_it_broke_while_it_was_being_sent() {
+    let bucket = Arc::new(MemoryBucket::default());
+    let archive = Archive::new(bucket.clone(), "w", Timeline::first(7));
+    let upload = plan(&archive, false);
+    let earlier = archive.path(format_args!("snapshots/{:020}_0_0_0", 0));
+    bucket.contents().insert(earlier, "damaged".into());
+
+    let outcome = upload.step(usize::MAX);
+
+    assert!(matches!(outcome, Err(ArchiveError::Incomplete(_))));
+}
