@@ -199,7 +199,10 @@ fn a_sleeping_world_gives_up_an_absent_voters_seat_and_so_outlasts_a_reboot() {
 #[test]
 fn a_node_is_not_ready_until_each_sleeping_copy_has_its_state() {
     let mut stage = start();
-    let (module, worlds) = (reprise_builder::bundled_module("mischief").unwrap(), 1..=60);
+    let (module, worlds) = (
+        reprise_builder::bundled_module("mischief").unwrap(),
+        1..=200,
+    );
     for world in worlds.clone().skip(1) {
         stage.publish(&format!("w{world}"), &module).unwrap();
     }
@@ -208,7 +211,7 @@ fn a_node_is_not_ready_until_each_sleeping_copy_has_its_state() {
         let is_asleep = |it: &&str| it.starts_with("reprise_world_asleep{") && it.ends_with(" 1");
         page.lines().filter(is_asleep).count() == *worlds.end()
     });
-    stage.kill(0).unwrap();
+    stage.terminate(0).unwrap();
     let packs = |stage: &Stage, world| {
         let mut files = crate::rig::files::files(stage.data(0), &format!("snapshot-{world}-"));
         files.retain(|it| it.extension().is_some_and(|it| it == "pack"));
