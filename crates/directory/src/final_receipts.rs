@@ -22,6 +22,11 @@ pub fn delete_world_with(world: WorldId, last: Position, receipts: Option<&[u8]>
     }
 }
 
+/// Whether a repeat of this call changes nothing and gets the same answer, so that it needs no keyed receipt.
+pub fn is_safe_to_repeat(call: &Invocation) -> bool {
+    call.reducer == Rule::DeleteWorldWith.call(&()).reducer
+}
+
 /// Comes before the world's row goes, so that a repeat adds nothing.
 pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<(), Refusal> {
     let tables = store.tables();

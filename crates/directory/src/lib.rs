@@ -34,7 +34,7 @@ pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::checksums::Checksums;
 pub use self::closed::{closed_worlds, is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
-pub use self::final_receipts::{delete_world_with, final_receipts};
+pub use self::final_receipts::{delete_world_with, final_receipts, is_safe_to_repeat};
 pub use self::growth::{grow, hash, shrink};
 pub use self::limits::MAX_TEMPLATE_BYTES;
 pub use self::matches::{

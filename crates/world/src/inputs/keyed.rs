@@ -39,6 +39,7 @@ impl World {
                 Answer::NeverRuns(error) if error.code == ErrorCode::Unavailable => {
                     Answer::Refused(error)
                 }
+                answer if self.needs_no_receipt(&keyed.action) => answer,
                 answer => {
                     let receipt = KeyedReceipt {
                         action,
@@ -52,6 +53,12 @@ impl World {
         };
         out.tell(keyed.origin, NoticeBody::Answered(answer));
         Ok(())
+    }
+
+    /// Every node would hold one for each match that has expired in the last ten minutes.
+    fn needs_no_receipt(&self, action: &Action) -> bool {
+        self.is_directory()
+            && matches!(action, Action::Invoke(it) if reprise_directory::is_safe_to_repeat(it))
     }
 
     /// What a request is told if its key has been used before.
