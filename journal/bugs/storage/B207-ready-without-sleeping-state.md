@@ -11,3 +11,5 @@
 **Test.** `sleep::a_node_is_not_ready_until_each_sleeping_copy_has_its_state`.
 
 **Cost.** A restarted node is ready a second later for each 50 sleeping worlds.
+
+**What failed.** The first test removed every pack, and passed without the fix: some copy was always fetching, which kept the node unready. It now damages only the copy that wakes last.

@@ -217,7 +217,8 @@ fn a_node_is_not_ready_until_each_sleeping_copy_has_its_state() {
         files.retain(|it| it.extension().is_some_and(|it| it == "pack"));
         files
     };
-    for pack in worlds.clone().flat_map(|it| packs(&stage, it)) {
+    // Copies wake in turn, so this one is found out last.
+    for pack in packs(&stage, *worlds.end()) {
         std::fs::remove_file(pack).unwrap();
     }
 
