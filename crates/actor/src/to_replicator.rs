@@ -176,6 +176,8 @@ pub struct Progress {
     /// Whether it has rules, and so is neither empty nor half restored.
     pub is_published: bool,
     pub is_paused: bool,
+    /// Whether its module has anything to do with messages, HTTP calls or webhooks.
+    pub can_reach_outside: bool,
     pub checks: CheckProgress,
     /// It gives the budgets of the messages that come. Every report has one.
     pub schema: Option<Arc<reprise_types::Schema>>,

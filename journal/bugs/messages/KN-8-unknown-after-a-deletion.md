@@ -10,7 +10,7 @@
 
 **Still open:** a rewound receiver, a forced deletion whose primary has no current state, and a deletion that is finished during a replay leave no digest. Their senders still hear `Unknown`, as `messages::a_crate_that_waited_for_a_rewound_world_comes_back` shows.
 
-**Other ways.** With 4,096 rows, the test that deleted worlds do not pile up in memory failed, so it keeps 1,024.
+**Other ways.** With 4,096 rows, the test that deleted worlds do not pile up in memory failed, so it keeps 1,024. That still gave 472 bytes a world against a bound of 460, and 512 rows gave 480, so the rows were not the cause. Most of it is keyed receipts. The new call is safe to repeat, and now leaves none, which gave 365.
 
 The new table would have stopped a rolling restart: a snapshot has the directory's schema, and 495c5681 refuses one that is longer than its own. Before revision 7 a snapshot now has only the old tables and rules, at the price of a copy of the directory. The first version of that checked the snapshot against the hash of the longer schema, and failed 4 seeds of 300.
 

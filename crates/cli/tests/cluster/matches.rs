@@ -211,6 +211,7 @@ fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before
 
 /// B309. A match that cannot complete its archive stays, and counts.
 #[test]
+#[cfg(unix)]
 #[should_panic = "the empty match is in the way"]
 fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     let folder = tempfile::TempDir::new().unwrap();

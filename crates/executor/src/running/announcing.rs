@@ -86,6 +86,7 @@ impl Running {
             staged_bytes: self.world.staged_bytes(),
             is_published: self.world.is_published(),
             is_paused: self.world.is_paused(),
+            can_reach_outside: self.world.can_reach_outside(),
             checks: self.checks.progress(),
             schema: Some(self.world.tables().schema().clone()),
             outside: self.world.outside().clone(),

@@ -1,8 +1,9 @@
 //! What a copy's parts know of its world's [end](crate::copy::ending).
 
 use reprise_directory as directory;
+use reprise_types::input::{Action, Batch, Input};
 use reprise_types::{Features, LogIndex, NodeId, WorldId};
-use reprise_wal::RecordBody;
+use reprise_wal::{Entry, RecordBody};
 
 use super::WorldCopy;
 use crate::copy::ending::{self, Debt};
@@ -10,6 +11,9 @@ use crate::host::context::Context;
 use crate::peers::message::Message;
 use crate::peers::reports::Answer;
 use crate::state::poison;
+
+/// A longer backlog is run, and not searched in each turn.
+const MAX_SEARCHED_BYTES: usize = 256 << 10;
 
 impl WorldCopy {
     pub(crate) fn has_abandoned(&self) -> bool {
@@ -72,8 +76,34 @@ impl WorldCopy {
         self.finisher.is_closing() && self.delivery.progress().are_inboxes_agreed()
     }
 
+    /// Whether the entries that have yet to run cannot leave it owing anything, so that a long call need not be waited for.
+    fn is_self_contained(&self) -> bool {
+        let (progress, log) = (self.delivery.progress(), self.group.log());
+        let is_plain = |input: &Input| {
+            let action = input.keyed().map(|it| &it.action);
+            !matches!(input, Input::Outside(_))
+                && !matches!(action, Some(Action::Publish { .. } | Action::Restore(_)))
+        };
+        let has_plain_inputs = |it: &&Entry| {
+            it.data.is_empty()
+                || Batch::from_entry(&it.data).is_ok_and(|it| it.inputs.iter().all(is_plain))
+        };
+        let is_backlog_plain = || {
+            let backlog = log.between(progress.index, log.last().index, MAX_SEARCHED_BYTES);
+            progress.index.0 + backlog.take_while(has_plain_inputs).count() as u64
+                == self.group.last_index().0
+        };
+        progress.schema.is_some()
+            && !progress.can_reach_outside
+            && progress.upgrade.is_none()
+            && progress.outside.outbox.is_settled()
+            && progress.are_inboxes_agreed()
+            && log.at(progress.index).is_some()
+            && is_backlog_plain()
+    }
+
     pub(super) fn debt(&self) -> Debt {
-        if self.fence.is_up() {
+        if self.fence.is_up() || self.is_self_contained() {
             return Debt::None;
         }
         let Some(progress) = self.delivery.inherited(&self.group) else {

@@ -13,7 +13,7 @@
 //!    the directory, so in time the other voters do so too.
 //!
 //! A forced end waits for no executor, since that may have stopped or be stuck. Nor does that of a fenced world, whose
-//! outbox a rewind carries over.
+//! outbox a rewind carries over, or that of a world whose module cannot send.
 
 use std::collections::BTreeMap;
 

@@ -270,12 +270,14 @@ impl WorldCopy {
         if !self.is_serving() || self.has_work_pending() {
             return;
         }
+        // An entry that has yet to run may bring a player.
+        let has_run_all =
+            self.delivery.progress().index == self.group.last_index() && !self.intake.has_inputs();
         // Like any world, it ends only once it is ready. Until then it can be entered again.
         if !self.finisher.is_asked() {
             (self.finisher).on_asked(context.config().node, false, &self.group, context);
             context.again();
-        } else if self.finisher.is_ready() && self.debt() == Debt::None && !self.intake.has_inputs()
-        {
+        } else if self.finisher.is_ready() && self.debt() == Debt::None && has_run_all {
             reached("node: an empty match expires");
             self.finisher.end(&mut self.group);
             context.wake_after(context.tuning().entry_gap);
