@@ -8,7 +8,7 @@
 
 **Fix.** In TypeScript, the SDK notes a repeating job as it fires. A column that the reducer has not changed in its argument keeps its stored value, and a row that has been deleted is not stored again.
 
-**Left.** **Open** in Rust. Change the job that is passed to `sweep`, or write its row after the sweep.
+**Left.** **Open** in Rust. Change the job that is passed to `sweep`, or write its row after the sweep. The last test in the world's `payroll.rs` shows it.
 
 **Test.** The last three of `jobs.test.ts` in the TypeScript SDK.
 

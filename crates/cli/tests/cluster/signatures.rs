@@ -62,9 +62,14 @@ pub(crate) fn reply(socket: &mut Socket) -> Answer {
     })
 }
 
-fn switch(socket: &mut Socket) -> Position {
+/// There is none if the node tells its client to connect again, as one does that has been cut off.
+fn switch(socket: &mut Socket) -> Option<Position> {
     next(socket, |message| match message {
-        ServerMessage::Upgraded(it) => Some(it.position),
+        ServerMessage::Upgraded(it) => Some(Some(it.position)),
+        ServerMessage::Closing(error) if error.code == ErrorCode::Unavailable => {
+            eprintln!("the node closed a socket: {error}");
+            Some(None)
+        }
         _ => None,
     })
 }
@@ -106,14 +111,19 @@ fn calls_by_name_succeed_through_upgrades_that_swap_their_parameters() {
 
 #[test]
 fn a_sockets_call_of_a_changed_reducer_runs_only_once_its_client_has_read_of_the_change() {
-    let stage = Stage::with("payroll-1");
-    let [mut current, mut older] = [0, 1].map(|node| Socket::welcomed(&stage, node));
-    // The module may take long to build, and a socket answers pings only while it is read.
-    let [position, _] = std::thread::scope(|scope| {
-        let readers = [&mut current, &mut older].map(|it| scope.spawn(move || switch(it)));
-        upgrade(&stage, 2);
-        readers.map(|it| it.join().unwrap())
-    });
+    let module = bundled_module("payroll-2").unwrap();
+    let (stage, [mut current, mut older], position) =
+        find("sockets that last until a switch", || {
+            let stage = Stage::with("payroll-1");
+            let mut sockets = [0, 1].map(|node| Socket::welcomed(&stage, node));
+            // A socket answers pings only while it is read.
+            let [first, second] = std::thread::scope(|scope| {
+                let readers = sockets.each_mut().map(|it| scope.spawn(move || switch(it)));
+                stage.publish(stage.world(), &module).unwrap();
+                readers.map(|it| it.join().unwrap())
+            });
+            Some((stage, sockets, second.and(first)?))
+        });
 
     for socket in [&mut current, &mut older] {
         pay(socket, 1, [1, 2]);

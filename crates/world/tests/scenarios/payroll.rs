@@ -277,3 +277,23 @@ fn a_typed_error_names_its_enum_if_it_must_and_is_never_cut() {
     assert!(message(1).starts_with("Missing(") && message(1).ends_with(") #0107"));
     assert!(message(1000).contains("`ShopError::Missing` takes 1002 bytes"));
 }
+
+#[test]
+#[should_panic = "the row was overwritten"]
+fn a_sweep_keeps_what_its_reducer_did_to_the_row_of_a_repeating_job() {
+    for (tips, slice_rows) in [(1, 200_u16), (1, 40), (2, 40)] {
+        let mut stage = payroll();
+        (0..tips).for_each(|_| drop(value(stage.ask(invoke("tip", ())))));
+        value(stage.ask(invoke("begin_wages", (SECOND, slice_rows))));
+
+        (0..50).for_each(|_| stage.wait(MILLISECOND * 10));
+
+        let jobs = rows::<(u8, Timestamp, Duration, Blob, u16, u32)>(&stage, "wages");
+        let expected = (tips == 1).then_some((SECOND * 7, PURSES));
+        assert_eq!(
+            jobs.first().map(|it| (it.2, it.5)),
+            expected,
+            "the row was overwritten"
+        );
+    }
+}

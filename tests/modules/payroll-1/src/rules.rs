@@ -129,11 +129,19 @@ pub fn begin_wages(tx: &mut Tx, every: Duration, slice_rows: u16) -> Result {
     })?)
 }
 
+/// After one payment it changes its period, and after two it deletes itself.
 #[reducer(background)]
 pub fn pay_wages(tx: &mut Tx, wages: Wages) -> Result {
     let slice_rows = wages.slice_rows.into();
+    if tx.payment().count() > 0 {
+        let (stored, every) = (tx.wages().get(0).ok_or("no wages")?, Duration::from_secs(7));
+        tx.wages().update(&Wages { every, ..stored })?;
+    }
     tx.sweep(wages, slice_rows, |tx, wages, mut purse: Purse| {
         (purse.gold, wages.paid) = (purse.gold + 10, wages.paid + 1);
+        if tx.payment().count() > 1 {
+            tx.wages().delete(0);
+        }
         Ok(tx.purse().update(&purse)?)
     })?;
     Ok(())
