@@ -185,7 +185,11 @@ fn the_last_snapshots_of_a_world_that_is_no_longer_listed_are_set_aside() {
     crowd.disperse();
 
     stage.kill_together(&[A, B, 3]);
-    for path in files(stage.data(3), "log-") {
+    // A snapshot of the directory, if d has taken one, would keep the world listed.
+    for path in ["log-", "snapshot-0-"]
+        .map(|it| files(stage.data(3), it))
+        .concat()
+    {
         fs::remove_file(path).unwrap();
     }
     stage.restart(3).unwrap();
