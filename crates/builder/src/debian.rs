@@ -130,7 +130,8 @@ fn build_sysroot(toolchain: &Toolchain, scratch: &Path, sysroot: &Path) -> Resul
     Ok(fs::remove_dir_all(scratch)?)
 }
 
-#[cfg(all(test, unix))]
+#[cfg(unix)]
+#[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
