@@ -134,8 +134,10 @@ impl Simulation {
     /// Makes a world that has some rows, and nothing to do.
     fn stock(&mut self, name: &str) -> Checked<WorldId> {
         let has_rows = |it: &Self| {
-            it.caravan(name)
-                .is_some_and(|it| it.1.tables().logical_bytes() > 0)
+            it.caravan(name).is_some_and(|(_, world)| {
+                let cargo = world.tables().schema().table_id("cargo");
+                cargo.is_some_and(|it| world.tables().len(it) > 0)
+            })
         };
         for _ in 0..60 {
             let is_published = self.caravan(name).is_some_and(|it| it.1.is_published());
