@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""storm.py SEED SECONDS NODES [sleep] [plain] [wild] [costly] [heavy] [fleet]: records clients through faults, and gives the record to check.py.
+"""storm.py SEED SECONDS NODES [sleep] [plain] [wild] [costly] [heavy] [fleet] [grow] [old]: records clients through faults, and gives the record to check.py.
 
 `sleep` lets worlds sleep in lulls, `plain` leaves upgrades out, `wild` overlaps faults, and `costly` has most calls loop.
-`heavy` gives watchers much to do, and `fleet` mostly moves and replaces nodes. The control has no faults.
+`heavy` gives watchers much to do, and `fleet` mostly moves and replaces nodes.
+With `wild`, `grow` begins with one node, and `old` puts old images on wiped disks. The control has no faults.
 """
-import asyncio, collections, pickle, random, struct, threading, uuid
+import asyncio, collections, pickle, random, re, struct, threading, uuid
 import check
 from rig import *
 from wire import *
@@ -340,7 +341,7 @@ async def churner(rig):
 
 def overlap(rig, dice):
     """Faults that do not wait for each other. At most one harms a disk."""
-    paused, harms, drained = set(), ["wipe"], set()
+    paused, harms, drained = set(), ["wipe"] * ("grow" not in WORDS or bool(RECORD["faults"])), set()
     for _ in range(14):
         node, step = dice.choice(rig.nodes), dice.choice("kill reboot stop pause cut cut mend failover".split() + harms + ["drain", "copy"] * (COUNT > 3))
         if node in paused:
@@ -349,7 +350,11 @@ def overlap(rig, dice):
             step, _ = "start", node.start()
         elif step in ("kill", "reboot", "stop", "wipe"):
             {"kill": node.kill, "reboot": node.power_off, "stop": node.stop, "wipe": node.wipe}[step]()
-            step == "wipe" and harms.clear()
+            if step == "wipe":
+                harms.clear()
+                os.path.exists(f"{node.disk}/image") and os.rename(f"{node.disk}/image", node.data)
+            elif harms and "old" in WORDS and not os.path.exists(f"{node.disk}/image"):
+                shutil.copytree(node.data, f"{node.disk}/image")
             dice.random() < 0.7 and node.start()
         elif step == "pause":
             paused.add(node), node.pause()
@@ -383,6 +388,8 @@ def faults(rig):
             time.sleep(7.5)
         fault = dice.choice("kill reboot stop pause cut bridge wipe old blackout kill-all pause-two stutter flap cut-kill failover damage lost readdress".split() + ["drain", "retire", "copy", "swap"] * (COUNT > 3))
         fault = "wild" if "wild" in WORDS else dice.choice(["readdress", "swap", "retire", "lost", "copy", fault]) if "fleet" in WORDS else fault
+        if {"sleep", "heavy"} & set(WORDS):
+            say("gauges", [line for it in rig.nodes for line in it.metrics() if re.search(r"^\w+(sleep|view_lanes)\S* [1-9]", line)])
         say(fault, x, y, "primary", name)
         if fault in ("kill", "reboot", "stop", "wipe"):
             {"kill": x.kill, "reboot": x.power_off, "stop": x.stop, "wipe": x.wipe}[fault](), nap()
@@ -451,7 +458,6 @@ async def storm(rig):
     others = asyncio.gather(*others, *[churner(rig) for _ in range(2 * ("heavy" in WORDS))])
     await asyncio.to_thread(faults, rig)
     Play.is_on = False
-    "heavy" in WORDS and os.environ.get("KEEP") and os.system(f"curl -s -H 'Authorization: Bearer {rig.token}' {' '.join(it.url + '/metrics' for it in rig.nodes)} | grep -i lane | grep '\"w\"'")  # TEMP
     await others
     for second in range(30):
         await asyncio.sleep(1)
@@ -468,12 +474,13 @@ async def storm(rig):
 
 def story(rig):
     rig.module(2), rig.module(3)
-    node = rig.found(flags=["--sleep-after-ms", "300"] * ("sleep" in WORDS))[0]
+    node = rig.found("a" if "grow" in WORDS else "abc", flags=["--sleep-after-ms", "300"] * ("sleep" in WORDS))[0]
     [rig.join(it) for it in "defgh"[:COUNT - 3]]
     rig.publish(), rig.publish("far"), rig.must("messages", "accept", "w", "--world", "far"), rig.await_ready()
     # Enough rows that views are loaded on other threads, and that upgrades take several steps.
     answer = node.ask("POST", "/v1/worlds/w/import/purse", "".join(json.dumps(dict(id=it, zone=2, gold=0)) for it in range(100, 20_000)), 20)
     need(answer[0] == 200, answer)
+    "grow" in WORDS and [Node(rig, it) for it in "bc"]
     try:
         asyncio.run(storm(rig))
     finally:
