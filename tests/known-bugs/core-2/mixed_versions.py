@@ -127,9 +127,10 @@ def story(rig):
     say(collections.Counter(line[28:130] for it in nodes for line in it.log().splitlines() if "ERROR" in line).most_common(12))
     for node in nodes:
         node.stop()
+    rig.program = new
     for node in nodes:
         code, text = rig.command("verify", "--data", node.data, at=nodes)
-        say("verify", node, code, text[-300:])
+        wrong += [("verify", node, text[-300:])] * (code != 0)
     return bool(wrong), f"{sum(map(len, paid.values()))} coins, and {len(visits)} from worlds that ended; {len(wrong)} wrong: {wrong[:12]}"
 
 
