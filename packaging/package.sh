@@ -60,7 +60,7 @@ install_command() {
 
 # A checkout from which someone has deployed may have their secrets among the manifests.
 install_manual() {
-    find README.md CHANGELOG.md KNOWN-ISSUES.md deploy docs -type f -regextype egrep \
+    find README.md CHANGELOG.md deploy docs -type f -regextype egrep \
         -regex '.*(\.(md|jpg|png|svg|toml|ya?ml|service|gitignore)|Containerfile)' \
         -exec cp --parents --no-preserve=mode -t "$1" {} +
 }

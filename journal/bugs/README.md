@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, its cause, its fix, its test and what it cost. Each section begins with the rules that its bugs taught.
-Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
+Those that are still open are in the [known issues](../../README.md#known-issues).
 
 ## Replication
 
@@ -55,6 +55,18 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [R17](replication/R17-silent-joiner.md) | All three voters wait for a joiner that falls silent once the change is joint |
 | [R18](replication/R18-recover-said-that-no-world-had-stopped.md) | A world asked for `recover`, which said that no world had stopped |
 | [R19](replication/R19-stand-in-votes-first.md) | An old or empty disk votes before it has caught up |
+| [B201](replication/B201-returned-voter-has-no-seat.md) | Two intact nodes of three never served, if one had been away before the third died |
+| [B202](replication/B202-clean-stop-strands-two-nodes.md) | After a clean stop of the cluster, two intact nodes of three never served |
+| [B203](replication/B203-empty-founders-found-again.md) | Empty founders founded a second directory without `cluster init` |
+| [B204](replication/B204-world-founded-on-ended-lives.md) | A world that was made during a reboot beside a dead machine never started |
+| [B312](replication/B312-image-with-two-seats.md) | An image from a time of two seats, beside an empty disk, served without the third node |
+| [B1102](replication/B1102-moved-empty-founder.md) | No loss could be accepted if an emptied founder had a new address |
+| [B2101](replication/B2101-second-start-loses-the-claim.md) | One failed start lost the claim to a note |
+| [B2102](replication/B2102-note-at-revision-6.md) | At revision 6, two nodes that restarted beside a dead process never served |
+| [B2103](replication/B2103-stop-is-forgotten.md) | A node that had restarted took a stopped peer for a failed one |
+| [B2105](replication/B2105-paused-voter-looks-silent.md) | A paused voter's peers make its machine look silent |
+| | [Seed 40017471. A new world's time was thrown ahead by one wrong calendar](replication/new-world-begins-by-one-calendar.md) |
+| [WEAK-1 and others](replication/old-limits.md) | The old limits of seats, clocks and memory |
 
 ## Storage and corruption
 
@@ -89,6 +101,12 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [U9](storage/U9-a-half-loaded-fork-is-moved.md) | A half-loaded fork was moved to a node that had no room for it |
 | [U13](storage/U13-flipped-input-stops-the-world.md) | A bit that flipped in a waiting call committed an entry that no copy could read |
 | [U14](storage/U14-flipped-time.md) | Under random flips a world's time once ran 36 minutes ahead |
+| [B103](storage/B103-one-full-disk-caps-a-world.md) | One replica's full disk failed every call that added a row |
+| [B205](storage/B205-late-volume-is-erased.md) | Nodes that started before their volumes were mounted erased the real logs |
+| [B207](storage/B207-ready-without-sleeping-state.md) | A node was ready while it had no state for its sleeping worlds |
+| [B1002](storage/B1002-no-room-for-a-snapshot.md) | A world outgrew its disks before it was capped |
+| [B1007](storage/B1007-calls-take-the-last-files.md) | HTTP calls to a silent service took the log's files, and every node exited |
+| [B1606](storage/B1606-no-deletion-on-full-disks.md) | Once two of three disks are full, no world can be deleted to free them |
 
 ## Backups and time travel
 
@@ -144,6 +162,84 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [N102](backups/N102-idle-replica-stays-in-a-left-life.md) | A replica of an idle world stayed in a life that the primary had left |
 | [N103](backups/N103-check-blames-a-refused-restore.md) | The simulator blames a restore that is rightly refused after an accepted loss |
 | [P13](backups/P13-fork-of-an-earlier-world.md) | A fork could be of an earlier world of the same name |
+| [B401](backups/B401-first-message-lost.md) | `restore --all` lost or doubled the first message between two worlds |
+| [B405](backups/B405-repeated-sql-feed-doubles-rows.md) | Repeating `changes --sql` doubled rows in the warehouse |
+| [B406](backups/B406-feed-skips-to-restored-world.md) | `changes --after` skipped committed changes if the world had been restored |
+| [B410](backups/B410-feed-across-accepted-loss.md) | After an accepted loss, a resumed feed kept rows that the world had given up |
+| [B601](backups/B601-first-message-doubled.md) | After `restore --all`, a first message was lost or ran twice |
+| [B602](backups/B602-older-life-taken-for-latest.md) | After clocks were ahead, an older world of a name was taken for the latest |
+| [B603](backups/B603-closed-mark-not-sent-again.md) | An archive that was filled again lacked the mark of a closed world |
+| [B604](backups/B604-closed-name-taken-over-open.md) | A restore that took over a closed world's name was open |
+| [B605](backups/B605-dragged-back-without-bound.md) | `restore --all` took a world back to when a message of its had ended as unknown |
+| [B606](backups/B606-half-made-life-restored.md) | A joint restore that was cut short, cleared away and run again doubled a message |
+| [B607](backups/B607-joint-restore-settles-for-less.md) | `restore --with` settled for an archive that ended before the time asked for |
+| [B608](backups/B608-with-ignores-data.md) | `restore --with` ignored `--data` |
+| [B609](backups/B609-together-only-once.md) | Worlds could be restored together only once |
+| [B610](backups/B610-printed-time-is-too-early.md) | A restore to the time that was printed for a write left that write out |
+| [B611](backups/B611-harmless-folder-stops-restore.md) | One harmless folder in the archive stopped `restore --all` |
+| [B612](backups/B612-idle-or-younger-world-fails.md) | `restore --all --at TIME` failed if any world was idle, or was younger |
+| [B613](backups/B613-feed-resumes-with-no-reset.md) | The change feed resumed across an accepted loss with no reset |
+| [B614](backups/B614-sql-reset-dropped.md) | `changes --sql` run again lost its reset |
+| [B615](backups/B615-replay-ignores-outbox.md) | `replay --expect-same` passed a module that sent other messages |
+| [B616](backups/B616-position-between-outcomes.md) | A position between two outcomes could not be read or restored |
+| [B617](backups/B617-from-skips-rest-of-input.md) | `bisect --from` skipped the rest of a tick |
+| [B618](backups/B618-sure-across-a-rename.md) | Across a rename, `bisect` and `history` were sure of a wrong answer |
+| [B619](backups/B619-templates-and-matches-lost.md) | After `restore --all`, templates made no matches, and old matches never expired |
+| [B620](backups/B620-age-on-a-clock-that-is-ahead.md) | While a world's time was ahead, `--at '5s ago'` went back by the whole error |
+| [B621](backups/B621-opened-world-comes-back-closed.md) | A world that was opened during an outage of the archive came back closed |
+| [B622](backups/B622-paused-comes-back-running.md) | A paused world came back from a restore running |
+| [B623](backups/B623-recover-is-silent.md) | `recover` does not say that it gives up a whole world, or opens a closed one |
+| [B716](backups/B716-open-quote.md) | An open quote in CSV swallowed the next rows, and `--replace` deleted them |
+| [B1103](backups/B1103-no-archive-after-unproven-snapshot.md) | A world archived nothing, if its voters had died during a snapshot of the directory |
+| [B1201](backups/B1201-dev-writes-to-live-archive.md) | `reprise dev` wrote into the live archive, and `restore --all` brought back the developer's world |
+| [B1203](backups/B1203-spreadsheet-rounds-ids.md) | An export that a spreadsheet had saved overwrote long ids |
+| [B1204](backups/B1204-missing-column.md) | A file without an optional column erased it in every row |
+| [B1206](backups/B1206-formula-in-a-name.md) | A player's name ran as a formula in an exported CSV |
+| [B1209](backups/B1209-sumi.md) | A player named Sumi made a plain export impossible to import |
+| [B1210](backups/B1210-point-for-thousands.md) | In a file with tabs, `1.250` beside `0,5` was imported as 1.25 |
+| [B1212](backups/B1212-row-of-nulls.md) | A row of nulls was lost when a plain export was imported |
+| [B1301](backups/B1301-spoiled-listing-ends-log.md) | `restore` took a spoiled listing for the end of the log |
+| [B1302](backups/B1302-sleeper-not-sent-again.md) | When the archive lost its files, sleeping worlds were not sent again |
+| [B1303](backups/B1303-poison-among-outcomes.md) | A world whose poison was the second of several outcomes could not be rewound |
+| [B1305](backups/B1305-cancel-too-late.md) | `rewind --cancel` succeeded after the old world was gone |
+| [B1306](backups/B1306-spare-loses-own-messages.md) | A world that was restored from a rewind's spare never ran its messages to itself |
+| [B1307](backups/B1307-rewind-cut-at-the-end.md) | A rewind that was cut short as the new world opened could not be finished |
+| [B1308](backups/B1308-rewound-match-is-no-match.md) | A rewound match was no match, and a rewound template no template |
+| [B1313](backups/B1313-thin-link-never-catches-up.md) | On a thin link, the archive never caught up after an outage |
+| [B1602](backups/B1602-traded-unique-values.md) | An import was refused if two rows traded the values of a unique column |
+| [B1902](backups/B1902-changed-key-column.md) | After a release changed a key's column, an older export brought deleted rows back |
+| [B1908](backups/B1908-export-beside-a-rename.md) | A CSV export beside a rename had an empty column |
+| [B1915](backups/B1915-id-zero.md) | Each import added the row with id 0 again |
+| [B1922](backups/B1922-part-said-to-be-omitted.md) | Each part of an import was said to have run under an earlier module |
+| [B1923](backups/B1923-added-line-overwrites.md) | A line that was added to an export overwrote a player's new row |
+| [B2003](backups/B2003-restored-secret-does-not-open.md) | After a restore to before a rotation, waiting calls ended with no attempt |
+| [B2005](backups/B2005-renamed-world-loses-own-messages.md) | `restore --as` gave up the world's messages to itself |
+| [B2006](backups/B2006-retried-publish-after-restore.md) | After a restore, the retry of a failed publish got 200 |
+| [B2008](backups/B2008-publish-empties-half-restored-world.md) | A publish emptied a half-restored world, and `restore --all` then called it live |
+| [B2009](backups/B2009-cluster-lost-during-rewind.md) | If the cluster was lost during a rewind, `restore --all` left the world out and exited with 0 |
+| [B2010](backups/B2010-cancelled-rewinds-file.md) | A cancelled rewind's file later brought back an old state |
+| [B2011](backups/B2011-rewind-again-too-soon.md) | A rewind that was run again at once failed with `unknown_world` |
+| [B2013](backups/B2013-failed-statement-leaves-hole.md) | One failed statement left a lasting hole in a feed that was piped to `psql` |
+| [B2014](backups/B2014-feed-keeps-renamed-table.md) | The feed never emptied a table that a publish had renamed |
+| [B2015](backups/B2015-verify-passes-cut-log.md) | `verify` passes a folder whose log ends far short of its own snapshot |
+| [B2016](backups/B2016-failed-deletion-takes-world-down.md) | A deletion that failed on a full archive took the world down |
+| [B2017](backups/B2017-copy-carries-restore-mark.md) | A copy could carry the setting `reprise-restore`, and `restore --all` then failed |
+| [B2021](backups/B2021-no-room-for-restore-mark.md) | A joint restore that was run again lost messages, if a world had 256 settings |
+| [B2022](backups/B2022-old-export-after-a-restore.md) | After a restore, an old export brings back deleted rows if the table is empty |
+| [B2023](backups/B2023-drill-skips-joint-step.md) | A drill passed where `restore --all` failed |
+| [B2201](backups/B2201-feed-begun-again-keeps-lost-rows.md) | `changes --sql`, begun again after an accepted loss, kept the lost rows |
+| [B2202](backups/B2202-empty-deletion-mark-vouches.md) | An empty mark of a deletion vouched for any time |
+| [B2203](backups/B2203-old-archive-with-idle-partner.md) | Worlds in an archive of 495c5681 could not be restored together to a time, if one was idle |
+| [B2204](backups/B2204-apostrophes-for-other-readers.md) | A plain CSV export gives other programs apostrophes |
+| [B2205](backups/B2205-old-exports-lose-apostrophes.md) | Importing an older CSV export removed apostrophes from its text |
+| [B2206](backups/B2206-postponed-row-overwritten.md) | An import's postponed row was overwritten by another |
+| [B2208](backups/B2208-ended-match-expires-again.md) | An ended match that was restored by name was deleted again |
+| [B2209](backups/B2209-folder-needs-archive.md) | `restore --data` failed if the archive in the environment was down |
+| [KN-13](backups/KN-13-lone-restore-undoes-one-side.md) | A world that is restored alone loses or doubles what crossed after that point |
+| [KN-15](backups/KN-15-last-files-lost-unnoticed.md) | A drill could not notice that the archive's last files were lost |
+| [KN-19](backups/KN-19-totals-without-a-label.md) | A row of totals was imported if it had no label |
+| [KN-54](backups/KN-54-piecemeal-from-another-world.md) | `import --piecemeal` of another world's export stopped after its first part |
+| [N17b](backups/N17b-snapshot-hides-one-that-broke-meanwhile.md) | A new snapshot could hide that the one before it had just lost its pieces |
 
 ## The fleet
 
@@ -180,6 +276,77 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [P1](fleet/P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](fleet/P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](fleet/P7-two-full-disks.md) | Two full disks gave the wrong error |
+| [B301](fleet/B301-sleepers-escape-the-cap.md) | Sleeping worlds escaped the cap |
+| [B308](fleet/B308-sleeper-refuses-local-reads.md) | A sleeping copy refuses the local reads that it owes while its world waits |
+| [B314](fleet/B314-resumed-reader-stays-empty.md) | A reader of every world stays empty after a drain and a resume |
+| [B316](fleet/B316-idle-world-stays-awake.md) | An idle world sleeps after fifteen minutes, and not five |
+| [B318](fleet/B318-running-node-declared-lost.md) | `node lost` barred a node that was running |
+| [B319](fleet/B319-zone-with-a-whole-world.md) | `node lost --zone` went ahead when the zone had every copy of a world |
+| [B1001](fleet/B1001-sleepers-wake-together.md) | A restart, a new disk or a call to each sleeping world loaded them all at once |
+| [B1005](fleet/B1005-repair-overfills-a-node.md) | Repair gave a dead node's copies to its zone's other node, far past that node's memory |
+| [B1006](fleet/B1006-no-addresses-left.md) | A node ran out of addresses at 16,129 worlds that were awake |
+| [B1304](fleet/B1304-update-takes-two-pods.md) | On Kubernetes, an update took a second pod while one was down |
+| [B1405](fleet/B1405-blocked-log-ignores-sigterm.md) | A node whose log reader had stalled ignored SIGTERM |
+| [B1406](fleet/B1406-restart-fails-passed-calls.md) | A rolling restart ended calls as unknown, at a node that never stopped |
+| [B1407](fleet/B1407-new-copy-redirects.md) | A node that was given a copy redirected the world's calls until it had caught up |
+| [B1408](fleet/B1408-passed-on-without-the-path.md) | A node passed requests on without the path or the host of the voter's URL |
+| [B1411](fleet/B1411-stop-cuts-an-answer.md) | A node that was told to stop cut off an answer that it was sending |
+| [B1412](fleet/B1412-replaced-binary.md) | A node that had to start itself again exited, if a new binary had been installed |
+| [B1804](fleet/B1804-reader-votes.md) | A node that runs with `--reader` votes, if its name was once a voter's |
+| [B2402](fleet/B2402-senders-keep-their-receiver-out.md) | Worlds that sent to a sleeping hub kept it from ever waking |
+| [B2403](fleet/B2403-waking-takes-the-last-memory.md) | Visitors who tried again took all three nodes a little past their memory |
+| [KN-9](fleet/KN-9-last-voter-beside-a-drained-node.md) | A world with one voter left stayed down beside a drained node |
+| | [A sleeping world kept an old revision, or its cap](fleet/sleeping-world-keeps-its-revision-or-cap.md) |
+
+## Messages and calls
+
+- "Not known yet" is never "no". Decide in the world's own log, or from a state that is known to be current.
+
+| Id | What happened |
+|---|---|
+| [B101](messages/B101-live-publish-refused.md) | A publish that went live was answered 409 |
+| [B102](messages/B102-late-publish-retry.md) | After ten minutes, the retry of a publish that went live got 409 |
+| [B402](messages/B402-accepted-sender-refused.md) | After a restart, a world refused a sender that it accepts |
+| [B403](messages/B403-delete-drops-a-message.md) | A plain deletion dropped a confirmed message |
+| [B404](messages/B404-delete-during-a-replay.md) | Just after a restart, a plain deletion dropped a whole outbox |
+| [B407](messages/B407-no-such-world.md) | A message to a running world was refused with "there is no world" |
+| [B409](messages/B409-sent-call-refused.md) | A call that a service had taken ended as `Refused` |
+| [B412](messages/B412-fork-spoils-messages.md) | Releasing a fork's outbox destroyed the live world's messages |
+| [B1309](messages/B1309-post-without-a-length.md) | A POST with no body had no `Content-Length` |
+| [B1310](messages/B1310-held-call-tried-once.md) | A call that had waited in the outbox got one attempt |
+| [B1311](messages/B1311-retry-after-a-date.md) | A `Retry-After` that was a date was ignored |
+| [B1410](messages/B1410-silent-service-holds-all.md) | Calls to a silent service held up every call of the node |
+| [B2001](messages/B2001-replay-calls-again.md) | A restarted world made settled HTTP calls again |
+| [B2002](messages/B2002-replay-uses-an-old-secret.md) | After a restart, a waiting call left with a replaced secret |
+| [B2007](messages/B2007-key-runs-twice-under-a-new-token.md) | After a restore or a rotation, a backend's key runs twice |
+| [B2018](messages/B2018-calls-behind-failures.md) | 256 failing calls stopped every later call to their host |
+| [B2020](messages/B2020-large-answers.md) | A 503 with a large page was not tried again, and a 200 with many headers was |
+| [KN-8](messages/KN-8-unknown-after-a-deletion.md) | Messages that never ran ended as `Unknown` when their receiver was deleted |
+| [KN-17](messages/KN-17-failed-timers-discarded.md) | Failed timers are discarded when their room is full |
+| [KN-20](messages/KN-20-refused-import-runs.md) | A keyed import was refused, and an earlier attempt then ran |
+| [WEAK-14](messages/WEAK-14-plain-keys-expire.md) | A retry with a plain key runs again once its receipt has gone |
+
+## Matches
+
+- A match ends only when it owes nothing, and no copy has been used for the whole time.
+
+| Id | What happened |
+|---|---|
+| [B302](matches/B302-expires-while-read.md) | A match was deleted while it was read at a replica |
+| [B303](matches/B303-expires-while-written.md) | A match was deleted while messages wrote to it |
+| [B304](matches/B304-expires-before-disconnect.md) | A match expired before its last `disconnect` |
+| [B306](matches/B306-template-player-stays.md) | A player who was in the template stayed in the match for good |
+| [B307](matches/B307-announced-match-refuses.md) | An announced match refused its first calls as still being filled |
+| [B309](matches/B309-expiry-without-an-archive.md) | While the archive was down, a player could neither enter their match nor make another |
+| [B310](matches/B310-short-freeze.md) | A freeze that was shorter than a match's time did not start the count again |
+| [B311](matches/B311-never-filled.md) | On eight nodes or more, some matches were never filled |
+| [B315](matches/B315-shrunken-template.md) | A template that had once been too large was refused after it had shrunk |
+| [B320](matches/B320-ended-match-announced.md) | A match that had just ended was announced |
+| [B411](matches/B411-expires-with-a-failed-outcome.md) | A match expired with a failed outcome |
+| [B1803](matches/B1803-match-keeps-a-lifted-quota.md) | A match stayed unfilled after its template's quota was lifted |
+| [B1909](matches/B1909-call-runs-in-the-next-match.md) | A call that was made in one match runs in the next match of that key |
+| [B2104](matches/B2104-answered-match-stays.md) | An empty match never expires if a hub answers its reports |
+| [B2106](matches/B2106-never-ready.md) | While matches expired, no node was ever ready |
 
 ## Modules and upgrades
 
@@ -209,6 +376,27 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [X13](modules/X13-large-row-cannot-migrate.md) | One row of over 64 KiB blocked any migration function on its table |
 | [X14](modules/X14-indexes-and-the-quota.md) | A quota did not count indexes, so 9 MB of it held 1.6 GB |
 | [X15](modules/X15-upgrade-reducer-runs-again.md) | Changing a world's ceiling ran its upgrade reducer again |
+| [B801](modules/B801-repeating-job.md) | A repeating job visited its whole table once, and then only its last slice |
+| [B802](modules/B802-refused-write-is-free.md) | A refused write did not pay for the row that it met |
+| [B803](modules/B803-migration-uses-tables.md) | A migration function could write to tables, and the writes vanished |
+| [B804](modules/B804-renamed-column-is-emptied.md) | The plan renamed a column, and the upgrade emptied it |
+| [B805](modules/B805-default-inside-a-column.md) | A `default` inside a struct or an option was ignored in silence |
+| [B806](modules/B806-checked-column-is-dropped.md) | A column that a Rust migration only checked was dropped without `--destroy` |
+| [B807](modules/B807-connect-panics-in-a-soak.md) | A staged publish went on although `connect` panicked at every request |
+| [B808](modules/B808-counter-dropped-in-silence.md) | A release that lacked `auto` destroyed the counter, with an empty plan |
+| [B809](modules/B809-migration-runs-again.md) | A migration that stayed in the source ran a second time |
+| [B810](modules/B810-rejection-while-loading.md) | A script that threw in an `async` function as it loaded was published |
+| [B811](modules/B811-last-index-of-a-negative-byte.md) | `Int8Array.lastIndexOf` never found a negative number |
+| [B812](modules/B812-timer-taken-for-a-job.md) | An ordinary timer was taken for a job, and held up an upgrade |
+| [B1701](modules/B1701-flip-outlives-rebuilds.md) | A flipped bit in a running module outlived each rebuild |
+| [B1906](modules/B1906-sweep-of-a-range.md) | A job that swept an index's range paid the wrong players |
+| [B1919](modules/B1919-return-that-finally-overrides.md) | Closures shared a variable after `finally` overrode a `return` |
+| [B1920](modules/B1920-locale-options.md) | `toLocaleDateString` and `localeCompare` ignored their options |
+| [B1921](modules/B1921-lenient-decoder.md) | `TextDecoder` took bytes that are not UTF-8 |
+| [B1924](modules/B1924-index-named-after-due.md) | An index that was named after the due column was replaced in silence |
+| [B2301](modules/B2301-sweep-overwrites-its-job.md) | A sweep overwrote what its reducer had written to a repeating job's row |
+| [B2306](modules/B2306-period-moved.md) | Giving `every` to a new column ended every repeating timer, without `--destroy` |
+| [B2307](modules/B2307-update-of-an-inserted-row.md) | `update` refused the row that `insert` had just returned |
 
 ## Queries
 
@@ -241,6 +429,36 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [Q11](queries/Q11-restless-member.md) | One restless member of a large group slowed the world, and had others disconnected |
 | [Q12](queries/Q12-explain-reads-a-private-table.md) | `EXPLAIN` read out a private table |
 | [Q13](queries/Q13-small-differences.md) | SQL differed from PostgreSQL in small undeclared ways |
+| [B509](queries/B509-ranking-under-a-rule.md) | Under a visibility rule, a ranking that was filtered and sorted by one column had the wrong rows |
+| [B701](queries/B701-offset-dropped.md) | A time's offset was dropped if it had a fraction of a second |
+| [B702](queries/B702-half-a-batch.md) | A batch that failed was half applied |
+| [B703](queries/B703-unknown-outcome.md) | A write that committed was answered as a refused one is |
+| [B704](queries/B704-average-of-durations.md) | `AVG` of a duration panicked every copy that was asked |
+| [B705](queries/B705-ids-compared-as-floats.md) | A DELETE by one primary key removed 15 rows |
+| [B706](queries/B706-cast-parameter.md) | `$1::float8` was described as bigint, or was not counted |
+| [B707](queries/B707-date-cast-ignored.md) | `$1::date` was ignored for a timestamp in binary |
+| [B708](queries/B708-reused-name.md) | A world whose name was used before took no write by PostgreSQL's protocol |
+| [B709](queries/B709-whole-float-argument.md) | The argument 100.0 divided as the integer 100 |
+| [B710](queries/B710-parameter-beside-a-fraction.md) | In `$1 - 0.1` the parameter was described as bigint |
+| [B711](queries/B711-date-stored-as-microseconds.md) | A date that was given for a text column was stored as microseconds |
+| [B712](queries/B712-division-in-set.md) | `SET rating = gold / 1000 * 1000` stored another value than a report showed |
+| [B713](queries/B713-infinite-sum.md) | In a report, a sum of floats that did not fit was infinity |
+| [B714](queries/B714-numeral-with-a-tail.md) | `lasted / 1_000_000` divided by 1 |
+| [B715](queries/B715-float-with-a-size.md) | SQLAlchemy with pg8000 could not compare or store an `f64` |
+| [B717](queries/B717-nul-in-a-query.md) | A query was cut off at a NUL, so a DELETE lost its WHERE |
+| [B1003](queries/B1003-waiting-queries-pin-the-world.md) | Waiting queries took a node to twenty times its world |
+| [B1207](queries/B1207-half-typed-write.md) | In the shell, `.tables` or `.quit` ran a half-typed write |
+| [B1801](queries/B1801-log-gap.md) | A follower of the module's log lost lines, and was not told |
+| [B1802](queries/B1802-log-goes-back.md) | The position of `logs` went back from node to node |
+| [B1901](queries/B1901-date-minus-days.md) | A date minus 30 was 30 microseconds earlier |
+| [B1910](queries/B1910-session-time-zone.md) | After `SET TIME ZONE`, a `timestamptz` was still read in UTC |
+| [B1911](queries/B1911-notnull-as-a-name.md) | `SELECT banned NOTNULL` gave the column itself |
+| [B1912](queries/B1912-coalesce-widens.md) | `COALESCE` changed how an `f32` compared |
+| [B1913](queries/B1913-commit-after-a-refusal.md) | `COMMIT` of a transaction whose write was refused answered `COMMIT` |
+| [B1914](queries/B1914-discard-all.md) | After a refused `BEGIN`, a connection could not write even once it was reset |
+| [B2207](queries/B2207-large-batch.md) | A large `executemany` is refused whole |
+| [B2210](queries/B2210-deliberate-breaks.md) | Some statements that worked are refused, or store another value |
+| [KN-4](queries/KN-4-twenty-wrong-views.md) | One run gave twenty wrong views |
 
 ## Clients
 
@@ -283,6 +501,47 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [N70](clients/N70-several-spoilt-queries.md) | Several spoilt queries took half a minute each to come back |
 | [N76](clients/N76-a-view-is-refused-for-good-on-its-return.md) | A view that had been taken was refused for good when its client came back |
 | [N88](clients/N88-spoilt-queries-on-a-slow-link.md) | Hundreds of spoilt queries on a slow link take over half a minute to come back |
+| [B501](clients/B501-next-user-plays-as-the-former.md) | `useWorld` ignored a changed `refreshToken` |
+| [B503](clients/B503-ended-session-returns.md) | A client whose session the game had ended came back, and threw out the new device |
+| [B504](clients/B504-torn-update.md) | C# and Rust showed half of a transaction when a widened number did not fit |
+| [B505](clients/B505-loaded-and-empty.md) | `useRows` said that a query had loaded and was empty, while it had rows |
+| [B506](clients/B506-subscribing-to-a-lost-query.md) | `subscribe` succeeded with no rows, for a query that had been lost |
+| [B507](clients/B507-hooks-stay-empty.md) | After a publish dropped one table, every other `useRows` stayed empty |
+| [B508](clients/B508-token-asked-once.md) | A client closed with `unauthenticated` without asking for another token |
+| [B511](clients/B511-result-that-does-not-fit.md) | A call that committed was reported as unknown by a client that stayed open |
+| [B512](clients/B512-first-payload.md) | After an enum got its first payload, a client without bindings held one value in two forms |
+| [B1004](clients/B1004-one-change-for-many-watchers.md) | One change of 3 MB took a node with 1,700 watchers to 5.8 GB |
+| [B1101](clients/B1101-resume-erases-the-account.md) | A player who resumed on a restarted node lost their account |
+| [B1208](clients/B1208-copied-project.md) | `reprise dev` in a copy of a project published to the first project's world |
+| [B1214](clients/B1214-flame-graph-overwrites.md) | `replay --flame-graph` overwrote the user's own page |
+| [B1312](clients/B1312-restore-drops-accounts.md) | After a restore, `disconnect` failed for every signed-in player |
+| [B1401](clients/B1401-nested-tables.md) | Reading `tables()` while holding it froze a Rust game |
+| [B1403](clients/B1403-close-drops-calls.md) | `close()` dropped the calls that were made just before it |
+| [B1404](clients/B1404-call-json-after-growth.md) | After a parameter grew, `call_json` on a `World` was always refused |
+| [B1501](clients/B1501-comment-swallows-where.md) | In the console, a pasted comment swallowed the WHERE |
+| [B1502](clients/B1502-resend-after-a-reload.md) | A change that was sent again after a reload ran twice |
+| [B1503](clients/B1503-healthy-with-two-copies.md) | A world with a dead voter was shown as healthy |
+| [B1504](clients/B1504-stale-outcome.md) | The last write's outcome stood under the next |
+| [B1505](clients/B1505-price-not-shown.md) | A buyer paid 600 for what was shown at 60 |
+| [B1506](clients/B1506-page-ignores-changes.md) | Lanternfall's page ignored a change of name, place or lanterns |
+| [B1507](clients/B1507-console-counts-itself.md) | The console counted itself as a player |
+| [B1508](clients/B1508-double-click-sells-two.md) | A double click on Sell made two offers |
+| [B1509](clients/B1509-small-faults-of-the-pages.md) | Small faults of the pages |
+| [B1601](clients/B1601-csharp-variant.md) | A C# query sent C#'s spelling of a variant |
+| [B1603](clients/B1603-folder-with-a-space.md) | The output of `cluster up` broke `eval` for a folder with a space |
+| [B1604](clients/B1604-served-file-names.md) | `reprise dev` served no file with a space or an accent in its name |
+| [B1605](clients/B1605-byte-order-mark.md) | Secrets and PEM files with a byte order mark were refused |
+| [B1806](clients/B1806-partings-given-up.md) | Players who left during an outage stayed present for good |
+| [B1903](clients/B1903-upgrade-to-accounts.md) | A release that began to take accounts failed `disconnect` for players who had just left |
+| [B1904](clients/B1904-one-error-read-as-another.md) | One enum's typed error was read as another's |
+| [B1905](clients/B1905-long-typed-error.md) | A typed error with a value of 1 kB was read as none |
+| [B1907](clients/B1907-converted-column.md) | An old client went on reading a column that a migration had put in other units |
+| [B1916](clients/B1916-float-read-as-infinity.md) | An old client read a widened float as infinity |
+| [B1917](clients/B1917-shared-callback.md) | Removing a callback removed another use of the same function |
+| [B2302](clients/B2302-starved-update.md) | After one long read, a Rust game's threads kept updates out |
+| [B2303](clients/B2303-former-player-stays.md) | `useWorld` could still keep the former player |
+| [B2401](clients/B2401-one-change-for-many-subqueries.md) | A large change was still copied for each player who named its rows by a subquery |
+| [KN-55](clients/KN-55-refused-as-a-result-grows.md) | Calls are refused if their connection breaks as a result type grows |
 
 ## Abuse and overload
 
@@ -322,6 +581,30 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [S18](security/S18-first-module-holds-threads.md) | A first module's compile held up other worlds, and compilers were not counted |
 | [S19](security/S19-a-few-guests-hold-a-room.md) | A few guests held the room for large answers |
 | [S20](security/S20-archive-readable-by-all.md) | Any local user could read an archive in a folder |
+| [B313](security/B313-rotation-skips-sleepers.md) | A quick rotation lost the secrets of sleeping worlds |
+| [B408](security/B408-secret-beyond-ascii.md) | A secret with a letter beyond ASCII was not blanked in JSON |
+| [B901](security/B901-matches-beyond-a-grant.md) | By way of matches, a token passed its limit on worlds and its quota |
+| [B902](security/B902-match-that-cannot-be-entered.md) | A token that named only the template made matches that it could not enter |
+| [B903](security/B903-banned-player-makes-matches.md) | A banned player made matches, and used up the template's limit |
+| [B904](security/B904-wrong-clock-lifts-a-ban.md) | One replica's wrong clock lifted a timed ban for reads |
+| [B905](security/B905-last-key-withdrawn.md) | A withdrawn key stayed valid if no usable key was left |
+| [B906](security/B906-blank-subject.md) | All JWTs with an empty `sub` were one player |
+| [B907](security/B907-unknown-claim-of-worlds.md) | A token with `world_allowlist` opened every world |
+| [B908](security/B908-signature-in-authorization.md) | The scheme `hmac-sha256:Authorization` refused every delivery |
+| [B909](security/B909-forwarded-requests-share-an-address.md) | Strangers got everyone's forwarded calls refused |
+| [B910](security/B910-guests-escape-their-address.md) | Guests escaped their address's share by asking a node without the world |
+| [B911](security/B911-expired-jwt-reads.md) | An expired JWT went on reading by PostgreSQL's protocol |
+| [B912](security/B912-banned-players-cursor.md) | A banned player went on fetching from an open cursor |
+| [B913](security/B913-secret-set-during-a-rotation.md) | A secret that was set during a rotation was lost at `finish` |
+| [B914](security/B914-short-shared-secret.md) | A shared secret of one byte was accepted |
+| [B915](security/B915-confined-reader-without-keys.md) | A confined reader answered a good JWT with 503 for ever |
+| [B916](security/B916-jwt-with-no-pass.md) | With `--pass-seconds 0`, every JWT was refused over HTTP |
+| [B917](security/B917-resume-with-a-refused-account.md) | A resumed session took an account that `connect` would refuse |
+| [B2004](security/B2004-restored-during-a-rotation.md) | A world that was restored during a rotation lost its secrets at `finish` |
+| [B2012](security/B2012-token-traded-back.md) | A guest's renewed token was traded back for the old one |
+| [B2019](security/B2019-secret-in-a-quoted-url.md) | A secret was not blanked when a service quoted the URL in JSON |
+| [KN-28](security/KN-28-closed-world-stays-open.md) | A node that had lost the directory served a closed world, and `restore --data` opened one |
+| [KN-31](security/KN-31-document-of-another-issuer.md) | Keys were taken from a discovery document that named another issuer |
 
 ## The checks themselves
 
@@ -344,3 +627,4 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [T2](checks/T2-hang-counted-late.md) | The fault test missed a hang of 60 s |
 | [T3](checks/T3-the-simulators-excuses.md) | The simulator's excuses hid bugs, and its generator drew forbidden views |
 | [U5](checks/U5-soak-misses-panics.md) | A staged publish missed its canary's panics |
+| [KN-12](checks/KN-12-apt-lock.md) | Installing failed while another program had apt's lock |

@@ -151,7 +151,7 @@ One line for each fix, with its bug's id. [The changelog](../../CHANGELOG.md) ha
 - The metrics no longer keep a deleted world's meter and its counts of warnings (D10).
 - A node that restarts just after a world's deletion no longer logs that the world has stopped (D10).
 - `./x fuzz` runs again, and no longer takes news of a lost node for a bug (S22).
-- The README lists the [known issues](../../KNOWN-ISSUES.md), and `./x known-bugs` shows them. [docs/reference/promises.md](../../docs/reference/promises.md) lists every promise.
+- The README lists the [known issues](../../README.md#known-issues), and `./x known-bugs` shows them. [docs/reference/promises.md](../../docs/reference/promises.md) lists every promise.
 - A world of a name that has been used before begins at a high position, as a restored one does, and so may one of another name by chance. After
   `recover --accept-loss` a world's position leaps and its sessions end. A world that had a loss accepted before this release does so once, at the upgrade.
 - A restore, a fork and a rewind keep idempotency keys, and never take the position or the time back. They send a new kind of step, which older nodes refuse.
@@ -233,7 +233,7 @@ One line for each fix, with its bug's id. [The changelog](../../CHANGELOG.md) ha
 - A paused world runs no `connect`. `end_sessions` ends a session whose player has been offline for a while.
 - A staged publish sees a canary's panics however much the module logs.
 - `./x fuzz` runs again, and no longer takes news of a lost node for a bug (S22).
-- The README lists the [known issues](../../KNOWN-ISSUES.md), and `./x known-bugs` shows them. [docs/reference/promises.md](../../docs/reference/promises.md) lists every promise.
+- The README lists the [known issues](../../README.md#known-issues), and `./x known-bugs` shows them. [docs/reference/promises.md](../../docs/reference/promises.md) lists every promise.
 - `reprise recover --accept-loss` asks every listed node first, and refuses unless each has answered or been declared lost (R2, K21). It goes on from the last state
   that can be run (R11), revives a cluster of one node, and says what each other world lacks (R18). `POST /v1/accept-loss` is now only a step of that command,
   and `POST /v1/worlds/W/accept-loss` is gone.

@@ -1,6 +1,6 @@
 # The known issues at efa92482
 
-The README listed these, with the argument for each limit. [Those that are still open](../../KNOWN-ISSUES.md) have a shorter page.
+The README listed these, with the argument for each limit. [Those that are still open](../../README.md#known-issues) have a shorter page.
 
 These are the open bugs, worst first. Grade 1 is for lost data, a wrong answer, a leaked secret, or one message that takes nodes down. Grade 2 is for any other
 crash or hang, and for narrower cases of the first kind. Grade 3 is the rest. [`tests/known-bugs`](../../tests/known-bugs) has a test for each, which is expected to fail.

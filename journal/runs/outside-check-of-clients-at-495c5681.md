@@ -240,3 +240,5 @@ Each showed in 3 runs of 3, and its control passed. Causes were read, and not co
 - By reading, a typed query applies `where` before an earlier `limit`, and a second `limit` replaces a smaller first one, in all three clients.
 - By reading, adding an `every` column with no default makes each waiting timer repeat at the shortest period.
 - By reading, a failed timer that one upgrade could not convert stays unusable after a rollback.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

@@ -50,3 +50,5 @@ This is from reading alone. It covers the commits on memory and access, and "Men
 - The pool for frozen views has no share for each world, so one world's guests may get another's large views refused.
 - During an upgrade, an old voter does not remove `reprise-forwarded`, so a webhook's reducer may see a proof that never expires.
 - A secret that a service reads from a query as Latin-1, and quotes in JSON, looks blanked by the old code and not by the new.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

@@ -93,3 +93,5 @@ The tests were read, and not run.
 - Once a node has refused a fresh token, a client never asks for another until it is welcomed. One node with a wrong calendar, and then a long outage, may bring B508 back.
 - At this commit only Rust modules name a typed error's enum, and no client reads that name (B1904).
 - Not run: C#, modules in Rust, Rust's `call_json` and overflows, an upgrade that is converting as the revision rises, and a restore of a world with ended sessions.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

@@ -56,3 +56,5 @@ These were not tried:
 - A store that speaks S3, above all with credentials for one world's prefix, which cannot list `.heartbeats`.
 - A restore that is killed while its world has the ample quota, followed by a publish to that name.
 - `restore --all --at` across a rewind.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

@@ -58,3 +58,5 @@ KNOWN-ISSUES.md at ba7f61de has neither B201's open half (a cut), nor the new wa
 - A firewall that rejects connections looks like a machine that is up.
 - A paused match whose last player has left may never expire. Nor may any match, on a node that stalls for half a second more often than they expire.
 - Real power cuts, confined readers, and players' connections across the upgrade.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

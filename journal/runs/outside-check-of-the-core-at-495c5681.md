@@ -95,3 +95,5 @@ Each script has a control, which passes. The causes were read, and not patched.
 - A backup that is copied into a folder with newer, empty segments. Snapshots under a volume that is mounted late.
 - A match that has ended may hold up a drain while the archive is down.
 - The storms at 30,000 calls a second, with stalled disks, and with worlds of gigabytes.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

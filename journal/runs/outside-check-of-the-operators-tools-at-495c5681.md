@@ -226,3 +226,5 @@ Every control passed.
 - A rewind or an accepted loss between `switch` and `finish` should lose secrets as in B2004.
 - Not tried: an accepted loss that gives up messages or secrets, a publish that reaches a match before it is filled, and a token that is issued by a node that has yet to switch.
 - Not tried, of the earlier leads: `changes --after` within a tick, several feeds into one table, a late removal of the `closed` mark, B407 with one cut, an upgrade of the binary beside a lagging node, and the unit under systemd.
+
+The scripts of bugs that have been fixed since are in commit 659b060b.

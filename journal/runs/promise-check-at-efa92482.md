@@ -18,7 +18,7 @@ These open bugs break no promise of the list: N25, N99, N104, F3.
 
 <!-- end -->
 
-A promise counts as broken if one of the [known issues](../../KNOWN-ISSUES.md) breaks it. For N88 and N93 the list lacks the very words, and the nearest promise is counted. The [limits that may have no fix](../../docs/reference/guarantees.md#their-limits) are not counted, but for WEAK-17.
+A promise counts as broken if one of the [known issues](../../README.md#known-issues) breaks it. For N88 and N93 the list lacks the very words, and the nearest promise is counted. The [limits that may have no fix](../../docs/reference/guarantees.md#their-limits) are not counted, but for WEAK-17.
 *Held* means only that these runs did not break it. No run showed lost data or a wrong answer. None had a large world, and one machine has no power cut.
 Most of the bugs in brackets were found in other ways, and these runs do not show them. The simulator found N104 to N106, which were added here after the check.
 

@@ -17,7 +17,7 @@ No run failed for want of progress, so there was no starvation to prove.
 | **Not checked** | 110 | BRF-9, 12, 14, 15, 16; DUR-7, 10, 11, 12, 13, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24; ORD-10, 11, 12, 13, 16, 17, 18; RUN-2, 3, 9, 10, 11, 14, 19; VIEW-3, 7, 8, 10, 11, 12, 14, 15, 16, 17, 18; TIME-5, 6, 7, 8, 10, 11, 12; LIVE-3, 4, 10, 11, 12, 15, 16, 17, 18, 19, 20, 21; FLT-3, 5, 6, 7, 8, 9, 12, 14; UPG-2, 5, 7, 8, 9; BAK-5, 11, 12, 14, 15, 17, 19, 20, 21, 22, 23, 24; SEC-1, 4, 5, 6, 7, 8, 11, 12, 13, 14, 15, 16, 17, 18; TOOL-1, 2, 3, 4, 5, 6, 7 |
 
 *Held* means only that these runs did not break it. RUN-1 and RUN-8 count as held because every call that ran twice had outlived its receipt, as findings 2 and 4 describe.
-The [known issues](../../KNOWN-ISSUES.md) were not tried again, and may break promises that held here. Of the new promises, RUN-19 and BAK-24 were not checked.
+The [known issues](../../README.md#known-issues) were not tried again, and may break promises that held here. Of the new promises, RUN-19 and BAK-24 were not checked.
 No run had a large world, a full disk, TLS, an archive in S3, a module in TypeScript or a real power cut.
 
 ## Findings

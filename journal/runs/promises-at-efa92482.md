@@ -8,7 +8,7 @@ How each was first checked, always with every node as its own release process on
 - **S**: a directed story of faults. **D**: tried directly, once.
 
 The list was drawn up at dce1050, and the fourth and fifth columns are of that commit. The fourth says how the recorder checked each. The fifth also takes in separate reviews, by subject, and names the
-bugs that were found. One that is still open is in the README's [known issues](../../KNOWN-ISSUES.md), and one that has been fixed has a page in [the journal](../README.md).
+bugs that were found. One that is still open is in the README's [known issues](../../README.md#known-issues), and one that has been fixed has a page in [the journal](../README.md).
 "The brief" is the statement of requirements that Reprise was built to.
 *Held* means only that these checks did not break it. *Not checked* speaks only for these checks, and not for the project's own tests.
 **The last column is from the latest check. [PROMISE-CHECKS.md](promise-check-at-efa92482.md) says at which commit that was, and what was run.**

@@ -212,7 +212,7 @@ of processors. [The journal](../../journal/decisions/simulating-a-fleet.md) has 
 
 Of 17,500 fresh seeds at `0eb7221f`, three left a client waiting (N97, N104), one raised a revision too soon (N106), and 57 in 1,000 needed an operator. None lost a write or gave a wrong answer.
 Of 42,500 on the commits just before, four failed (N97, N101, N103, N105). A longer sweep would probably find other causes.
-The [known issues](../../KNOWN-ISSUES.md) have those that are open, and [the journal](../../journal/runs/simulator-bugs.md#the-rest-of-those-seeds) sorts the failures of earlier sweeps.
+The [known issues](../../README.md#known-issues) have those that are open, and [the journal](../../journal/runs/simulator-bugs.md#the-rest-of-those-seeds) sorts the failures of earlier sweeps.
 
 ## What it does not cover
 

@@ -62,7 +62,7 @@ A live join stays one if each table that has a rule is joined by a unique column
 A rule like `cloak <> 1`, even with `OR :caller IN (SELECT …)`, counts as none in all this. Any other join is followed as a
 [subquery](../../../docs/guide/sql.md#cost) is, though it may find about 25,000 values.
 
-An index [should be used](../../../docs/guide/sql.md#cost) under any rule, and a live join should serve a crowd under any. Where this section says otherwise, that is the [known issue](../../../KNOWN-ISSUES.md) N50.
+An index [should be used](../../../docs/guide/sql.md#cost) under any rule, and a live join should serve a crowd under any. Where this section says otherwise, that is the [known issue](../../../README.md#known-issues) N50.
 
-The values that a rule's subquery finds for a player are not secret from that player: costs can show which parties they are in, and how many rows were read to find that out. That is the [known issue](../../../KNOWN-ISSUES.md) N40.
+The values that a rule's subquery finds for a player are not secret from that player: costs can show which parties they are in, and how many rows were read to find that out. That is the [known issue](../../../README.md#known-issues) N40.
 `EXPLAIN` does not run a rule's subqueries, and shows a player the plan for an example of what they might find.
