@@ -16,15 +16,15 @@ These describe the present design, unless they are listed as replaced.
 | State | [The store](decisions/store.md), [making an action cheap](decisions/prefetching.md), [and cheaper](decisions/cheaper-execution.md), [page faults](decisions/page-faults.md), [snapshots](decisions/snapshots.md), [large worlds](decisions/large-worlds.md), [replay by measured time](decisions/measured-replay.md), [a snapshot's sections](decisions/snapshot-sections.md), [auditing played worlds](decisions/auditing-played-worlds.md), [a guided build](decisions/guided-build.md) |
 | Modules | [Metering](decisions/metering.md), [resetting memory](decisions/sandbox-reset.md), [the SDK](decisions/module-sdk.md), [building them](decisions/building-modules.md), [large modules](decisions/large-modules.md), [static data and declared memory](decisions/declared-memory.md), [Lanternfall](decisions/lanternfall.md), [its page](decisions/lanternfalls-page.md), [live upgrades](decisions/upgrades.md), [the first ten minutes](decisions/first-ten-minutes.md), [the TypeScript engine](decisions/typescript-engine.md), [its second loop](decisions/typescript-steps.md), [its SDK](decisions/typescript-sdk.md), [where a call's work goes](decisions/where-work-goes.md), [declarations with no effect](decisions/unused-declarations.md), [failed timers](decisions/failed-timers.md), [a floor for the fuel](decisions/fuel-floor.md) |
 | Replication | [Voters are lives](decisions/lives.md), [modelling them](decisions/modelling-replication.md), [the log](decisions/log.md), [holding back acknowledgements](decisions/holding-back-acknowledgements.md), [elections](decisions/elections.md), [running a call once](decisions/run-once.md), [a world's time](decisions/world-time.md), [read copies](decisions/read-copies.md), [late retries](decisions/late-retries.md), [vetting the calendar](decisions/vetting-the-calendar.md), [founding by an order](decisions/cluster-init.md), [absent voters](decisions/absent-voters.md), [primaries that stutter](decisions/stuttering-primaries.md), [one public name](decisions/one-public-name.md), [short calls and fuller entries](decisions/short-calls.md) |
-| Recovery | [Accepting a loss](decisions/forced-election.md), [damaged logs](decisions/damage.md), [comparing hashes](decisions/hash-checks.md), [proven snapshots](decisions/proven-snapshots.md), [proof at a snapshot's own position](decisions/proof-at-its-own-position.md), [poison inputs](decisions/poison.md), [failover](decisions/failover.md), [changing addresses](decisions/changing-addresses.md), [restoring a site](decisions/restoring-a-site.md), [saying what a loss keeps](decisions/accounting-for-a-loss.md) |
+| Recovery | [Accepting a loss](decisions/forced-election.md), [damaged logs](decisions/damage.md), [comparing hashes](decisions/hash-checks.md), [proven snapshots](decisions/proven-snapshots.md), [proof at a snapshot's own position](decisions/proof-at-its-own-position.md), [poison inputs](decisions/poison.md), [failover](decisions/failover.md), [changing addresses](decisions/changing-addresses.md), [restoring a site](decisions/restoring-a-site.md), [one plan for every restore](decisions/restore-plan.md), [saying what a loss keeps](decisions/accounting-for-a-loss.md) |
 | Serving | [Parsing SQL](decisions/parsing-sql.md), [live queries](decisions/live-queries.md), [subqueries, limits and totals kept live](decisions/derived-queries.md), [boxes](decisions/boxes.md), [view actors](decisions/view-actors.md), [paced lanes](decisions/paced-lanes.md), [dividing live queries](decisions/dividing-views.md), [cheap lists and counts](decisions/cheap-lists-and-counts.md), [vouching for a view](decisions/vouching-for-views.md), [a crate for each actor](decisions/actor-crates.md), [threads](decisions/threads.md), [a core for a busy world](decisions/a-core-for-a-busy-world.md), [gateways](decisions/gateways.md), [the write delay](decisions/write-delay.md), [slow readers](decisions/slow-readers.md), [the client](decisions/client.md), [three clients](decisions/three-clients.md), [who is there](decisions/presence.md), [keeping players spread](decisions/spreading.md), [values in typed queries](decisions/values-in-typed-queries-and-calls.md), [clients without a minor version](decisions/clients-without-a-minor-version.md), [indexes that rules need](decisions/indexes-that-rules-need.md), [memory for visible rows](decisions/reserve-for-visible-rows.md) |
 | The fleet | [Placement and scale](decisions/placement.md), [simulating one](decisions/simulating-a-fleet.md), [shards](decisions/shards.md), [small worlds](decisions/small-worlds.md), [cores for three stages](decisions/cores-for-three-stages.md), [and for every stage](decisions/cores-for-every-stage.md), [a lean heap](decisions/lean-heap.md), [calm moves](decisions/calm-moves.md), [matches](decisions/matches.md), [sleep](decisions/sleep.md), [the launch night](decisions/launch-night.md), [where an action's time goes](decisions/fleet-account.md), [a fleet's memory](decisions/fleet-memory.md) |
 | Too much work | [Fair queueing](decisions/fair-queueing.md), [pacing by the fullest stage](decisions/pacing-by-the-fullest-stage.md), [overload](decisions/overload.md), [deep pipelines](decisions/deep-pipelines.md), [a share for timers](decisions/timers-share.md), [neighbours and idle worlds](decisions/neighbours.md), [players and tenants who spoil it for others](decisions/tenants.md), [ten more attacks](decisions/ten-attacks.md) |
 | Running it | [Security](decisions/security.md), [metrics](decisions/metrics.md), [the console](decisions/console.md), [the archive](decisions/archive.md), [time travel](decisions/time-travel.md), [upgrading Reprise](decisions/rolling-upgrades.md), [PostgreSQL's protocol](decisions/postgres.md), [PostgreSQL's settings](decisions/postgres-settings.md), [HTTP options](decisions/http-options.md), [imports](decisions/imports.md), [the user's files](decisions/the-users-files.md), [what the console shows](decisions/what-the-console-shows.md), [listing a bucket](decisions/listing-a-bucket.md), [full disks and the archive](decisions/full-disks-and-the-archive.md), [the claim of worlds](decisions/claim-of-worlds.md), [closed worlds](decisions/closed-worlds.md), [metrics in an outage](decisions/metrics-in-an-outage.md), [the agreed revision](decisions/agreed-revision.md), [something to install](decisions/packages.md), [a developer's laptop](decisions/other-systems.md) |
-| A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md) |
+| A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md), [analysts' tools](decisions/analysts.md), [typed arguments](decisions/typed-arguments.md) |
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Proof | [The simulator](decisions/simulator.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
-| The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md) |
+| The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md), [work that never landed](decisions/unlanded-work.md) |
 
 | Replaced | By |
 |---|---|
@@ -41,5 +41,6 @@ Measurements and checks, each of its own day.
 |---|---|
 | Speed | [The baseline](runs/baseline.md), [two fresh games](runs/two-fresh-games.md), [mending the benchmark](runs/mending-the-benchmark.md), [the peers](runs/peers.md), [a profile at 15,000 players](runs/profile-at-15000.md), [fleets on real machines](runs/real-fleets.md), [the figures before revision 6](runs/figures-before-revision-6.md), [at it](runs/figures-at-revision-6.md), [and at 68209f9b](runs/figures-at-68209f9b.md), [the scenarios in full](runs/scenarios-in-full.md) |
 | Promises | [What the simulator found](runs/simulator-bugs.md), [the check at 20722a13](runs/promise-check-at-20722a13.md), [the check at ad61fbfd](runs/promise-check-at-ad61fbfd.md), [refuting the limits](runs/refuting-the-limits.md), [the check at efa92482](runs/promise-check-at-efa92482.md), [its verdicts](runs/promises-at-efa92482.md), [the check at revision 6](runs/promise-check-at-revision-6.md) |
+| Outside checks | At 495c5681, [the core](runs/outside-check-of-the-core-at-495c5681.md) and [clients](runs/outside-check-of-clients-at-495c5681.md). Then the fixes to [seats and messages](runs/outside-check-of-seats-and-messages-at-ba7f61de.md), [restores and SQL](runs/outside-check-of-restores-and-sql-at-ba7f61de.md), [modules and clients](runs/outside-check-of-modules-and-clients-at-fe80f595.md), [memory and access](runs/outside-check-of-memory-and-access-at-fe80f595.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
 | Releases | [Every change up to efa92482](runs/changes-before-revision-6.md), [its known issues](runs/known-issues-at-efa92482.md), [its simulator](runs/simulator-at-efa92482.md), [its fault test](runs/fault-test-at-efa92482.md) |
