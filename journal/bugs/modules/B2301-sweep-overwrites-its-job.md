@@ -6,10 +6,8 @@
 
 **Cause.** `sweep` stored the whole of the reducer's argument. It always had between slices, and the fix to B801 made it do so at the end.
 
-**Fix.** In TypeScript, the SDK notes a repeating job as it fires. A column that the reducer has not changed in its argument keeps its stored value, and a row that has been deleted is not stored again.
+**Fix.** Each SDK notes a repeating job as it fires. A column that the reducer has not changed in its argument keeps its stored value, and a row that has been deleted is not stored again.
 
-**Left.** **Open** in Rust. Change the job that is passed to `sweep`, or write its row after the sweep. The last test in the world's `payroll.rs` shows it.
+**Test.** The last three of `jobs.test.ts` in the TypeScript SDK, and the last of the world's `payroll.rs`.
 
-**Test.** The last three of `jobs.test.ts` in the TypeScript SDK.
-
-**Cost.** Each slice of a repeating job compares its columns.
+**Cost.** Each slice of a repeating job compares its columns. In Rust, a repeating timer copies its row once more.

@@ -6,7 +6,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use reprise_types::{Blob, Data, Malformed, Reader, Timestamp, Type, cursor};
+use reprise_types::{Blob, Data, Field, Malformed, Reader, Timestamp, Type, cursor, row};
 
 use crate::{Result, Row, Timer, Tx};
 
@@ -73,45 +73,64 @@ impl Tx {
             reached.truncate(key.len());
         }
         // Slices overwrite the due time, so the cursor carries the one that the first slice found.
-        let mut next_sweep = self.next_due(&job);
-        if let Some((key, due)) = next_sweep.and(cursor::split_next_sweep(&reached)) {
+        let (repeating, mut next_sweep) = (self.repeating(&job), None);
+        if let Some((key, due)) = repeating.as_ref().and(cursor::split_next_sweep(&reached)) {
             next_sweep = Some(due);
             reached.truncate(key.len());
         }
 
+        let mut has_ended = false;
         for _ in 0..slice_rows {
             // Each row is read just before its visit, which an earlier visit may have changed.
             let Some(row) = self.row_after::<R>(&reached) else {
-                // A visit may have deleted the row, to stop it repeating.
-                if let Some(due) = self.next_due(&job).and(next_sweep) {
-                    *job.progress().1 = due;
-                    self.table().upsert(&job)?;
-                }
-                return Ok(Some(job));
+                has_ended = true;
+                break;
             };
             reached.clear();
             row.pack_key(&mut reached);
             visit(self, &mut job, row)?;
         }
 
-        if let Some(due) = next_sweep {
+        // The row of a job that repeats is there while it runs, so its reducer may have written or deleted it.
+        if let Some(repeating) = &repeating {
+            let Some(mut stored) = self.stored_row(&job) else {
+                return Ok(has_ended.then_some(job));
+            };
+            let due = next_sweep.unwrap_or(*stored.progress().1);
+            job = repeating.merge(&job, &stored);
+            (*job.progress().0, *job.progress().1) = (Cursor::default(), due);
             cursor::note_next_sweep(&mut reached, due);
         }
-        cursor::name_table(&mut reached, R::declaration().name);
-        let (cursor, due) = job.progress();
-        (*cursor, *due) = (Cursor(Blob(reached)), self.time() + PAUSE);
-        self.table().upsert(&job)?;
-        Ok(None)
+        if !has_ended {
+            cursor::name_table(&mut reached, R::declaration().name);
+            let (cursor, due) = job.progress();
+            (*cursor, *due) = (Cursor(Blob(reached)), self.time() + PAUSE);
+        }
+        if !has_ended || repeating.is_some() {
+            self.table().upsert(&job)?;
+        }
+        Ok(has_ended.then_some(job))
     }
 
-    /// When the job's stored row is due, if it repeats. The row of one that does not is deleted as it fires.
-    fn next_due<J: Job>(&self, job: &J) -> Option<Timestamp> {
-        J::declaration().every?;
+    /// There is none unless this call is for a row of the job's table, and that row has a period.
+    fn repeating<J: Job>(&self, job: &J) -> Option<Repeating> {
+        let (_, fired) = (self.fired.as_ref()).filter(|it| it.0 == J::declaration().id())?;
+        let (Type::Struct(columns), every) = (J::ty(), J::declaration().every?) else {
+            unreachable!("a table is a struct")
+        };
+        let has_period = row::column(&columns, fired, every) != None::<Duration>.to_packed();
+        has_period.then(|| Repeating {
+            columns,
+            fired: fired.clone(),
+            given: job.to_packed(),
+        })
+    }
+
+    fn stored_row<J: Job>(&self, job: &J) -> Option<J> {
         let mut key = Vec::new();
         job.pack_key(&mut key);
         let bound = Bound::Included(key);
-        let rows = self.table::<J>().by_key().between(bound.clone(), bound);
-        Some(*rows.first()?.progress().1)
+        self.table().by_key().between(bound.clone(), bound).first()
     }
 
     fn row_after<R: Row>(&self, key: &[u8]) -> Option<R> {
@@ -121,6 +140,31 @@ impl Tx {
         };
         let rows = self.table().by_key().between(lower, Bound::Unbounded);
         rows.first()
+    }
+}
+
+/// A job that repeats, packed as it was when it fired, and when it was given to a sweep.
+struct Repeating {
+    columns: Vec<Field>,
+    fired: Vec<u8>,
+    given: Vec<u8>,
+}
+
+impl Repeating {
+    /// Takes from `stored` each column that the reducer has not changed in `job`.
+    fn merge<J: Job>(&self, job: &J, stored: &J) -> J {
+        let (left, stored) = (job.to_packed(), stored.to_packed());
+        let [fired, given, left, stored] =
+            [&self.fired, &self.given, &left, &stored].map(|it| row::columns(&self.columns, it));
+        let mut merged = Vec::new();
+        for ((fired, given), (left, stored)) in fired.zip(given).zip(left.zip(stored)) {
+            merged.extend_from_slice(if given == fired && left == fired {
+                stored
+            } else {
+                left
+            });
+        }
+        J::from_packed(&merged).expect("each column is of a whole row")
     }
 }
 

@@ -11,6 +11,8 @@ use crate::{Event, Row, Table, host};
 /// A reducer's way to the world. Each `#[table]` adds a method to it, such as `tx.vein()`.
 pub struct Tx {
     context: Context,
+    /// The table and the packed row of the timer that this call is for, if that table has an `#[every]` column.
+    pub(crate) fired: Option<(u32, Vec<u8>)>,
     /// Most calls draw no random numbers, and should not pay to start a generator.
     rng: Option<Box<ChaCha12Rng>>,
 }
@@ -18,7 +20,11 @@ pub struct Tx {
 impl Tx {
     #[cfg(target_arch = "wasm32")]
     pub(crate) fn new(context: Context) -> Self {
-        Self { context, rng: None }
+        Self {
+            context,
+            fired: None,
+            rng: None,
+        }
     }
 
     /// Who is calling. For a timer, that is [`Identity::WORLD`].

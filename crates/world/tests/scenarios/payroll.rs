@@ -279,7 +279,6 @@ fn a_typed_error_names_its_enum_if_it_must_and_is_never_cut() {
 }
 
 #[test]
-#[should_panic = "the row was overwritten"]
 fn a_sweep_keeps_what_its_reducer_did_to_the_row_of_a_repeating_job() {
     for (tips, slice_rows) in [(1, 200_u16), (1, 40), (2, 40)] {
         let mut stage = payroll();

@@ -53,8 +53,13 @@ extern "C" fn reprise_call(reducer: u32, input_length: u32) {
     let (context, arguments) = input.split_first_chunk().expect("input has a context");
 
     let mut tx = Tx::new(Context::from_bytes(context));
-    let run = registry().reducers[reducer as usize].run;
-    match run(&mut tx, &mut Reader::new(arguments)) {
+    let reducer = registry().reducers[reducer as usize];
+    let timers = reducer
+        .timers
+        .map(|it| it())
+        .filter(|it| it.every.is_some());
+    tx.fired = timers.map(|it| (it.id(), arguments.to_vec()));
+    match (reducer.run)(&mut tx, &mut Reader::new(arguments)) {
         Ok(value) if value.is_empty() => {}
         Ok(value) => finish(abi::FINISH_VALUE, &value),
         Err(error) => finish(abi::FINISH_ERROR, error.message().as_bytes()),
