@@ -1,0 +1,16 @@
+"""The nodes are restarted with their clocks two days ahead. A timer that is due in a day must not fire.
+In the control only one of the three clocks is ahead.
+"""
+from rig import *
+
+it = Cluster(archive=None)
+it.publish("ember")
+it.call("ember", "write", text="first")
+it.call("ember", "post_later", to="", tag=1, ms=86_400_000)
+it.stop()
+ahead = wrong_clock(2 * 86_400)
+for node in it.nodes:
+    it.env = {} if CONTROL and node.name != "c" else ahead
+    node.start()
+need(until(lambda: it.notes("ember")), "the world does not go on")
+verdict(until(lambda: "timer 1" in (it.notes("ember") or []), 15), "a timer that was due in a day fired at the restart")
