@@ -297,6 +297,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2403](fleet/B2403-waking-takes-the-last-memory.md) | Visitors who tried again took all three nodes a little past their memory |
 | [KN-9](fleet/KN-9-last-voter-beside-a-drained-node.md) | A world with one voter left stayed down beside a drained node |
 | | [A sleeping world kept an old revision, or its cap](fleet/sleeping-world-keeps-its-revision-or-cap.md) |
+| [B2601](fleet/B2601-ready-before-third-seats.md) | A lost node's replacement is ready while the worlds that were made meanwhile have two seats |
 
 ## Messages and calls
 

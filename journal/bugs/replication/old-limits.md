@@ -16,3 +16,5 @@
 | KN-6 | Most clocks are ahead as a world's voters start | That is just what an outage looks like |
 | KN-7 | After such a step, an administrator's plain key runs twice | A fix is possible: count the day in time served. It needs a new logged input, since ticks have one cutoff for both kinds of receipt |
 | KN-21 | A node that can never reach a world's primary detaches no player | Not reproduced, and not tried |
+
+[A second reading](../../runs/outside-check-of-the-core-at-fa74359a.md) could not refute WEAK-1, WEAK-2, WEAK-4, WEAK-5 or KN-6. It found that the rows of KN-7, KN-21, WEAK-3, WEAK-6, WEAK-7 and WEAK-12 do not show that no fix is possible.
