@@ -238,7 +238,7 @@ class Player:
         elif kind == 6:
             code, message, _ = it.error()
             RECORD["closings"].append(("closing", code, message))
-            code == 13 and self.forget_session()
+            code in (4, 13) and self.forget_session()
             raise OSError(message)
         elif kind == 7:
             it.many(it.text)
