@@ -117,6 +117,9 @@ fn open_log(
     if let Some(damage) = &recovered.damage {
         tracing::error!("{damage}. This disk may be failing");
     }
+    for name in log.others() {
+        tracing::warn!("a segment that is no part of this log has been set aside as {name}");
+    }
     Ok((log, recovered))
 }
 

@@ -32,6 +32,7 @@ const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Joined {
     data: PathBuf,
     cluster: Cluster,
+    own: Newcomer,
     known: Known,
 }
 
@@ -40,6 +41,8 @@ pub(super) struct Joined {
 struct Known {
     #[serde(flatten)]
     member: Member,
+    /// What it is listed to do, unless an earlier release wrote the file.
+    duty: Option<Duty>,
     /// The stamp of the directory snapshot that gave the id, until the directory has confirmed it.
     as_of: Option<(u64, Position)>,
     /// An id that it was given in error, while the folder still has that one's log.
@@ -69,6 +72,10 @@ impl Joined {
             "{} belongs to the node that joined as `{name}` at {url}",
             data.display()
         );
+        // A reader needs its flag only to join.
+        if let Some(listed) = known.duty.filter(|_| own.duty != Duty::Votes) {
+            check_duty(listed, own)?;
+        }
         if known.member.peer != own.peer {
             known.member.peer.clone_from(&own.peer);
             known.save(data)?;
@@ -81,6 +88,7 @@ impl Joined {
         Ok(Self {
             data,
             cluster,
+            own: own.clone(),
             known,
         })
     }
@@ -134,8 +142,8 @@ impl Joined {
 
         let own = &self.known.member;
         let row = nodes.iter().find(|it| it["id"] == own.id.0);
-        if row.is_some_and(|it| it["peer"] == own.peer) {
-            return Ok(());
+        if let Some(row) = row.filter(|it| it["peer"] == own.peer) {
+            return self.learn_duty(row);
         }
         if stewards.iter().all(|it| self.known.stewards.contains(it)) {
             ensure!(
@@ -150,6 +158,22 @@ impl Joined {
         self.known.stewards = stewards;
         self.known.save(&self.data)?;
         start_again()
+    }
+
+    /// A node that already serves is not stopped for its flags, now or at its next start.
+    fn learn_duty(&mut self, row: &Value) -> Result<()> {
+        if self.known.duty.is_some() {
+            return Ok(());
+        }
+        let listed = Duty::deserialize(&row["duty"])?;
+        match check_duty(listed, &self.own) {
+            Err(error) if self.own.duty != Duty::Votes => tracing::error!("{error}"),
+            _ => {
+                self.known.duty = Some(listed);
+                self.known.save(&self.data)?;
+            }
+        }
+        Ok(())
     }
 
     fn review(&mut self) -> Result<()> {
@@ -178,6 +202,7 @@ impl Joined {
             tracing::warn!("an old listing gave this node the id {old}; starting again as {new}");
             let known = Known {
                 member: Member { id: new, ..own },
+                duty: None,
                 as_of: Some(newest.stamp),
                 former: Some(old),
                 others: newest.nodes.clone(),
@@ -199,15 +224,36 @@ impl Joined {
 
 fn join(cluster: &Cluster, own: &Newcomer) -> Result<Known> {
     let mut answer = ask_to_join(cluster, own)?;
+    let row = (list(&answer["nodes"]).iter()).find(|it| it["name"] == own.name);
+    let duty = row.map(|it| Duty::deserialize(&it["duty"])).transpose()?;
+    // An old listing may be of an earlier node with this name, and must not keep a voter out.
+    let duty = duty.filter(|_| answer["as_of"].is_null() || own.duty != Duty::Votes);
+    duty.map_or(Ok(()), |listed| check_duty(listed, own))?;
     let mut others: Vec<Member> = serde_json::from_value(answer["nodes"].take())?;
     let member = others.extract_if(.., |it| it.name == own.name).next();
     Ok(Known {
         member: member.context("this node was retired as it joined")?,
+        duty,
         as_of: serde_json::from_value(answer["as_of"].take())?,
         former: None,
         others,
         stewards: Vec::new(),
     })
+}
+
+fn check_duty(listed: Duty, own: &Newcomer) -> Result<()> {
+    let how = match listed {
+        Duty::Votes => "to vote",
+        Duty::Reads => "with --reader",
+        Duty::ReadsEveryWorld => "with --every-world",
+    };
+    ensure!(
+        listed == own.duty,
+        "node {} joined {how}, and its flags now say otherwise. To change its duty, retire it and \
+         let it join again with an empty folder",
+        own.name
+    );
+    Ok(())
 }
 
 /// Has a reader listed, on its behalf. It cannot review its id, so the directory must vouch for that.

@@ -181,13 +181,18 @@ fn founders_that_are_all_empty_wait_for_the_nodes_that_have_the_cluster() {
 fn init_waits_for_every_founder_and_then_is_refused_for_as_long_as_one_has_the_cluster() {
     let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
     let first = stage.founding(A);
-    NODES.iter().for_each(|&node| remove_notes(&stage, node));
+    // Until a notices that c has died, nothing but its note stands in the way of an order.
+    [B, C].iter().for_each(|&node| remove_notes(&stage, node));
     restart_founders_empty(&mut stage, &["--found=never"]);
     stage.kill(C).unwrap();
-    wait_until("the order to be refused", || {
-        let answer = stage
-            .http(A, "POST", "cluster/init", &stage.token, &[])
-            .unwrap();
+    let order = |path| stage.http(A, "POST", path, &stage.token, &[]).unwrap();
+    wait_until("a to miss c", || {
+        let answer = order("cluster/init");
+        assert_ne!(answer.status, 200);
+        answer.body.to_string().contains("node c is out of reach")
+    });
+    wait_until("the order to be refused for that alone", || {
+        let answer = order("cluster/init?replace=true");
         assert_eq!(answer.status, 503);
         answer.body.to_string().contains("node c is out of reach")
     });
@@ -201,7 +206,7 @@ fn init_waits_for_every_founder_and_then_is_refused_for_as_long_as_one_has_the_c
 
     // Any founder's URL will do.
     let mut init = stage.at(vec![stage.urls[B].clone()]).command();
-    let mut init = init.args(["cluster", "init"]).spawn().unwrap();
+    let mut init = init.args(["cluster", "init", "--replace"]).spawn().unwrap();
     stage.restart(C).unwrap();
     assert!(init.wait().unwrap().success());
     let second = stage.founding(A);

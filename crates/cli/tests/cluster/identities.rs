@@ -373,3 +373,23 @@ fn a_node_that_first_starts_on_a_full_disk_founds_no_world_until_it_has_room() {
     drop(full);
     wait_until("node d to be up", || stage.nodes()[D]["up"] == true);
 }
+
+#[test]
+fn a_voter_cannot_be_started_as_a_reader() {
+    let mut stage = Stage::fleet(4, &["main"], &[], NO_REPAIRS);
+    stage.kill(D).unwrap();
+    let refusals = |stage: &Stage| stage.log(D).unwrap().matches("joined to vote").count();
+    for is_wiped in [false, true] {
+        if is_wiped {
+            stage.wipe(D).unwrap();
+        }
+        for flag in ["--reader", "--every-world"] {
+            let before = refusals(&stage);
+            stage.launch(D, &[flag]).unwrap();
+            wait_until("it to refuse the flag", || stage.has_died(D).unwrap());
+            assert_eq!(refusals(&stage), before + 1);
+        }
+    }
+    stage.restart(D).unwrap();
+    stage.wait_to_serve(D);
+}

@@ -11,6 +11,12 @@ pub enum OpenError {
     /// It is another cluster's, or another node's.
     #[error("the data folder belongs to node {} of cluster {}", .0.node, .0.cluster)]
     Foreign(Owner),
+    /// It has files of two logs that cannot both be this node's.
+    #[error(
+        "{0} is of another cluster or node than the rest of the log, and nothing has been changed. \
+         Give the node a folder that has the files of only one"
+    )]
+    Mixed(String),
     /// A later release wrote it.
     #[error("the log is in format {0}, and this build reads none beyond format {VERSION}")]
     LaterFormat(u64),

@@ -11,6 +11,7 @@ mod format;
 mod holes;
 mod limits;
 mod marks;
+mod others;
 mod recap;
 mod recover;
 mod replay;
@@ -90,6 +91,7 @@ pub struct Log {
     /// The sequence of the last durable frame.
     synced: u64,
     has_failed: bool,
+    others: Vec<String>,
 }
 
 impl Log {
@@ -103,6 +105,7 @@ impl Log {
         let mut found = Found::in_folder(&*folder, owner)?;
         found.confirm_bad_sectors(&*folder)?;
         let (mut contents, damage) = found.replay()?;
+        let others = found.others(&*folder, (owner, contents.founding))?;
         let mut marks = Marks::load(mark);
         let disk = contents.life.disk;
         let recovery_reason = match found.recovery_reason(marks.found) {
@@ -127,6 +130,7 @@ impl Log {
             contents.life = next_life(contents.life, recovery_reason, owner, options.nonce);
         }
         found.keep_evidence(&*folder)?;
+        let others = others::set_aside(&*folder, others, options.nonce)?;
         found.make_durable(&*folder, marks.found)?;
         match recovery_reason {
             Some(_) => marks.end_life(contents.life.disk)?,
@@ -157,6 +161,7 @@ impl Log {
             floor: 0,
             synced: found.last().sequence,
             has_failed: false,
+            others,
             segments: Segments::new(folder, found.sizes()),
         };
         match log.sync() {
@@ -178,6 +183,11 @@ impl Log {
             owner,
             contents.recovered(found.recovery_reason(None), damage),
         )))
+    }
+
+    /// The new names of any files of another log that were set aside as this one was opened.
+    pub fn others(&self) -> &[String] {
+        &self.others
     }
 
     /// Adds records, in memory only.

@@ -2,7 +2,7 @@
 //!
 //! The newest segment that can be read is the head. Each segment names the one before it and the
 //! frame at which that one ends, so the log is followed backwards from the head, to the floor that
-//! the last frame gives. Anything else in the folder is dead. Damage behind the head's last frame
+//! the last frame gives. Anything else in the folder is dead, or another log's. Damage behind the head's last frame
 //! costs only entries, since that frame or an earlier one has recapped the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,7 @@ use super::contents::Contents;
 use super::format::{CONDEMNED, VERDICT};
 use super::format::{Frame, Lineage, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
+use super::others;
 use super::replay::Replay;
 use super::scan::{Scanned, read_file};
 use crate::{Damage, Folder, Owner, RecoveryReason, sectors};
@@ -129,6 +130,17 @@ impl Found {
             sectors::confirm(folder, &*folder.open(&segment_name(number))?, bad)?;
         }
         Ok(())
+    }
+
+    /// The names of the files before the head that this log cannot be shown to have written.
+    pub(super) fn others(
+        &self,
+        folder: &dyn Folder,
+        own: (Owner, Option<FoundingId>),
+    ) -> Result<Vec<String>, OpenError> {
+        let is_unused = |number: &u64| self.chain.iter().all(|it| it.number != *number);
+        let unused = self.files.range(..self.head()).copied().filter(is_unused);
+        others::find(folder, own, &self.chain, unused)
     }
 
     /// Where the frames that belong to the log end, in each file.

@@ -1,6 +1,8 @@
 //! One promise of the log at a time.
 
-use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use std::collections::BTreeMap;
+
+use reprise_types::{ClusterId, Epoch, FoundingId, LogIndex, NodeId, WorldId};
 use reprise_wal::{
     Entry, Folder, Log, LogError, OpenError, Owner, Record, RecordBody, Recovered, RecoveryReason,
 };
@@ -362,4 +364,75 @@ fn a_note_ends_its_life_and_only_a_log_that_has_it_names_a_predecessor() {
         disk.state().mark = None;
         assert_eq!(open(&disk).1.predecessor, None);
     }
+}
+
+/// A log that has left its first segment behind, with this one in that segment's place.
+fn disk_with_a_copied_segment(segment: &[u8]) -> Disk {
+    let disk = Disk::default();
+    for _ in 0..3 {
+        open(&disk);
+    }
+    assert!(disk.files(FIRST_SEGMENT).is_empty());
+    let file = disk.create(FIRST_SEGMENT).unwrap();
+    file.write_at(0, segment).unwrap();
+    disk
+}
+
+const FIRST_SEGMENT: &str = "log-0000000001";
+
+#[test]
+fn a_segment_from_another_disk_of_the_node_is_set_aside() {
+    let segment = disk_with(2).read(FIRST_SEGMENT);
+    let disk = disk_with_a_copied_segment(&segment);
+    let (mut log, recovered) = open(&disk);
+    assert!(recovered.worlds.is_empty());
+    commit(&mut log, 1..=30, 0);
+    let [name] = log.others() else {
+        panic!("nothing was set aside");
+    };
+    assert_eq!(disk.read(name), segment);
+    assert!(open(&disk).0.others().is_empty());
+}
+
+#[test]
+fn a_folder_with_a_segment_of_another_node_or_founding_is_refused_unchanged() {
+    let neighbour = Owner {
+        node: NodeId(OWNER.node.0 + 1),
+        ..OWNER
+    };
+    for owner in [neighbour, OWNER] {
+        let other = Disk::default();
+        let (mut log, _) = open_as(&other, owner, 1000).unwrap();
+        let (world, body) = (WorldId::DIRECTORY, RecordBody::Founding(FoundingId(7)));
+        log.append(vec![Record { world, body }]);
+        log.sync().unwrap();
+
+        let disk = disk_with_a_copied_segment(&other.read(FIRST_SEGMENT));
+        let before = disk.files("");
+        let error = open_as(&disk, OWNER, 1000).err().expect("it was opened");
+        assert!(error.to_string().contains(FIRST_SEGMENT), "{error}");
+        assert_eq!(disk.files(""), before);
+    }
+}
+
+#[test]
+fn the_logs_own_segments_are_removed_again_if_they_come_back() {
+    let disk = Disk::default();
+    let (mut log, _) = open(&disk);
+    let mut segments = BTreeMap::new();
+    for index in 1..=30 {
+        commit(&mut log, [index], 0);
+        let (world, index, epoch) = (BUSY, LogIndex(index), Epoch(1));
+        let body = RecordBody::Trim { index, epoch };
+        log.append(vec![Record { world, body }]);
+        for (name, _) in disk.files("log-") {
+            segments.insert(name.clone(), disk.read(&name));
+        }
+    }
+    assert!(segments.len() > disk.files("log-").len() + 3);
+    for (name, bytes) in &segments {
+        disk.create(name).unwrap().write_at(0, bytes).unwrap();
+    }
+    assert!(open(&disk).0.others().is_empty());
+    assert!(disk.files(FIRST_SEGMENT).is_empty());
 }
