@@ -136,6 +136,8 @@ features! {
     keeps_failed_timers: 6,
     /// Other tables' timers pass those of a table that has a great many due at the start of a tick.
     timers_pass_a_burst: 6,
+    /// Only those pass that repeat at least once a second, and would skip periods by waiting.
+    only_ticks_pass_a_burst: 7,
 
     // Upgrades.
 

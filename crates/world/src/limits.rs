@@ -76,7 +76,7 @@ pub const MAX_KEPT_TYPE_BYTES: usize = 1 << 10;
 /// Receipts expire on a multiple of this, so that a steady stream of them needs few ticks.
 pub const EXPIRY_STEP: Duration = Duration::from_secs(1);
 
-/// A table with more timers due than this lets those of other tables pass.
+/// A table with more timers due than this lets a game's tick pass.
 pub const MAX_ORDERED_TIMERS: usize = 1024;
 /// Timers that one tick fires, and also sessions that it moves on.
 pub const MAX_TICK_STEPS: u32 = 256;

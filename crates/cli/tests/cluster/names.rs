@@ -130,6 +130,11 @@ fn a_bare_request_destroys_nothing_in_a_world_whose_name_has_been_used_before() 
     for (request, body) in [
         ("DELETE bank", &b""[..]),
         ("DELETE bank?force=true", b""),
+        ("POST bank/sql", b"DELETE FROM account WHERE id = 1"),
+        (
+            "POST bank/sql",
+            b"UPDATE account SET balance = 2 WHERE id = 1",
+        ),
         ("POST bank/import/account?replace=true", row),
         (
             "POST bank/import/account?replace=true&allow_empty=true",

@@ -32,7 +32,13 @@ impl Model {
         let bursts = Vec::from_iter(bursts.map(|it| it[0].table));
         for step in 0..most {
             // The model meters nothing, so it knows only of the half of a tick that is counted in steps.
-            let comes_last = |table| step < MAX_TICK_STEPS / 2 && bursts.contains(&table);
+            let is_for_all = !Features::at(self.revision).only_ticks_pass_a_burst;
+            let comes_first = |timer: &Timer| {
+                step < MAX_TICK_STEPS / 2
+                    && !bursts.is_empty()
+                    && !bursts.contains(&timer.table)
+                    && (is_for_all || timer.period.is_some_and(|it| it <= MAX_TIMER_CATCH_UP))
+            };
             let mut timers = self.due_timers(only);
             timers.retain(|it| {
                 self.paused_until
@@ -41,7 +47,7 @@ impl Model {
             });
             let Some(timer) = timers
                 .into_iter()
-                .min_by_key(|it| (comes_last(it.table), it.due))
+                .min_by_key(|it| (!comes_first(it), it.due))
             else {
                 return;
             };

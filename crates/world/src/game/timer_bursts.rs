@@ -1,4 +1,4 @@
-//! Finding the tables that have so many timers due that the rest of the game must not wait for them.
+//! Finding the tables that have so many timers due that the game's tick must not wait for them.
 
 use std::ops::Bound;
 use std::time::Duration;

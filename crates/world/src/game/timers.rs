@@ -99,7 +99,7 @@ impl Game {
         due.map(|it| (it.table.id, it.table.index))
     }
 
-    /// Fires the first timer of these kinds, if it is due. Those of the tables in `bursts` come last.
+    /// Fires the first timer of these kinds, if it is due. A game's tick passes those of the tables in `bursts`.
     /// Its reducer gets the row as it was, and finds it
     /// already deleted or advanced. That step stands even if the reducer fails, or a failing timer
     /// would fire for ever. A row that is deleted is then kept among the failed timers.
@@ -113,9 +113,14 @@ impl Game {
         let ready = self
             .first_timers(kinds)
             .filter(|&it| self.ready_at(it) <= clock.time);
+        let passes = |timer: &Timer<'_>| {
+            !bursts.is_empty()
+                && !bursts.contains(&timer.table.id)
+                && (!Features::at(clock.revision).only_ticks_pass_a_burst
+                    || timer.is_tick(&self.store))
+        };
         // Of those that tie, the first is taken, which has the lowest table id.
-        let Some(timer) = ready.min_by_key(|timer| (bursts.contains(&timer.table.id), timer.due))
-        else {
+        let Some(timer) = ready.min_by_key(|timer| (!passes(timer), timer.due)) else {
             return Ok(None);
         };
         let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
@@ -258,6 +263,13 @@ impl Timer<'_> {
         next_due(self.due, period, now).pack(out);
         out.extend_from_slice(&row[start + due.len()..]);
         true
+    }
+
+    /// Whether it repeats so often that it would skip periods if it were too late to catch up.
+    fn is_tick(&self, store: &Store) -> bool {
+        let table = store.tables().schema().table(self.table.id);
+        let period = self.period(table, self.row(table, store));
+        period.is_some_and(|it| it <= MAX_TIMER_CATCH_UP)
     }
 
     fn period(&self, table: &Table, row: &[u8]) -> Option<Duration> {

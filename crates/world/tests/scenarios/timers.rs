@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_types::input::Input;
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::{TableId, Trigger};
+use reprise_types::{NodeId, Pledge, Revision, TableId, Trigger};
 use reprise_world::limits::{MAX_ORDERED_TIMERS, MAX_TICK_STEPS, MIN_TIMER_PERIOD};
 
 use crate::recorder::{self, ENDLESS, TimerRow, UNLUCKY};
@@ -71,29 +71,41 @@ fn a_burst_is_not_starved_by_timers_that_fill_every_tick() {
     assert!(fired.iter().all(|&it| it > ran.len() / 4), "{fired:?}");
 }
 
-#[test]
-fn another_tables_timer_passes_a_burst_but_no_lesser_backlog_and_not_in_an_old_log() {
-    let first_to_fire = |mut stage: Stage, alarms: usize| {
-        set_alarms(&mut stage, alarms);
-        set(&mut stage, "set_chime", (1, START + SECOND * 2, None, 1));
-        stage.now = START + SECOND * 2;
-        stage.apply([Input::Tick]);
-        stage.ran()[..2].join(" ")
-    };
-    let newest = || Stage::over(Stage::unpublished().world.at_newest_revision());
+/// Whether a chime with this period fires before so many alarms that were due sooner.
+fn passes(revision: Revision, alarms: usize, period: Option<Duration>) -> bool {
+    let mut stage = Stage::unpublished();
+    let node = NodeId(1);
+    stage.apply([Input::Revise(vec![Pledge { node, revision }])]);
+    set_alarms(&mut stage, alarms);
+    set(&mut stage, "set_chime", (1, START + SECOND * 2, period, 1));
+    stage.now = START + SECOND * 2;
+    stage.apply([Input::Tick]);
+    match &*stage.ran()[..2].join(" ") {
+        "chime(1) alarm(0)" => true,
+        "alarm(0) alarm(1)" => false,
+        other => panic!("{other}"),
+    }
+}
 
-    assert_eq!(
-        first_to_fire(newest(), MAX_ORDERED_TIMERS + 1),
-        "chime(1) alarm(0)"
-    );
-    assert_eq!(
-        first_to_fire(newest(), MAX_ORDERED_TIMERS),
-        "alarm(0) alarm(1)"
-    );
-    assert_eq!(
-        first_to_fire(Stage::unpublished(), MAX_ORDERED_TIMERS + 1),
-        "alarm(0) alarm(1)"
-    );
+const BURST: usize = MAX_ORDERED_TIMERS + 1;
+
+#[test]
+fn a_games_tick_passes_a_burst_but_no_lesser_backlog() {
+    assert!(passes(Revision::NEWEST, BURST, Some(SECOND)));
+    assert!(!passes(Revision::NEWEST, BURST - 1, Some(SECOND)));
+}
+
+#[test]
+fn any_other_timer_waits_for_a_burst_that_was_due_before_it() {
+    assert!(!passes(Revision::NEWEST, BURST, None));
+    assert!(!passes(Revision::NEWEST, BURST, Some(SECOND * 3600)));
+}
+
+#[test]
+fn old_logs_keep_their_order_of_timers() {
+    assert!(!passes(Revision(5), BURST, Some(SECOND)));
+    assert!(passes(Revision(6), BURST, None));
+    assert!(!passes(Revision(6), BURST - 1, None));
 }
 
 #[test]

@@ -1,0 +1,99 @@
+# Verdicts on the promises that were weaker, or at odds
+
+A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here. The verdicts are model-labelled.
+
+| Verdict | Means |
+|---|---|
+| Holds | The stronger promise is kept today |
+| Words | The product was right, and a page has been corrected |
+| Cannot | The stronger promise would break another, or cannot be kept at all |
+| Speed | Only a time or a rate is at stake. [Performance](../../docs/reference/performance.md) has the figures |
+| None | No promise was weakened, or the two pages agree |
+| Bug | It is in [the known issues](../../README.md#known-issues), under the id that is given |
+
+## Where less was promised
+
+| Row | On | Verdict | Why |
+|---|---|---|---|
+| LESS-1 | TIME-2, TIME-3 and RUN-16's day | PENDING | KN-7 |
+| LESS-2 | LIVE-1: a voter that was away | Bug | B201 |
+| LESS-3 | LIVE-18: one caller's debt delays no one who has used less | Bug | One thread runs each call to its end, so a light caller can always wait for one call. Waiting for more is N30 |
+| LESS-4 | LIVE-18: "while every voter has time" | Cannot | Every voter runs every call. Taking more than the slowest can run grows its backlog without bound, against LIVE-19, and makes it useless at a failover |
+| LESS-5 | TIME-6: the order of timers | Holds | [Fixed](../bugs/modules/LESS-5-timers-pass-each-other.md), but for a game's tick, which cannot keep both its order and its steps |
+| LESS-6 | TIME-6: timers' shares | Speed | The same timers fire in the same order, and none is refused |
+| LESS-7 | An upgrade is a rolling restart | Holds | This release keeps the peers' protocol. A loaded cluster of 495c5681 was upgraded so |
+| LESS-8 | Clients without a minor version | None | Those are from before efa92482. The break was made by 495c5681, and its changelog has the step |
+| LESS-9 | A stall of 50 ms at a publish | Speed | |
+| LESS-10 | `status` and metrics without the directory | Cannot | A node that is cut off cannot know that an issued token is still good, and SEC-10 says that no node accepts a revoked one. The owner's token and a scraper's secret work |
+| LESS-11 | A clean restart leans on one peer | Bug | WEAK-12 |
+| LESS-12 | Gaps at a failover | Speed | |
+| LESS-13 | Others' replies while a reducer loops | Bug | N30 |
+| LESS-14 | One voter beside a drained node | Holds | Repair now uses a drained node if there is no other |
+| LESS-15 | VIEW-7: an honest watcher in a costly lane | PENDING | KN-39 |
+| LESS-16 | LIVE-20: a small world's players stay on its primary | Speed | Where a player is connected changes no answer, and costs about 100 ms at a failover |
+| LESS-17 | Watchers' latency, and transfers a second | Speed | |
+| LESS-18 | Any text is a good key | Cannot | A key that is dated far ahead must be remembered until that date, or run twice. Memory is bounded, so it is refused before it first runs |
+| LESS-19 | RUN-16 for keys from before revision 6 | Cannot | Those worlds recorded nothing of a key once its receipt had gone |
+| LESS-20 | The time steps forward at once | Cannot | A step cannot be undone, and a clock that is wrong at boot looks like an outage. The wait of four seconds is what keeps timers from firing early |
+| LESS-21 | A rule without its index can be published | Cannot | Its queries' costs would show hidden rows, against SEC-2. An index under any rule is N50 |
+| LESS-22 | Indexes are counted as if no row were hidden | Cannot | One call can show every row, and copies must all have room for it |
+| LESS-23 | SEC-18: SQL only reads | None | Writes by SQL are a feature. A `--write` token could already replace any table by an import |
+| LESS-24 | Six sentences that left the manual | Holds | They are back. Their tests are in `archive_losses.rs`, `rewinds.rs`, `losses.rs`, `conformance/waiting.rs` and `tenants/crowding.rs`. Damage inside an old archived file takes a drill, as it did |
+| LESS-25 | A test for each open bug | PENDING | |
+| LESS-26 | Messages that end as `Unknown`; `restore --all` | PENDING | KN-8 |
+| LESS-27 | macOS, Windows, and pods that cannot tell a restore | Bug | The pod is a case of WEAK-2. No release has claimed to keep data on the other systems, where it has never run |
+| LESS-28 | Catching up before voting | PENDING | R19 |
+| LESS-29 | A machine that is restored with its memory, or replaced | Bug | WEAK-2, WEAK-3 |
+| LESS-30 | One node, two histories, and `recover` | Bug | WEAK-1, WEAK-4, N46, N96 |
+| LESS-31 | Two machines of three serve | Bug | WEAK-12, R17 |
+| LESS-32 | Corrupted memory | Bug | WEAK-6, WEAK-7 |
+| LESS-33 | A retry or a local read names an earlier position | Cannot | Guarantee 8 owes a retry its first outcome, which has that position. A local read is stale at its sender's wish. No client's view goes back |
+| LESS-34 | A failed call leaves a receipt | Cannot | Guarantee 8 again: without it the retry would run, and might succeed. No row, query or reducer sees it. Failed timers are KN-17 |
+| LESS-35 | 128 ms; an import stops its world | Bug | N30. An import's pause is speed: it is one transaction, and `--piecemeal` has none |
+| LESS-36 | A rewind with `--accept-loss`; a late retry | Bug | WEAK-5, WEAK-14 |
+| LESS-37 | 400 worlds, of up to 20 GB | Speed | Calls that are missed during a repair are F3 |
+
+## Where two pages disagreed
+
+| Row | On | Verdict | Why |
+|---|---|---|---|
+| CON-1 | No promise may be weakened | | See LESS-1 to LESS-6, LESS-16 and LESS-23 |
+| CON-2 | Catching up before voting | PENDING | R19 |
+| CON-3 | Positions only increase | Cannot | As LESS-33. A cluster that is founded again is another history, and its clients get a new session |
+| CON-4 | RUN-18 and writes by SQL | Holds | They were guarded, and the page did not say so. `names.rs` now tests it. A cluster that is founded again is WEAK-4 |
+| CON-5 | UPG-8 | Holds | As LESS-7 |
+| CON-6 | WEAK-18 was not listed | Bug | N40. The list of exceptions now names it |
+| CON-7 | The last voter has every write | Words | It does only once the world has gone down to two seats |
+| CON-8 | A silent joiner | PENDING | R17 |
+| CON-9 | When a seat is given up | Bug | While the directory is down none is, which is KN-43 |
+| CON-10 | ORD-18: an upgrade is never refused | PENDING | U12 |
+| CON-11 | UPG-1: no player is disconnected | Cannot | A client that would misread the new schema must be told so (RUN-14), and the publish asks first. A watcher whose thread is behind is closed as at any other time, and comes back by itself |
+| CON-12 | 128 ms, of time or of work | Words | It is metered work. The stall itself is N30 |
+| CON-13 | FLT-3: a full or stalled disk | Holds | Its copies are replaced (`repairs.rs`), and FLT-3 now promises that |
+| CON-14 | DUR-15 and DUR-16 | Bug | WEAK-7, WEAK-12 |
+| CON-15 | No promise depends on the clocks | PENDING | |
+| CON-16 | A step ahead is "for good" | Words | The time never goes back, and runs 5% slow until the clocks have caught up. What is for good is that timers have fired |
+| CON-17 | LIVE-18: cheap calls do not wait | Words | As LESS-3 and LESS-4. The page of limits now says "every voter" too |
+| CON-18 | LIVE-17: neighbours | Bug | KN-26 |
+| CON-19 | RUN-7: a refused call did not run | PENDING | KN-20 |
+| CON-20 | A committed call's effects are in the cache | Cannot | If no node has room for the view, either the outcome is withheld for ever or it is given without a view. The view is emptied, and the game is told first, so it never shows a state from before the call |
+| CON-21 | What makes an outcome unknown | Words | The guide now names a restore and an accepted loss. A client stops looking only for a world that has been deleted |
+| CON-22 | A UUIDv7 without hyphens | Cannot | One hexadecimal digest in 64 looks like one, with a random date, and would be refused. A UUID's text has hyphens by its standard. Other keys are WEAK-14 |
+| CON-23 | LIVE-14: no fault stops a node | Words | After a failed flush no one knows what the disk holds, so the node must exit. LIVE-14 now lists the faults that it always meant. An abort is KN-32 |
+| CON-24 | A message runs once | PENDING | KN-8 |
+| CON-25 | OUT-5, and a secret that a service echoes in another encoding | Cannot | A service that has the secret can return any function of it. The page names the forms that are blanked |
+| CON-26 | LIVE-21: `status` without the directory | Cannot | As LESS-10. LIVE-21 now says which tokens |
+| CON-27 | Calls go through when types grow | PENDING | KN-55 |
+| CON-28 | TIME-8 and TIME-13 | Words | TIME-8 is about the timers that wait. A repeating timer that fails loses nothing, since it runs again |
+| CON-29 | A deleted world's archive | Holds | It has the last write (`names.rs`), and BAK-6 now promises that. The name is free once the command returns |
+| CON-30 | RUN-15: an import of any size | Holds | `imports.rs` tests it, and RUN-15 now promises it |
+| CON-31 | DUR-21: an earlier folder is refused | Holds | Only one from before format 4 is, as DUR-21 now says |
+| CON-32 | A token that only reads runs `connect` | Words | The console opens no session. A client that does is a player, and what `connect` writes is the module's doing |
+| CON-33 | PostgreSQL's settings | Words | Time zones are now honoured or refused. Timeouts and the planner's settings change no answer, and drivers send them unasked. The page now says what VIEW-20 does |
+| CON-34 | FLT-19: sleep changes no answer | None | A module's log is a buffer of recent lines, which a restart empties too. "Try again" is no answer about the world |
+| CON-35 | A repeating timer and sleep | Words | A world with an hourly timer does sleep |
+| CON-36 | A lost query is back in half a minute | PENDING | N88 |
+| CON-37 | FLT-7: a retired node exits | Bug | K20 |
+| CON-38 | Memory for rows | PENDING | KN-33 |
+| CON-39 | Each known issue has a line in `bugs` | Holds | `./x test` checks it |
+| CON-40 | The promises are checked after the last fix | None | It is a step of each release, and [the runs](../README.md#runs) say what each check covered |
