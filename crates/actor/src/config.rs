@@ -119,6 +119,8 @@ pub struct Tuning {
     pub mirror_bytes_per_feed: usize,
     /// However little memory a node is said to have, it loads this many bytes of rows at once.
     pub least_loaded_bytes: u64,
+    /// How many copies a node has the [addresses](Self::awake_copies_within) to keep awake.
+    pub awake_copies: usize,
     /// How much is kept for a client that is not reading before its updates are merged.
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
@@ -194,6 +196,16 @@ pub struct Tuning {
     pub sleep_after: Option<Duration>,
 }
 
+impl Tuning {
+    /// Each copy that is awake reserves 8 GiB of a process's addresses, of which there are 128 TiB at most. The rest is
+    /// for the heap, for upgrades, and for the worlds that are placed before the directory hears that a node is full.
+    pub fn awake_copies_within(address_bytes: u64) -> usize {
+        (address_bytes / (9 << 30))
+            .saturating_sub(6)
+            .clamp(2, 15_000) as usize
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -223,6 +235,7 @@ impl Default for Tuning {
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,
             least_loaded_bytes: 16 << 20,
+            awake_copies: Self::awake_copies_within(u64::MAX),
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,

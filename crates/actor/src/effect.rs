@@ -77,6 +77,9 @@ pub enum Effect {
         /// What to append.
         records: Vec<Record>,
     },
+    /// Says whether the log may take the room that the shell keeps for deletions, when it finds no other. At first it
+    /// may not. Only the replicator does this.
+    UseBallast(bool),
     /// Runs slow work on another thread, and carries out the effects that it returns.
     Run(Job),
     /// Makes an HTTP call, and keeps its promise whatever comes of it.

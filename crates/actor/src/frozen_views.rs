@@ -14,7 +14,7 @@ use reprise_store::Tables;
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode};
 
-use crate::limits::{NO_ROOM_WAIT, PLAYERS_FROZEN_DIVISOR};
+use crate::limits::{FROZEN_LEFT_BY_ADMINISTRATORS_DIVISOR, NO_ROOM_WAIT, PLAYERS_FROZEN_DIVISOR};
 
 /// The views that one actor has frozen for reads.
 pub struct FrozenViews {
@@ -52,20 +52,23 @@ impl FrozenViews {
         }
     }
 
-    /// Fails if there is no room for another version. Players leave part of the pool to administrators.
+    /// Fails if there is no room for another version. An actor may hold only a part of what the others leave, and its
+    /// players a smaller part, so one world's readers cannot shut out another's.
     pub(crate) fn freeze(
         &self,
         tables: &Tables,
         is_administrator: bool,
     ) -> Result<FrozenView, Error> {
-        let limit = match is_administrator {
-            true => self.pool.size(),
-            false => self.pool.size() / PLAYERS_FROZEN_DIVISOR,
-        };
         let mut ledger = lock(&self.ledger);
         let before = ledger.permit.bytes();
         ledger.add(tables);
-        if ledger.permit.bytes() > before && self.pool.taken() > limit {
+        let own = ledger.permit.bytes();
+        let left = (self.pool.size() + own).saturating_sub(self.pool.taken());
+        let share = match is_administrator {
+            true => left - left / FROZEN_LEFT_BY_ADMINISTRATORS_DIVISOR,
+            false => left / PLAYERS_FROZEN_DIVISOR,
+        };
+        if own > before.max(share) {
             reached("node: frozen views have no more room");
             ledger.remove(tables);
             let message = "too many large queries are waiting while the world changes";
@@ -200,6 +203,19 @@ mod tests {
 
         drop((players, reports));
         assert_eq!(rig.views.pool.taken(), 0);
+    }
+
+    #[test]
+    fn one_worlds_readers_leave_room_for_anothers() {
+        for is_administrator in [false, true] {
+            let (mut first, mut second) = (Rig::new(), Rig::new());
+            second.views = FrozenViews::new(&first.views.pool);
+
+            let _all_it_can = [10_000, 100, 100].map(|it| first.freeze_many(it, is_administrator));
+
+            let granted = second.freeze_many(100, false).len();
+            assert!(granted > 10, "{granted}");
+        }
     }
 
     #[test]

@@ -24,8 +24,10 @@ const ACCOUNTS_UNSENT_DIVISOR: usize = 8;
 pub const SMALL_UNSENT_BYTES: usize = 64 << 10;
 /// The room for what frozen views keep alive is one part in this many of a node's memory...
 const FROZEN_DIVISOR: u64 = 8;
-/// ...and players' reads may fill one part in this many of it.
+/// Of what other actors leave in the pool for frozen views, players may take one part in this many...
 pub(crate) const PLAYERS_FROZEN_DIVISOR: usize = 2;
+/// ...and administrators all but one in this many.
+pub(crate) const FROZEN_LEFT_BY_ADMINISTRATORS_DIVISOR: usize = 4;
 /// How long to wait before asking again for what there was no room for.
 pub(crate) const NO_ROOM_WAIT: Duration = Duration::from_millis(500);
 

@@ -1,5 +1,6 @@
 //! What the actors of one process share.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use reprise_limits::MemoryPool;
@@ -32,6 +33,8 @@ pub struct Process {
     pub frozen: MemoryPool<()>,
     /// What the worlds' recent changes take.
     pub changes: Tally,
+    /// Whether its worlds have nearly all the memory that they may. They then keep nothing that only saves time.
+    pub is_short_of_memory: AtomicBool,
     pub addresses: Addresses,
     /// Held by the executor that is writing the parts of an import. A node has the memory for only one.
     pub importing: Mutex<()>,
@@ -94,6 +97,16 @@ pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 }
 
 impl Process {
+    /// As the replicator last found.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.is_short_of_memory.load(Ordering::Relaxed)
+    }
+
+    /// For the replicator.
+    pub fn set_short_of_memory(&self, is_short: bool) {
+        self.is_short_of_memory.store(is_short, Ordering::Relaxed);
+    }
+
     /// Marks an input as this process's, so that its answer comes back to whoever has the ticket.
     pub fn origin(&self, ticket: Ticket) -> Origin {
         Origin {

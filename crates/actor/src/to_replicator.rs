@@ -116,6 +116,8 @@ pub enum ToReplicator {
         /// How far it is known to have come.
         reach: Position,
     },
+    /// An operator is deleting a world, which must be logged even if the disks are full.
+    Deleting,
     /// The directory has changed.
     Listed(DirectorySnapshot),
     /// An operator asks what this node holds.
@@ -161,6 +163,8 @@ pub struct Progress {
     pub bytes: u64,
     /// The memory that its module declares.
     pub declared_memory_bytes: u64,
+    /// How much of that calls have used, and so is taken until it is given back.
+    pub touched_memory_bytes: u64,
     /// What an upgrade holds beside that.
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,

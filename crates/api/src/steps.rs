@@ -29,6 +29,12 @@ impl Api<'_> {
         if !self.authorize(pending)? {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
+        // A deletion must name its world's nonce, for which `reprise world delete` first asks for the copies.
+        if let RequestKind::Fleet(FleetRequest::DeleteWorld { .. } | FleetRequest::Copies) =
+            pending.kind
+        {
+            self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Deleting);
+        }
         match &pending.kind {
             RequestKind::Guest | RequestKind::Fleet(FleetRequest::DeleteWorld { .. })
                 if self.process.config.auth.is_confined() =>
@@ -341,7 +347,14 @@ impl Api<'_> {
         if world == WorldId::DIRECTORY && self.process.config.auth.is_confined() {
             return self.any_voter(pending.world).map(Step::Redirect);
         }
-        (self.host.route(world)).check_room(0, 0, &self.process.config.tuning)?;
+        let is_deletion = matches!(
+            pending.kind,
+            RequestKind::Fleet(FleetRequest::DeleteWorld { .. })
+        );
+        match (self.host.route(world)).check_room(0, 0, &self.process.config.tuning) {
+            Err(error) if is_deletion && error.code == ErrorCode::DiskFull => {}
+            result => result?,
+        }
         self.take_share(pending, &action)?;
         let payer = self.payer(world, pending, &action);
 

@@ -88,6 +88,7 @@ impl Node {
         let calendar = AgreedCalendar::default();
         let process = Arc::new(Process {
             unsent: MemoryPool::new(unsent_pool(config.machine.memory_bytes)),
+            is_short_of_memory: false.into(),
             frozen: MemoryPool::new(frozen_pool(config.machine.memory_bytes)),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),

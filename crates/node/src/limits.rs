@@ -216,9 +216,6 @@ pub(crate) const ARCHIVED_SHARDS_PER_JOB: usize = 8;
 pub(crate) const COPIES_MEASURED_PER_RETRY: usize = 256;
 /// What a copy takes, however empty and idle its world.
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
-/// Each copy that is awake reserves 8 GiB of a process's 128 TiB of addresses. The rest is for upgrades, and for the
-/// worlds that are placed before the directory hears that there are this many.
-pub(crate) const MAX_AWAKE_COPIES: usize = 15_000;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.
 pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
 /// A world may grow until it is this many times as large as what is left of that.

@@ -10,6 +10,14 @@ use std::{env, io};
 #[cfg(unix)]
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
+/// How many bytes of addresses this process may reserve, if that is limited.
+pub fn address_limit() -> Option<u64> {
+    cfg_select! {
+        target_os = "linux" => getrlimit(Resource::As).current,
+        _ => None,
+    }
+}
+
 /// The user that this process acts as. It is 0 on Windows.
 pub fn user() -> u32 {
     cfg_select! {

@@ -20,7 +20,7 @@ mod write;
 pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
-    ChangeLog, Cost, Event, FeedChanges, FeedId, Feeds, History, Holdings, Lease, LiveQuery,
+    ChangeLog, Cost, Event, FeedChanges, FeedId, Feeds, History, Holdings, Hurry, Lease, LiveQuery,
     Loader, Memory, Passage, Past, Watcher, WorkLimits, merge_delta,
 };
 pub use once::Query;

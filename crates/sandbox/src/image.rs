@@ -17,6 +17,8 @@ const MARKED: u8 = 1;
 /// A module's state once it has been prepared.
 pub(crate) struct Image {
     pub(crate) memory: Box<[u8]>,
+    /// Where the memory begins that has only been declared.
+    pub(crate) used_bytes: usize,
     /// The values of the module's own mutable globals.
     pub(crate) globals: Vec<Val>,
     /// The card map as preparing left it: where the image differs from a new instance.
@@ -24,8 +26,8 @@ pub(crate) struct Image {
 }
 
 impl Image {
-    /// Puts back the cards that are marked in a card map, clears the marks, and counts them.
-    pub(crate) fn restore_marked(&self, memory: &mut [u8], map: &mut [u8]) -> usize {
+    /// Puts back the cards that are marked in a card map, and clears the marks. Returns their number, and where the last ends.
+    pub(crate) fn restore_marked(&self, memory: &mut [u8], map: &mut [u8]) -> (usize, usize) {
         let map = &mut map[..self.memory.len() >> CARD_SHIFT];
         let (mut end, mut count) = (0, 0);
         while let Some(clear) = memchr::memchr(MARKED, &map[end..]) {
@@ -38,7 +40,7 @@ impl Image {
             self.restore(memory, start..end);
             count += end - start;
         }
-        count
+        (count, end << CARD_SHIFT)
     }
 
     /// Puts cards back as they were.

@@ -107,6 +107,18 @@ impl Instance {
         })
     }
 
+    /// How far calls have written beyond what was prepared. Putting that memory back does not free it.
+    pub fn touched_bytes(&self) -> usize {
+        (self.machine.as_ref()).map_or(0, |it| it.touched_bytes(self.module.image()))
+    }
+
+    /// Frees that memory, if it is worth a new machine. No outcome or charge depends on this.
+    pub fn release_touched_memory(&mut self) {
+        if self.touched_bytes() > crate::limits::KEPT_TOUCHED_BYTES {
+            self.machine = None;
+        }
+    }
+
     /// Whether its module could send or receive anything.
     pub fn can_reach_outside(&self) -> bool {
         self.module.can_reach_outside()

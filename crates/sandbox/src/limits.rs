@@ -85,3 +85,5 @@ pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 4096;
 
 /// The messages and HTTP calls that one transaction may ask for.
 pub(crate) const MAX_REQUESTS: usize = 1024;
+/// An instance keeps this much of the memory that calls have used, even when its node is short.
+pub(crate) const KEPT_TOUCHED_BYTES: usize = 1 << 20;

@@ -27,6 +27,8 @@ pub(crate) struct Machine {
     stack_bytes: u32,
     /// Where in the rewritten module each frame was at the last stop. Only a profiler's runtime says.
     stopped_at: Vec<usize>,
+    /// The end of all that has ever been written in its memory.
+    written_to: usize,
 }
 
 impl Machine {
@@ -50,6 +52,7 @@ impl Machine {
             instance,
             own_globals,
             stopped_at: Vec::new(),
+            written_to: 0,
             stack_bytes: match script::is_interpreter(linked.module()) {
                 true => MAX_INTERPRETER_STACK_BYTES,
                 false => MAX_STACK_BYTES,
@@ -158,6 +161,7 @@ impl Machine {
         let mut memory = vec![0; used.len().max(least_bytes)].into_boxed_slice();
         memory[..used.len()].copy_from_slice(used);
         Image {
+            used_bytes: used.len(),
             prepared: self.panel().cards()[..memory.len() >> CARD_SHIFT].into(),
             memory,
             globals,
@@ -198,7 +202,13 @@ impl Machine {
     #[inline]
     fn restore_memory(&mut self, image: &Image) -> usize {
         let (memory, panel, _) = memories::split(&mut self.runtime);
-        image.restore_marked(memory, panel.cards())
+        let (count, end) = image.restore_marked(memory, panel.cards());
+        self.written_to = self.written_to.max(end);
+        count
+    }
+
+    pub(crate) fn touched_bytes(&self, image: &Image) -> usize {
+        self.written_to.saturating_sub(image.used_bytes)
     }
 
     fn restore_globals(&mut self, image: &Image) -> Result<(), HostFault> {

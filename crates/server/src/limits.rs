@@ -10,6 +10,16 @@ pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the last replies get to leave before the process exits.
 pub(crate) const EXIT_GRACE: Duration = Duration::from_millis(50);
+/// The room that is kept for logging deletions: the first as a rule, and the second, which also holds all that the
+/// log may be owed...
+pub(crate) const BALLAST_BYTES: (u64, u64) = (4 << 20, 128 << 20);
+/// ...once a disk has less than this left...
+pub(crate) const ROOMY_DISK_BYTES: u64 = 2 << 30;
+/// ...unless that is over one part in this many of the whole disk.
+pub(crate) const BALLAST_DISK_DIVISOR: u64 = 32;
+/// It is made up this often, and is written and given up in such steps.
+pub(crate) const BALLAST_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const BALLAST_STEP_BYTES: usize = 16 << 10;
 /// How often a full disk is tried again.
 pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
 /// A log that has had nothing to write for this long does its upkeep.

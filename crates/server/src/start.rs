@@ -31,7 +31,9 @@ use crate::runtime::supervisor::{Exit, Supervisor};
 use crate::runtime::views::Views;
 use crate::runtime::{clock, compiler, socket};
 use crate::settings::{Settings, random};
-use crate::storage::disk::{self, CrumbFiles, DataFolder, Generation, MarkFile, mark_path};
+use crate::storage::disk::{
+    self, Ballast, CrumbFiles, DataFolder, Generation, MarkFile, mark_path,
+};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
@@ -68,10 +70,11 @@ pub fn run(settings: Settings) -> Result<Exit> {
     );
     let gauges = Arc::new(gauges);
     let (supervisor, reports) = Supervisor::new(gauges.clone(), &settings, data.clone());
+    let ballast = Arc::new(Ballast::new(data.clone()));
     let addresses = start_threads(
         &settings,
         (node, runtime),
-        (log, generation),
+        (log, ballast.clone(), generation),
         private,
         supervisor,
         gauges.clone(),
@@ -89,6 +92,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
             reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
         }
     });
+    tokio.spawn(ballast.keep_filled());
     tokio.spawn(disk::report_replacement(data, settings.data.clone()));
     tokio.block_on(async {
         let sockets = FileShares::of_process().clients;
@@ -129,7 +133,7 @@ fn open_crash_record(settings: &Settings, data: &HeldFolder) -> Result<CrumbFile
 fn start_threads(
     settings: &Settings,
     (node, runtime): (Node, Arc<Runtime>),
-    (log, generation): (Log, Generation),
+    (log, ballast, generation): (Log, Arc<Ballast>, Generation),
     listener: TcpListener,
     supervisor: Supervisor,
     gauges: Arc<Gauges>,
@@ -174,14 +178,16 @@ fn start_threads(
 
     let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
     let scrubber = disk::Scrubber::start(&supervisor)?;
+    let room = ballast.clone();
     supervisor.spawn("log", move || {
-        disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
+        disk::write_log(log, &room, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {
         replicator: node.replicator,
         network: Network::new(reactor, listener, credentials(settings))?,
         log: writer,
+        ballast,
         router: Router::new(addresses.clone()),
         runtime,
         generation,

@@ -4,7 +4,7 @@ use std::iter::once_with;
 use std::sync::Arc;
 
 use reprise_types::upgrade::Plan;
-use reprise_types::{IndexId, Revision, Schema, TableId, probe};
+use reprise_types::{IndexId, Revision, Schema, TableId, Visibility, probe};
 
 use crate::limits::free_unusual_room;
 use crate::partial_index::PartialIndex;
@@ -34,12 +34,29 @@ pub struct Store {
     old_counters: Vec<(TableId, u64)>,
     reindexings: u64,
     /// How much the open transaction has added to [`Tables::index_bytes`].
-    index_growth: i64,
+    index_growth: IndexGrowth,
     scratch: Scratch,
     /// Room to put a primary key together, while `scratch` serves the other indexes.
     primary_key: Vec<u8>,
     hints: Hints,
     trail: Box<Trail>,
+}
+
+#[derive(Default)]
+struct IndexGrowth {
+    all: i64,
+    ruled: i64,
+}
+
+impl IndexGrowth {
+    #[inline]
+    fn add(&mut self, table: &StoredTable, bytes_before: u64) {
+        let growth = table.index_bytes() as i64 - bytes_before as i64;
+        self.all += growth;
+        if let Visibility::Rule(_) = table.plan.definition.visibility {
+            self.ruled += growth;
+        }
+    }
 }
 
 /// Whether a write wants its row to be there already.
@@ -70,7 +87,7 @@ impl Store {
             changes: Vec::new(),
             old_counters: Vec::new(),
             reindexings: 0,
-            index_growth: 0,
+            index_growth: IndexGrowth::default(),
             scratch: Scratch::default(),
             primary_key: Vec::new(),
             hints: Hints::default(),
@@ -194,7 +211,7 @@ impl Store {
         self.reindexings += 1;
         stored.reindex(primary_key, (Some(&before), None), now, scratch);
         stored.update_partial_index(primary_key, (Some(&before), None), now, scratch);
-        self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
+        self.index_growth.add(stored, index_bytes);
         self.changes.push(Change {
             table,
             key: primary_key.into(),
@@ -212,7 +229,13 @@ impl Store {
     /// How much they have added to [`Tables::index_bytes`].
     #[inline]
     pub fn index_growth(&self) -> i64 {
-        self.index_growth
+        self.index_growth.all
+    }
+
+    /// The part of that which is in tables with a visibility rule.
+    #[inline]
+    pub fn ruled_index_growth(&self) -> i64 {
+        self.index_growth.ruled
     }
 
     /// Rises with each write that adds or removes a row, or changes its key in an index.
@@ -227,12 +250,12 @@ impl Store {
         changes.append(&mut self.changes);
         free_unusual_room(&mut self.changes);
         self.old_counters.clear();
-        self.index_growth = 0;
+        self.index_growth = IndexGrowth::default();
     }
 
     /// Undoes the open transaction: its rows, index entries and counters.
     pub fn rollback(&mut self) {
-        self.index_growth = 0;
+        self.index_growth = IndexGrowth::default();
         let (now, scratch) = (self.tables.generation, &mut self.scratch);
         for change in self.changes.drain(..).rev() {
             let stored = &mut self.tables.tables[usize::from(change.table.0)];
@@ -355,7 +378,7 @@ impl Store {
             self.reindexings += 1;
             let index_bytes = stored.index_bytes();
             stored.reindex(key, (change.before.as_deref(), Some(row)), now, scratch);
-            self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
+            self.index_growth.add(stored, index_bytes);
         }
         Ok(true)
     }
@@ -386,7 +409,7 @@ impl Store {
                 }
                 self.reindexings += 1;
                 stored.reindex(&key, (before, Some(row)), now, scratch);
-                self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
+                self.index_growth.add(stored, index_bytes);
             }
         }
         stored.update_partial_index(&key, (before.as_deref(), Some(row)), now, scratch);

@@ -183,6 +183,10 @@ features! {
     matches_count_as_worlds: 7,
     /// A node tells a peer whose directory is behind which of its worlds are closed.
     peers_tell_of_closures: 7,
+    /// A node tells its peers of a deletion, for which their logs may use the room that is kept on full disks.
+    deletions_use_ballast: 7,
+    /// Under a cap, what a transaction adds to the indexes of a table with a rule counts for their copies too.
+    caps_count_ruled_indexes: 7,
     /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
     keeps_final_receipts: 7,
     /// A session keeps its account through a restore, and through a resume unless `connect` admits another.

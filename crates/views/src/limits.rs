@@ -41,6 +41,8 @@ pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A smaller world's view actors together keep only as much as its rows weigh, or this...
 pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
+/// ...and on a node that is short of memory, this...
+pub(crate) const CRAMPED_HISTORY_BYTES: usize = 32 << 10;
 /// ...of the changes that are older than this, which is longer than a failover.
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
 /// How often that is seen to, while the world changes.
@@ -103,11 +105,15 @@ pub(crate) const MAX_RETURN_CHANGES: usize = 24_000;
 pub(crate) const RETURN_ROWS: usize = 2000;
 /// A view in another lane may read this many times `Tuning::inline_rows` before it needs a job of its own.
 pub(crate) const LANE_ROWS_FACTOR: usize = 16;
-/// The changes that may wait for a lane's next round, before its watchers are closed...
-pub(crate) const MAX_LANE_BACKLOG_BYTES: usize = 64 << 20;
+/// The changes that may wait for a lane's next round, before its present one is hurried...
+pub(crate) const HURRIED_BACKLOG_BYTES: usize = 64 << 20;
+/// ...and before all its watchers are closed...
+pub(crate) const MAX_LANE_BACKLOG_BYTES: usize = 2 * HURRIED_BACKLOG_BYTES;
 /// ...where those that come at once, as an import's do, count for no more than this.
-pub(crate) const MAX_COUNTED_LOG_BYTES: usize = MAX_LANE_BACKLOG_BYTES / 4;
-/// An upgrade waits this long for a lane to catch up, and then its watchers are closed.
-pub(crate) const MAX_SWITCH_WAIT: Duration = Duration::from_millis(500);
+pub(crate) const MAX_COUNTED_LOG_BYTES: usize = HURRIED_BACKLOG_BYTES / 4;
+/// An upgrade waits this long for a lane to catch up, and then hurries it...
+pub(crate) const SWITCH_WAIT: Duration = Duration::from_millis(500);
+/// ...and after this much longer, all its watchers are closed.
+pub(crate) const HURRIED_SWITCH_WAIT: Duration = Duration::from_secs(4);
 /// The changes that have queued for the prompt lane are followed together, up to this many bytes.
 pub(crate) const MAX_MERGED_BYTES: usize = 128 << 10;

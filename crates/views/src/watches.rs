@@ -32,9 +32,10 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, INLINE_RELOADS_PER_TURN,
-    LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES,
-    MAX_RELOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD, ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, CRAMPED_HISTORY_BYTES, FRESH_HISTORY,
+    INLINE_RELOADS_PER_TURN, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
+    MAX_HISTORY_BYTES, MAX_RELOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD,
+    ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -155,7 +156,10 @@ impl Watches {
             let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
-            let bytes = History::with_spare_room(LEAST_HISTORY_BYTES.max(world_bytes));
+            let bytes = History::with_spare_room(match self.place.process.is_short_of_memory() {
+                true => CRAMPED_HISTORY_BYTES,
+                false => LEAST_HISTORY_BYTES.max(world_bytes),
+            });
             let bytes = self.recorder.age(bytes / sharers, through);
             self.ageing.push_back((position, now));
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);

@@ -200,6 +200,16 @@ impl World {
         self.game.declared_memory_bytes().unwrap_or(0) as u64
     }
 
+    /// How much of that calls have used. It differs between copies, and decides no outcome.
+    pub fn touched_memory_bytes(&self) -> u64 {
+        self.game.touched_memory_bytes() as u64
+    }
+
+    /// Gives that back, unless it is little. The next call then takes longer.
+    pub fn release_touched_memory(&mut self) {
+        self.game.release_touched_memory();
+    }
+
     /// How the latest upgrade stands, if there has been one.
     pub fn upgrade(&self) -> Option<&Arc<Standing>> {
         self.game.upgrades.standing()

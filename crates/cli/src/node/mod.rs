@@ -376,6 +376,8 @@ impl Node {
     fn tuning(&self) -> Tuning {
         let usual = Tuning::default();
         Tuning {
+            awake_copies: reprise_os::process::address_limit()
+                .map_or(usual.awake_copies, Tuning::awake_copies_within),
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             prompt_view_work: (self.view_work_us).map_or(usual.prompt_view_work, |it| {

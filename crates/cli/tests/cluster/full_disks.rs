@@ -1,12 +1,15 @@
 //! Equal disks that fill together with one world's data. They are real file systems, in a mount namespace.
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::process::Command;
-use std::{env, thread};
+use std::{env, io, thread};
 
 use rand::distr::{Alphanumeric, SampleString};
 use reprise_harness::Response;
 use serde_json::json;
 
+use crate::rig::files::{files, proven_snapshots};
 use crate::rig::{Crowd, NODES, Stage, assert_says, find, output, run, wait_until};
 
 const IN_NAMESPACE: &str = "TEST_IS_IN_NAMESPACE";
@@ -144,33 +147,109 @@ fn a_world_grows_on_beside_one_disk_that_another_program_has_filled() {
     run(Command::new("umount").arg("--lazy").arg(stage.data(2)));
 }
 
-/// A known bug: a deletion must itself be logged.
 #[test]
-#[should_panic = "the world cannot be deleted"]
-fn a_world_can_be_deleted_from_disks_that_are_full() {
-    // The run in the namespace passes only by failing in this way.
-    assert!(!has_run_in_namespace(), "the world cannot be deleted");
-    let mut stage = Stage::start("mischief", &["junk"], &[]);
+fn rows_that_compress_have_room_kept_for_the_day_when_they_do_not() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let mut stage = Stage::start(
+        "mischief/terrain",
+        &["terrain"],
+        &["--snapshot-log-bytes=50000"],
+    );
     move_to_small_disks(&mut stage);
-    grow(&stage, "junk", 0).success().unwrap();
+
+    // A cap that a snapshot would lift is not the last.
+    let (mut chunks, mut idle_snapshots) = (0, 0);
+    while idle_snapshots < 6 {
+        idle_snapshots += 1;
+        while stage.attempt("lay_out", json!({"first": chunks})).status == 200 {
+            (chunks, idle_snapshots) = (chunks + 10, 0);
+        }
+        let saved = |node| proven_snapshots(&stage.data(node));
+        let before = NODES.map(saved);
+        wait_until("a snapshot on each node", || {
+            stage.run("chat", json!({"text": "x".repeat(2000)}));
+            let is_saved = |&node: &usize| saved(node).iter().any(|it| !before[node].contains(it));
+            NODES.iter().all(is_saved)
+        });
+    }
+
+    // No cap refuses `shape` for a chunk that is there, and each such snapshot is written beside the last.
+    let used = stage.copy(0, "terrain")["used_bytes"].as_u64().unwrap();
+    assert!((20 << 20..50 << 20).contains(&used), "it has {used} bytes");
+    stage.run("shape", json!({"id": 0}));
+    unmount(stage);
+}
+
+/// As another program does, which goes on to take whatever is freed.
+fn fill(disks: &[PathBuf]) {
+    for disk in disks {
+        let filler = File::options()
+            .create(true)
+            .append(true)
+            .open(disk.join("filler"));
+        _ = io::copy(&mut io::repeat(1), &mut filler.unwrap());
+    }
+}
+
+/// `junk` has a snapshot, and calls to `game` are refused.
+fn stage_with_full_disks() -> (Stage, [PathBuf; 3]) {
+    let mut stage = Stage::start("mischief", &["game", "junk", "trifle"], &[]);
+    move_to_small_disks(&mut stage);
+    let disks = NODES.map(|node| stage.data(node).to_owned());
+    let mut steps = 0..;
+    wait_until("a large snapshot on each disk", || {
+        grow(&stage, "junk", steps.next().unwrap());
+        let size = |it: &PathBuf| it.metadata().map_or(0, |it| it.len());
+        let saved = |disk| files(disk, "snapshot-").iter().map(size).sum::<u64>();
+        disks.iter().all(|it| saved(it) > 3 << 20)
+    });
     let text = "x".repeat(100_000);
     wait_until("the disks to be full", || {
-        for node in NODES {
-            let filler = std::fs::File::options()
-                .create(true)
-                .append(true)
-                .open(stage.data(node).join("filler"));
-            _ = std::io::copy(&mut std::io::repeat(1), &mut filler.unwrap());
-        }
-        let answer = stage.call(0, "junk", "mutter", &json!({ "text": text }), None);
+        fill(&disks);
+        let answer = stage.call(0, "game", "mutter", &json!({ "text": text }), None);
         answer.is_ok_and(|it| it.body["error"]["code"] == "disk_full")
     });
+    (stage, disks)
+}
 
-    let deleted = stage.http(0, "DELETE", "worlds/junk?force=true", &stage.token, b"");
-
+fn delete_junk_and_play_on(stage: Stage) {
+    stage.order("world delete junk --yes");
+    wait_until("calls to run again", || {
+        let answer = stage.call(0, "game", "mutter", &json!({"text": "hi"}), None);
+        answer.is_ok_and(|it| it.status == 200)
+    });
     unmount(stage);
-    assert!(
-        deleted.is_ok_and(|it| it.status < 500),
-        "the world cannot be deleted"
-    );
+}
+
+#[test]
+fn a_world_can_be_deleted_from_disks_that_are_full() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let (stage, disks) = stage_with_full_disks();
+
+    thread::scope(|scope| {
+        let deletion = scope.spawn(|| stage.order("world delete trifle --yes --force"));
+        wait_until("a deletion that frees nothing", || {
+            fill(&disks);
+            deletion.is_finished()
+        });
+    });
+
+    delete_junk_and_play_on(stage);
+}
+
+#[test]
+fn so_it_can_after_the_nodes_have_been_restarted_on_them() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let (mut stage, disks) = stage_with_full_disks();
+    stage.kill_together(&NODES);
+    fill(&disks);
+    stage.restart_all(&NODES);
+
+    delete_junk_and_play_on(stage);
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
 
 use reprise_harness::Shop;
 use serde_json::json;
@@ -20,17 +19,7 @@ fn calls_to_silent_services_leave_files_for_the_log_and_for_other_calls() {
     let shop = Shop::open().unwrap();
     let allowed = format!("--allow-http={},{}", urls.join(","), shop.url);
     let mut stage = Stage::of_size(1, "caravan", &WORLDS, &["--", &allowed]);
-    let wrapper = stage.data(0).with_extension("sh");
-    let binary = env!("CARGO_BIN_EXE_reprise");
-    fs::write(
-        &wrapper,
-        format!("#!/bin/sh\nulimit -n {FILES}\nexec '{binary}' \"$@\"\n"),
-    )
-    .unwrap();
-    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
-    stage.terminate(0).unwrap();
-    stage.set_binary(0, &wrapper);
-    stage.restart(0).unwrap();
+    stage.restart_by_shell(0, &format!("ulimit -n {FILES}"));
     stage.wait_until_ready(0);
     let descriptors = format!("/proc/{}/fd", stage.pid(0).unwrap());
 

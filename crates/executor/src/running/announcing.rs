@@ -53,6 +53,9 @@ impl Running {
         }
 
         self.announced = Some(index);
+        if self.process.is_short_of_memory() {
+            self.world.release_touched_memory();
+        }
         let progress = ToReplicator::Executed(Box::new(Progress {
             generation: self.generation(),
             index,
@@ -77,6 +80,7 @@ impl Running {
             effort: self.effort,
             bytes: self.world.room().used_bytes,
             declared_memory_bytes: self.world.declared_memory_bytes(),
+            touched_memory_bytes: self.world.touched_memory_bytes(),
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
             partial_index_reserve: self.world.tables().partial_index_reserve(),

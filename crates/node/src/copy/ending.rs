@@ -225,7 +225,7 @@ impl Finisher {
 
         let owed = *self.owed.get_or_insert(archiver.cleared());
         let archived = is_archived(last.unwrap_or(owed), last.is_some(), archiver, context);
-        let obstacle = match context.reaches_majority() && !context.is_out_of_room() {
+        let obstacle = match context.can_log_end() {
             true => debt.obstacle(),
             false => Some("too few of its voters can write"),
         };

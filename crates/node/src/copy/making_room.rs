@@ -18,7 +18,7 @@ impl WorldCopy {
             bytes => bytes,
         };
         match self.sleep.unused_from() {
-            _ if bytes == 0 => Claim::None,
+            _ if bytes == 0 && !self.state_manager.takes_room() => Claim::None,
             Some(from) if from <= now => Claim::Unused(bytes),
             _ => Claim::InUse(bytes),
         }

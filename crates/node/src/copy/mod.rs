@@ -209,6 +209,7 @@ impl WorldCopy {
             | ToReplicator::ForceEnd(_)
             | ToReplicator::EndIfIdle(..)
             | ToReplicator::Abandon { .. }
+            | ToReplicator::Deleting
             | ToReplicator::Survey(_)
             | ToReplicator::AcceptClock(..)
             | ToReplicator::Init { .. } => {}

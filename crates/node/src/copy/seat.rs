@@ -115,6 +115,16 @@ impl WorldCopy {
         self.delivery.progress().declared_memory_bytes
     }
 
+    pub(crate) fn touched_memory_bytes(&self) -> u64 {
+        self.delivery.progress().touched_memory_bytes
+    }
+
+    /// What its rows take, or if that is more, what no cap would keep them from.
+    pub(crate) fn promised_bytes(&self) -> u64 {
+        let is_live = self.delivery.is_running() && self.delivery.progress().is_published;
+        (self.used_bytes()).max(reprise_types::limits::LEAST_CAP_BYTES * u64::from(is_live))
+    }
+
     pub(crate) fn receipt_bytes(&self) -> u64 {
         self.delivery.progress().receipt_bytes
     }

@@ -90,12 +90,15 @@ impl Context<'_> {
         up.count() >= voters.majority()
     }
 
-    /// Whether full disks are what keeps a majority from logging.
     pub(crate) fn is_out_of_room(&self) -> bool {
-        let voters = &self.configuration.voters;
-        let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
-        let with_room = up.clone().filter(|&it| !self.host.is_disk_full(it));
-        with_room.count() < voters.majority() && up.count() >= voters.majority()
+        self.host.is_out_of_room(&self.configuration)
+    }
+
+    /// Whether a majority is within reach, and has room for a deletion at least.
+    pub(crate) fn can_log_end(&self) -> bool {
+        let (voters, host) = (self.configuration.voters, &self.host);
+        let can_log = |&it: &NodeId| host.peers.is_up(it) && !host.is_log_blocked(it);
+        voters.nodes().filter(can_log).count() >= voters.majority()
     }
 
     pub(crate) fn config(&self) -> &Config {

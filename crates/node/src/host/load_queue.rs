@@ -16,7 +16,7 @@ use reprise_actor::Config;
 use reprise_directory::WORLDS_MEMORY_PERCENT;
 use reprise_types::{Moment, WorldId};
 
-use crate::limits::{FREEING_TIME, MOST_LOADED_PERCENT};
+use crate::limits::{COPY_BYTES, FREE_OVERHEAD_BYTES, FREEING_TIME, MOST_LOADED_PERCENT};
 
 /// What a copy has of the node's memory, or wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,12 +30,34 @@ pub(crate) enum Claim {
     Unused(u64),
 }
 
-/// What a node's loaded rows may come to.
+/// What a node's loaded rows may come to, and how many copies it has addresses for.
 #[derive(Clone, Copy)]
 pub(crate) struct LoadLimits {
     usual_bytes: u64,
     /// For a copy that has not slept, and so was in memory beside the others before a restart or a rebuild.
     most_bytes: u64,
+    copies: usize,
+}
+
+/// What some copies have loaded.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    bytes: u64,
+    copies: usize,
+}
+
+impl Load {
+    fn add(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.copies += 1;
+    }
+
+    /// A world that would be alone is always loaded, since nothing could make more room for it.
+    fn admits(self, bytes: u64, room: u64, limits: LoadLimits) -> bool {
+        let beside_rows = (self.copies as u64 * COPY_BYTES).saturating_sub(FREE_OVERHEAD_BYTES);
+        let taken = self.bytes + beside_rows;
+        self.copies < limits.copies && (taken == 0 || taken + bytes <= room)
+    }
 }
 
 impl LoadLimits {
@@ -46,6 +68,7 @@ impl LoadLimits {
         Self {
             usual_bytes: part(WORLDS_MEMORY_PERCENT),
             most_bytes: part(MOST_LOADED_PERCENT),
+            copies: config.tuning.awake_copies,
         }
     }
 }
@@ -64,7 +87,7 @@ pub(crate) struct LoadQueue {
     /// Of the copies that are awake, until they have reserved room again.
     unloaded: BTreeMap<WorldId, Unloaded>,
     /// As last measured, with what has been reserved since.
-    loaded_bytes: u64,
+    loaded: Load,
     /// The parts of that which copies have dropped, and when each should have been freed.
     freeing: VecDeque<(Moment, u64)>,
     /// What loading should leave free, so that no world is capped for it.
@@ -83,9 +106,9 @@ impl LoadQueue {
         let may_load = self
             .first
             .is_none_or(|first| self.place(world) <= self.place(first))
-            && fits(self.loaded_bytes, bytes, self.room(world, limits));
+            && self.loaded.admits(bytes, self.room(world, limits), limits);
         if may_load {
-            self.loaded_bytes += bytes;
+            self.loaded.add(bytes);
             self.stuck_since = None;
             self.unloaded.remove(&world);
         }
@@ -94,7 +117,10 @@ impl LoadQueue {
 
     /// Whether a copy can wake for its upkeep, and leave the worlds that are being played room to grow.
     pub(crate) fn has_spare_room(&self, bytes: u64, limits: LoadLimits) -> bool {
-        self.first.is_none() && fits(self.loaded_bytes, bytes, limits.usual_bytes / 8 * 7)
+        self.first.is_none()
+            && self
+                .loaded
+                .admits(bytes, limits.usual_bytes / 8 * 7, limits)
     }
 
     /// The copy for whose sake the unused ones must go.
@@ -127,21 +153,24 @@ impl LoadQueue {
         patience: Duration,
         now: Moment,
     ) -> Vec<WorldId> {
-        let (mut in_use, mut unused_bytes, mut unused, mut waiting) =
-            (0, 0, Vec::new(), Vec::new());
+        let (mut in_use, mut all) = (Load::default(), Load::default());
+        let (mut unused, mut waiting) = (Vec::new(), Vec::new());
         for &(world, claim) in claims {
             match claim {
                 Claim::None => {}
                 Claim::Waiting(bytes) => waiting.push((world, bytes)),
-                Claim::InUse(bytes) => in_use += bytes,
+                Claim::InUse(bytes) => {
+                    in_use.add(bytes);
+                    all.add(bytes);
+                }
                 Claim::Unused(bytes) => {
-                    unused_bytes += bytes;
+                    all.add(bytes);
                     unused.push(world);
                 }
             }
         }
-        unused_bytes += self.still_to_free(in_use + unused_bytes, now);
-        (self.loaded_bytes, self.first) = (in_use + unused_bytes, None);
+        all.bytes += self.still_to_free(all.bytes, now);
+        (self.loaded, self.first) = (all, None);
         self.stuck_since = (!waiting.is_empty()).then(|| self.stuck_since.unwrap_or(now));
         self.is_overdue = (self.stuck_since).is_some_and(|since| now >= since + patience);
 
@@ -150,10 +179,11 @@ impl LoadQueue {
         let mut turns = Vec::new();
         for (world, bytes) in waiting {
             let room = self.room(world, limits);
-            if fits(in_use + unused_bytes, bytes, room) {
-                in_use += bytes;
+            if all.admits(bytes, room, limits) {
+                in_use.add(bytes);
+                all.add(bytes);
                 turns.push(world);
-            } else if fits(in_use, bytes, room) {
+            } else if in_use.admits(bytes, room, limits) {
                 self.first = Some(world);
                 turns.extend(unused);
                 break;
@@ -165,7 +195,7 @@ impl LoadQueue {
     /// What has been dropped too lately to be free, now that copies have `claimed_bytes`.
     fn still_to_free(&mut self, claimed_bytes: u64, now: Moment) -> u64 {
         let total = |parts: &VecDeque<(Moment, u64)>| parts.iter().map(|it| it.1).sum::<u64>();
-        let dropped = (self.loaded_bytes - total(&self.freeing)).saturating_sub(claimed_bytes);
+        let dropped = (self.loaded.bytes - total(&self.freeing)).saturating_sub(claimed_bytes);
         self.freeing.retain(|&(until, _)| now < until);
         self.freeing
             .extend((dropped > 0).then_some((now + FREEING_TIME, dropped)));
@@ -181,11 +211,6 @@ impl LoadQueue {
     }
 }
 
-/// A world that would be alone is always loaded, since nothing could make more room for it.
-fn fits(loaded_bytes: u64, bytes: u64, room: u64) -> bool {
-    loaded_bytes == 0 || loaded_bytes + bytes <= room
-}
-
 #[cfg(test)]
 mod tests {
     use super::Claim::{InUse, Unused, Waiting};
@@ -195,6 +220,7 @@ mod tests {
     const MEMORY: LoadLimits = LoadLimits {
         usual_bytes: 75 * GB,
         most_bytes: 90 * GB,
+        copies: 15_000,
     };
 
     /// Worlds are numbered from 0.
@@ -240,6 +266,24 @@ mod tests {
             ),
             [1]
         );
+    }
+
+    #[test]
+    fn copies_without_rows_wake_only_as_far_as_there_are_addresses_and_memory_for_them() {
+        let woken = |usual_bytes| {
+            let (mut queue, limits) = (
+                LoadQueue::default(),
+                LoadLimits {
+                    usual_bytes,
+                    ..MEMORY
+                },
+            );
+            (0..20_000)
+                .filter(|&it| queue.reserve(WorldId(it), 0, limits))
+                .count()
+        };
+
+        assert_eq!([75 * GB, 1 << 30].map(woken), [15_000, 577]);
     }
 
     #[test]

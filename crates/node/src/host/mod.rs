@@ -21,6 +21,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{DirectorySnapshot, Process};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::membership::Configuration;
 use reprise_types::membership::Succession;
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
@@ -89,6 +90,8 @@ pub(crate) struct Host {
 pub(crate) struct Fullness {
     pub memory: Option<Memory>,
     pub measure_at: Moment,
+    /// Whether the log is being written only in the room that is kept for deletions.
+    pub is_on_ballast: bool,
     pub loads: load_queue::LoadQueue,
     /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
     pub sleepers: BTreeSet<(u64, WorldId)>,
@@ -98,9 +101,7 @@ pub(crate) struct Fullness {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DiskNeed {
     pub world_bytes: u64,
-    /// How much the world has grown since its last snapshot.
-    pub unsaved_bytes: u64,
-    /// What that takes on disk.
+    /// What its last snapshot takes on disk.
     pub snapshot_bytes: u64,
 }
 
@@ -120,9 +121,25 @@ impl Host {
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {
         match node == self.process.config.node {
-            true => self.writes.is_full(),
+            true => self.writes.is_full() || self.fullness.is_on_ballast,
             false => self.peers.is_disk_full(node),
         }
+    }
+
+    /// Whether it is full, and has no [ballast](Fullness::is_on_ballast) to use either.
+    pub(crate) fn is_log_blocked(&self, node: NodeId) -> bool {
+        match node == self.process.config.node {
+            true => self.writes.is_full(),
+            false => self.peers.is_disk_full(node) && self.peers.disk_failing_since(node).is_some(),
+        }
+    }
+
+    /// Whether full disks are what keeps a majority from logging calls.
+    pub(crate) fn is_out_of_room(&self, configuration: &Configuration) -> bool {
+        let voters = &configuration.voters;
+        let up = voters.nodes().filter(|&it| self.peers.is_up(it));
+        let with_room = up.clone().filter(|&it| !self.is_disk_full(it));
+        with_room.count() < voters.majority() && up.count() >= voters.majority()
     }
 
     /// In a large fleet, two nodes have no link unless one of them asks for it.

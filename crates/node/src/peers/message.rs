@@ -56,6 +56,8 @@ pub(crate) enum Body {
     Note(Note),
     /// For a node whose directory is behind the sender's. From revision 7.
     Closed(Closure),
+    /// The sender has been asked to delete a world, and some disk is full. From revision 7.
+    Deleting,
 }
 
 /// A world that is closed to players.
@@ -130,7 +132,7 @@ pub(crate) struct Health {
     pub is_batching: bool,
     pub is_disk_full: bool,
     pub memory: Option<Memory>,
-    /// Whether its disk is that, or has stalled.
+    /// Whether its log cannot be written for that reason, or its disk has stalled.
     pub is_disk_failing: bool,
     /// This is how a node finds the directory, however long it has been away.
     pub votes_in_directory: bool,

@@ -13,8 +13,6 @@ use crate::host::DiskNeed;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(500);
 /// The log is freed a segment at a time, so it needs room for two more, and for what comes between two measurements.
 const LOG_RESERVE_BYTES: u64 = 192 << 20;
-/// However well a world has compressed so far, its next snapshot is not trusted to do better than this.
-const WORLD_BYTES_PER_SNAPSHOT_BYTE: u64 = 2;
 /// A new row is in the log, and then in a snapshot too.
 const DISK_BYTES_PER_NEW_BYTE: u64 = 2;
 
@@ -45,15 +43,17 @@ impl DiskRoom {
         }
     }
 
-    /// A reducer can make rows that take no room in the log and do not compress, so those that have yet to be saved
-    /// count in full. Beside them there must be room to write any one world's snapshot anew.
+    pub(crate) fn has_less_than(&self, bytes: u64) -> bool {
+        self.free_bytes.is_some_and(|it| it < bytes)
+    }
+
+    /// No cap refuses a reducer that rewrites rows so that they no longer compress. So room is kept for every
+    /// world's rows in full, and beside them for any one world's snapshot to be written anew.
     pub(crate) fn for_growth(&self, copies: impl Iterator<Item = DiskNeed>) -> u64 {
         let (mut unsaved, mut rewrite) = (0, 0);
         for it in copies {
-            let least = it.world_bytes / WORLD_BYTES_PER_SNAPSHOT_BYTE;
-            rewrite =
-                rewrite.max((it.snapshot_bytes + it.unsaved_bytes).clamp(least, it.world_bytes));
-            unsaved += it.unsaved_bytes;
+            rewrite = rewrite.max(it.world_bytes);
+            unsaved += it.world_bytes.saturating_sub(it.snapshot_bytes);
         }
         let reserve = LOG_RESERVE_BYTES + unsaved + rewrite;
         let spare = |free: u64| free.saturating_sub(reserve) / DISK_BYTES_PER_NEW_BYTE;
@@ -68,27 +68,25 @@ mod tests {
     #[test]
     fn growth_ends_while_the_log_and_the_next_snapshot_still_fit() {
         const GB: u64 = 1 << 30;
-        let growth = |free_gb: Option<u64>, [world, unsaved, snapshot]: [u64; 3]| {
+        let growth = |free_gb: Option<u64>, [world, snapshot]: [u64; 2]| {
             let room = DiskRoom {
                 free_bytes: free_gb.map(|it| LOG_RESERVE_BYTES + it * GB),
                 ..DiskRoom::default()
             };
             room.for_growth(std::iter::once(DiskNeed {
                 world_bytes: world * GB,
-                unsaved_bytes: unsaved * GB,
                 snapshot_bytes: snapshot * GB,
             }))
         };
 
-        assert_eq!(growth(None, [1, 0, 0]), u64::MAX);
-        assert_eq!(growth(Some(0), [0, 0, 0]), 0);
-        assert_eq!(growth(Some(3), [2, 0, 0]), GB);
-        assert_eq!(growth(Some(3), [6, 0, 0]), 0);
+        assert_eq!(growth(None, [1, 0]), u64::MAX);
+        assert_eq!(growth(Some(0), [0, 0]), 0);
+        assert_eq!(growth(Some(4), [2, 2]), GB);
+        assert_eq!(growth(Some(4), [4, 4]), 0);
         assert_eq!(
-            growth(Some(3), [2, 2, 0]),
+            growth(Some(4), [2, 0]),
             0,
-            "its rows have yet to be saved"
+            "its rows are unsaved, or compress for now"
         );
-        assert_eq!(growth(Some(3), [3, 0, 3]), 0, "its rows do not compress");
     }
 }

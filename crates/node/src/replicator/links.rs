@@ -225,6 +225,7 @@ impl Replicator {
             }
             Some(Body::AwaitStart(world)) => self.on_start_awaited(world, from, now, effects),
             Some(Body::Closed(closure)) => self.on_closure(closure),
+            Some(Body::Deleting) => self.ballast.on_told(now.steady),
             Some(Body::Started(world)) => self.on_started(world, effects),
             Some(Body::NodeReport(node_report)) => {
                 self.controller

@@ -5,6 +5,7 @@
 //! an idle world costs no time and no messages.
 
 mod alarms;
+mod ballast;
 mod calendar;
 mod confinement;
 mod disk_room;
@@ -81,6 +82,7 @@ pub struct Replicator {
     calls: Calls,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
+    ballast: ballast::Ballast,
     heartbeat: heartbeat::HeartbeatSender,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
@@ -151,6 +153,7 @@ impl Actor for Replicator {
         self.review_links(now, effects);
         self.review_founding(now.steady, effects);
         self.review_disk(now);
+        self.review_ballast(now.steady, effects);
         self.review_stutter(now.steady);
         self.host.review_activity(now.steady);
         self.prune_links(now.steady, effects);
@@ -223,6 +226,7 @@ impl Replicator {
             calls: Calls::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
+            ballast: Default::default(),
             heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
@@ -299,6 +303,7 @@ impl Replicator {
             ToReplicator::End { ticket, is_order } => {
                 self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
             }
+            ToReplicator::Deleting => self.ballast.on_asked(now.steady),
             ToReplicator::ForceEnd(ticket) => {
                 self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
             }
@@ -370,7 +375,7 @@ impl Replicator {
             willing_to_lead: self.host.is_willing_to_lead(),
             is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
             is_batching: self.host.activity.is_batching(),
-            is_disk_full: self.host.writes.is_full(),
+            is_disk_full: self.host.is_disk_full(config.node),
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
             votes_in_directory,

@@ -183,6 +183,15 @@ impl StateManager {
         self.is_outdated || self.restore.as_ref().is_some_and(Restore::has_given_up)
     }
 
+    fn awaited(&self) -> Option<&Snapshot> {
+        self.restore.as_ref()?.awaited()
+    }
+
+    /// Whether it is left to [keep its log short](storing) without a state.
+    fn only_stores(&self) -> bool {
+        self.has_given_up() || self.awaited().is_some()
+    }
+
     /// The newest snapshot that a majority has confirmed.
     pub(crate) fn proven(&self) -> Option<&Snapshot> {
         self.snapshot_store.all_proven().next()
@@ -305,7 +314,7 @@ impl StateManager {
         sources: Sources<'_>,
         context: &mut Context<'_>,
     ) {
-        let has_given_up = self.has_given_up();
+        let only_stores = self.only_stores() || self.storing.is_busy();
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
                 match (
@@ -328,7 +337,7 @@ impl StateManager {
                 .on_reminder(from, index, round, context),
             // Two jobs must not write at once. The peer will be asked again.
             (SnapshotMessage::Offer { .. }, _) if self.archive_fetch.is_writing() => {}
-            (message, _) if has_given_up => self.storing.on_message(from, message, context),
+            (message, _) if only_stores => self.storing.on_message(from, message, context),
             (message, Some(restore)) => restore.on_message(from, message, context),
             (_, None) => {}
         }
@@ -355,6 +364,7 @@ impl StateManager {
         (self.saver).advance(&mut self.snapshot_store, delivery, context);
 
         let has_given_up = self.has_given_up();
+        let is_too_long = self.only_stores() && self.is_too_long(sources.log, context);
         let Some(restore) = &mut self.restore else {
             let is_urgent = self.saver.take_doubt();
             if let Some(problem) = self
@@ -371,13 +381,32 @@ impl StateManager {
         {
             return None;
         }
-        if has_given_up {
-            let is_too_long = self.is_too_long(sources.log, context);
-            return (self.storing).advance(is_too_long, sources, &mut self.snapshot_store, context);
-        }
-
+        let is_storing = has_given_up || self.storing.is_busy();
         // Another try at a damaged snapshot would take the memory of a second state.
-        match restore.advance(sources, !self.archive_fetch.is_replaying_archive(), context)? {
+        let may_think_again = !self.archive_fetch.is_replaying_archive();
+        let was_waiting = restore.awaited().is_some();
+        let restored = (!is_storing).then(|| restore.advance(sources, may_think_again, context));
+        let Some(restored) = restored.flatten() else {
+            let awaited = restore.awaited();
+            if !(is_storing || was_waiting && awaited.is_some()) {
+                return None;
+            }
+            let stored = (self.storing).advance(
+                is_too_long,
+                awaited,
+                sources,
+                &mut self.snapshot_store,
+                context,
+            );
+            if is_storing && !has_given_up && !self.storing.is_busy() {
+                context.again();
+            }
+            return stored.map(|it| match restore.awaited() {
+                Some(_) => restore.load(it, context),
+                None => it.label(),
+            });
+        };
+        match restored {
             Restored::Listed(proven) => self
                 .snapshot_store
                 .take_stock(proven, sources.log.base().index),
@@ -387,7 +416,7 @@ impl StateManager {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
                 self.reserved_bytes = restore.reserved_bytes;
                 delivery.restore(world, snapshot.as_ref(), self.suspicion.take(), context);
-                self.saver = Saver::from(snapshot.clone());
+                (self.saver, self.storing) = (Saver::from(snapshot.clone()), Storing::default());
                 self.snapshot_store.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
                 return at;
@@ -419,10 +448,9 @@ impl StateManager {
         let is_too_long = self.is_too_long(log, context);
         let needed = match self.restore {
             None => (self.snapshot_store.dispensable()).map(|it| it.min(delivery.delivered())),
-            Some(_) => self
-                .snapshot_store
-                .dispensable()
-                .filter(|_| self.has_given_up()),
+            Some(_) if self.has_given_up() => self.snapshot_store.dispensable(),
+            Some(_) => (self.snapshot_store.dispensable().filter(|_| is_too_long))
+                .min(self.awaited().map(|it| it.label().index)),
         };
         // A peer that is a little behind would rather have entries than a whole snapshot.
         // So would one that is within reach and still behind, since its link is what is slow.

@@ -125,6 +125,18 @@ impl Restore {
         }
     }
 
+    /// The snapshot that there is no memory to load.
+    pub(super) fn awaited(&self) -> Option<&Snapshot> {
+        match &self.step {
+            Step::AwaitingMemory(snapshot, _) => Some(snapshot),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_reading(&self) -> bool {
+        matches!(self.step, Step::Reading(..) | Step::Assembling(..))
+    }
+
     pub(super) fn awaited_bytes(&self) -> Option<u64> {
         match self.step {
             Step::AwaitingMemory(_, bytes) => Some(bytes),
@@ -415,7 +427,7 @@ impl Restore {
         context.again();
     }
 
-    fn load(&mut self, snapshot: Snapshot, context: &mut Context<'_>) -> Label {
+    pub(super) fn load(&mut self, snapshot: Snapshot, context: &mut Context<'_>) -> Label {
         reached("node: a snapshot is loaded");
         let (label, revision) = (snapshot.label(), snapshot.revision());
         self.step = if context.config().can_run(revision) || planted("load-newer-snapshot") {

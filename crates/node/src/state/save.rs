@@ -338,9 +338,9 @@ impl Saver {
                 >= self.log_bytes_between(&config.tuning) * thirds
     }
 
-    /// Rows that have yet to be saved have room kept for them on disk, which is most often more than they need.
+    /// Rows that have yet to be saved have room kept for them on disk, and may take as much again in the log.
     fn may_lift_cap(&self, progress: &Progress) -> bool {
-        let unsaved = self.disk_need(progress.bytes).unsaved_bytes;
+        let unsaved = progress.bytes.saturating_sub(self.saved_bytes);
         progress.cap_bytes.is_some()
             && unsaved > LEAST_CAP_BYTES.max(progress.bytes / WORLD_BYTES_PER_FREE_BYTE)
     }
@@ -348,7 +348,6 @@ impl Saver {
     pub(super) fn disk_need(&self, world_bytes: u64) -> DiskNeed {
         DiskNeed {
             world_bytes,
-            unsaved_bytes: world_bytes.saturating_sub(self.saved_bytes),
             snapshot_bytes: self.previous.as_ref().map_or(0, Snapshot::disk_bytes),
         }
     }

@@ -1,11 +1,11 @@
-//! Bounding the log of a copy that this process will never run again.
+//! Bounding the log of a copy that this process will never run again, or has no memory for.
 //!
 //! It still logs and votes, since the others may need it to. So when its log grows too long it stores a peer's
 //! proven snapshot, without loading it, and trims up to that. Its disk then holds the whole world, as before.
 //! It does the same when it is too far behind for the primary's log, since it could otherwise never log again.
 
 use reprise_actor::{Pending, Report};
-use reprise_snapshot::{self as snapshot, Label, Proof, SnapshotError};
+use reprise_snapshot::{self as snapshot, Proof, Snapshot, SnapshotError};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, NodeId};
 
@@ -48,19 +48,31 @@ impl Storing {
         }
     }
 
-    /// Returns the place of a snapshot that has just been stored.
+    /// Whether files are being written or removed, so that none may be loaded.
+    pub(super) fn is_busy(&self) -> bool {
+        match &self.step {
+            Step::Idle => false,
+            Step::Fetching(fetch) => !fetch.is_idle(),
+            Step::Tidying(_) => true,
+        }
+    }
+
+    /// Returns a snapshot that has just been stored. It is later than `awaited`, which is kept until then.
     pub(super) fn advance(
         &mut self,
         is_too_long: bool,
+        awaited: Option<&Snapshot>,
         sources: Sources<'_>,
         snapshot_store: &mut SnapshotStore,
         context: &mut Context<'_>,
-    ) -> Option<Label> {
-        let terms = terms(sources, snapshot_store, self.behind);
+    ) -> Option<Snapshot> {
+        let later = awaited.map(|it| LogIndex(it.label().index.0 + 1));
+        let terms = terms(sources, snapshot_store, self.behind.max(later));
         match &mut self.step {
             Step::Idle => {
                 let base = sources.log.base().index;
-                if let Some(kept) = snapshot_store.take_clutter() {
+                if let Some(mut kept) = snapshot_store.take_clutter() {
+                    kept.extend(awaited.cloned());
                     let (folder, world) = (context.folder(), context.world);
                     let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
                     self.step = Step::Tidying(context.spawn("remove old snapshots", tidy));
@@ -74,11 +86,10 @@ impl Storing {
             Step::Fetching(fetch) => {
                 let snapshot = fetch.advance(terms, context)?;
                 reached("node: a stopped copy stores a snapshot that it cannot run");
-                let label = snapshot.label();
-                snapshot_store.anchor_at(snapshot);
+                snapshot_store.anchor_at(snapshot.clone());
                 *self = Self::default();
                 context.again();
-                return Some(label);
+                return Some(snapshot);
             }
             Step::Tidying(tidied) => {
                 if let Err(error) = tidied.take()? {

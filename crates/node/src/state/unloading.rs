@@ -53,6 +53,11 @@ impl StateManager {
         self.restore.as_ref()?.awaited_bytes()
     }
 
+    /// Whether it has a state, or has been given the room to load one.
+    pub(crate) fn takes_room(&self) -> bool {
+        self.restore.as_ref().is_none_or(|it| it.is_reading())
+    }
+
     /// The memory that it has reserved, for the state that it has or is loading.
     pub(crate) fn reserved_bytes(&self) -> u64 {
         (self.restore.as_ref()).map_or(self.reserved_bytes, |it| it.reserved_bytes)

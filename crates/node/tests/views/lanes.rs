@@ -189,13 +189,13 @@ fn a_watcher_who_waits_to_leave_and_is_evicted_meanwhile_moves_once() {
 fn a_lane_whose_round_does_not_end_is_closed_and_the_world_never_waits_for_it() {
     let mut rig = Rig::in_a_slow_round();
     let mut closings = Vec::new();
-    for turn in 0..32 {
+    for turn in 0..64 {
         rig.log(vec![shout(); 50]);
         let (heard, world) = (rig.catch_up(), rig.executor.world().unwrap());
         assert!(heard.contains(&Heard::Reply(world.position())), "{turn}");
         closings.extend(heard.contains(&Heard::Closed).then_some(turn));
     }
-    assert_eq!(closings, [26], "after 64 MiB");
+    assert_eq!(closings, [53], "after 128 MiB");
     rig.check_that_the_lane_goes();
 }
 
@@ -207,6 +207,12 @@ fn an_upgrade_waits_only_so_long_for_a_lane() {
         let (old, due) = (version(&rig), rig.now.steady + Duration::from_millis(500));
         rig.upgrade();
         assert!(rig.catch_up().contains(&Heard::WakeAt(due)) && version(&rig) == old);
+
+        // The round is hurried first, and no one is closed for that.
+        rig.now.steady = due;
+        let due = due + Duration::from_secs(4);
+        let heard = rig.tell_views(ToViews::RoundWritten(LaneId::PROMPT, GatewayId(0)));
+        assert!(heard == [Heard::WakeAt(due)] && version(&rig) == old);
 
         match is_in_time {
             true => rig.end_slow_rounds(),

@@ -16,7 +16,7 @@ use super::join::Join;
 use super::open::{Feed, OpenFeeds};
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT};
-use super::{FeedId, Holdings, Lease, LiveQuery, Memory, Passage, Watcher, WorkLimits};
+use super::{FeedId, Holdings, Hurry, Lease, LiveQuery, Memory, Passage, Watcher, WorkLimits};
 use crate::Budget;
 use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_BATCH_ROWS};
 use crate::plan::ColumnCounts;
@@ -108,6 +108,17 @@ impl Feeds {
     pub fn with_limits(mut self, limits: WorkLimits) -> Self {
         self.open.work_budget.limits = limits;
         self.ceiling.rows = MAX_JOIN_BATCH_ROWS * limits.factor;
+        self
+    }
+
+    /// The means for another thread to lower those limits.
+    pub fn hurry(&self) -> &Hurry {
+        &self.open.work_budget.hurry
+    }
+
+    /// Has it hurry whenever those feeds do.
+    pub fn hurrying_with(mut self, others: &Self) -> Self {
+        self.open.work_budget.hurry = others.hurry().clone();
         self
     }
 

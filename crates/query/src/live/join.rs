@@ -237,7 +237,10 @@ impl<'a> Pass<'a> {
     }
 
     fn check_interruption(&self) -> Result<(), Error> {
-        match self.open.is_interrupted() {
+        // These rows are charged only at the end of the pass, which is too late for a batch that must hurry.
+        let is_too_slow = self.unshared.iter().sum::<usize>() > crate::limits::MAX_JOIN_BATCH_ROWS
+            && self.open.work_budget.hurry.is_on();
+        match self.open.is_interrupted() || is_too_slow {
             true => Err(ErrorCode::Throttled.because("some feeds have been given up on")),
             false => Ok(()),
         }

@@ -54,4 +54,4 @@ pub use query::LiveQuery;
 pub use step::Event;
 pub use usage::{Cost, Holdings};
 pub use watchers::{Lease, Memory, Watcher};
-pub use work_budget::WorkLimits;
+pub use work_budget::{Hurry, WorkLimits};

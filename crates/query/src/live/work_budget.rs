@@ -7,6 +7,10 @@
 //! those would each be tried on every change. So tests that lead to no output are counted, as are
 //! the rows that a join reads in vain. Work that does lead to output has a budget of its own.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::FeedId;
 use super::open::{Feed, OpenFeeds};
 use super::sorted::select;
@@ -29,8 +33,24 @@ pub struct WorkLimits {
     pub(super) derived_rows: usize,
 }
 
+/// Lets another thread lower the limits to the [prompt](WorkLimits::PROMPT) ones, in the middle of a batch.
+#[derive(Clone, Default)]
+pub struct Hurry(Arc<AtomicBool>);
+
+impl Hurry {
+    /// Lowers them, or raises them again.
+    pub fn set(&self, is_on: bool) {
+        self.0.store(is_on, Relaxed);
+    }
+
+    pub(super) fn is_on(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct WorkBudget {
+    pub(super) hurry: Hurry,
     pub(super) limits: WorkLimits,
     /// Comparisons that sent nothing to anyone, over the last `window_changes`.
     idle: Counts,
@@ -116,13 +136,17 @@ impl WorkBudget {
     /// Once a batch has run out of a large budget, each further one is small.
     #[inline]
     fn is_overdrawn(&self) -> bool {
-        let factor = if self.has_blamed() {
-            1
-        } else {
-            self.limits.factor
+        let is_over = |factor| {
+            let changes = self.window_changes.max(IDLE_WINDOW_CHANGES * factor);
+            self.idle.total > changes * IDLE_COMPARISONS_PER_CHANGE
         };
-        let changes = self.window_changes.max(IDLE_WINDOW_CHANGES * factor);
-        self.idle.total > changes * IDLE_COMPARISONS_PER_CHANGE
+        is_over(1) && (self.has_blamed() || self.hurry.is_on() || is_over(self.limits.factor))
+    }
+
+    #[inline]
+    fn has_too_many_updates(&self) -> bool {
+        self.batch.updates > self.limits.batch_updates
+            || self.batch.updates > MAX_PROMPT_BATCH_UPDATES && self.hurry.is_on()
     }
 
     pub(super) fn begin_batch(&mut self, changes: usize) {
@@ -202,7 +226,7 @@ impl OpenFeeds {
         }
         self.usage.add_matching(id, updates * UPDATE_NS);
         self.work_budget.batch.updates += updates;
-        if self.work_budget.batch.updates > self.work_budget.limits.batch_updates {
+        if self.work_budget.has_too_many_updates() {
             self.blame(&self.usage.matching.clone());
             self.work_budget.batch.updates = 0;
         }

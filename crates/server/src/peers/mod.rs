@@ -25,12 +25,13 @@ use crate::runtime::clock;
 use crate::runtime::reactor::Handle;
 use crate::runtime::router::Router;
 use crate::runtime::shards::Part;
-use crate::storage::disk::{Generation, Write};
+use crate::storage::disk::{Ballast, Generation, Write};
 
 pub(crate) struct ReplicatorPart {
     pub(crate) replicator: Replicator,
     pub(crate) network: Network,
     pub(crate) log: mpsc::Sender<Write>,
+    pub(crate) ballast: Arc<Ballast>,
     pub(crate) router: Router,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) generation: Generation,
@@ -56,6 +57,7 @@ impl Part for ReplicatorPart {
             replicator,
             network,
             log,
+            ballast,
             router,
             runtime,
             generation,
@@ -91,6 +93,7 @@ impl Part for ReplicatorPart {
                         records,
                     });
                 }
+                Effect::UseBallast(is_allowed) => ballast.allow(is_allowed),
                 // The fault may be in the module's code, image or spare memory, which the rebuild is about to load.
                 Effect::Report(Report::Rebuilding { .. } | Report::Stopped { .. }) => {
                     runtime.forget_modules();

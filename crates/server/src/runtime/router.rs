@@ -158,6 +158,7 @@ impl Router {
             | Effect::Dial(_)
             | Effect::Knock(..)
             | Effect::WriteLog { .. }
+            | Effect::UseBallast(_)
             | Effect::SendClient(..)
             | Effect::PingClient(_)
             | Effect::PauseClient(..)

@@ -63,6 +63,7 @@ impl Simulation {
             }
             Effect::Dial(peers) => self.process(node).dialled = peers.into_iter().collect(),
             Effect::Knock(peer, addresses) => self.knock(node, peer, &addresses),
+            Effect::UseBallast(is_allowed) => self.process(node).writer.has_ballast = is_allowed,
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);

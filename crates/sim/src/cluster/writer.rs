@@ -24,6 +24,8 @@ pub(super) struct Writer {
     /// Given to the log, and not yet synced.
     taken: Writes,
     pub(super) is_busy: bool,
+    /// Whether the log has room even on a full disk.
+    pub(super) has_ballast: bool,
 }
 
 #[derive(Default)]
@@ -40,6 +42,7 @@ impl Writer {
             waiting: Writes::default(),
             taken: Writes::default(),
             is_busy: false,
+            has_ballast: false,
         }
     }
 }
@@ -92,7 +95,7 @@ impl Simulation {
         writer.log.append(writer.waiting.records.clone());
         writer.taken.last = writer.waiting.last;
         writer.taken.records.append(&mut writer.waiting.records);
-        if let Err(error) = writer.log.write() {
+        if let Err(error) = self.with_ballast(node, Log::write) {
             return self.log_failed(node, &error);
         }
 
@@ -102,13 +105,24 @@ impl Simulation {
         Ok(())
     }
 
+    fn with_ballast<T>(&mut self, node: NodeId, step: fn(&mut Log) -> T) -> T {
+        let (is_full, has_ballast) = (
+            self.machine(node).disk.is_full(),
+            self.process(node).writer.has_ballast,
+        );
+        self.machine(node).disk.set_full(is_full && !has_ballast);
+        let result = step(&mut self.process(node).writer.log);
+        self.machine(node).disk.set_full(is_full);
+        result
+    }
+
     pub(super) fn sync_log(&mut self, node: NodeId) -> Checked {
         let stalled_until: Moment = self.machine(node).disk_stalled_until;
         if stalled_until > self.now() {
             self.schedule(node, stalled_until, Internal::SyncLog);
             return Ok(());
         }
-        if let Err(error) = self.process(node).writer.log.sync() {
+        if let Err(error) = self.with_ballast(node, Log::sync) {
             return self.log_failed(node, &error);
         }
         if self.meets_doom(node) {

@@ -1,6 +1,7 @@
 //! Giving up on a lane that the world would otherwise have to wait for.
 //!
-//! Its watchers are closed, and come back with their sessions. A round cannot be stopped, so the lane is set aside.
+//! Its round is first *hurried*, which closes those who cost most, so that it soon ends for the others. If it still does
+//! not, all its watchers are closed, and come back with their sessions. A round cannot be stopped, so the lane is set aside.
 //! It gets no more changes, and keeps its id until the gateways have released all of its feeds.
 
 use reprise_actor::{Effect, LaneChange, ToGateway};
@@ -8,7 +9,7 @@ use reprise_types::probe::reached;
 use reprise_types::{ErrorCode, Moment};
 
 use super::{Inbox, Lane, Lanes};
-use crate::limits::MAX_SWITCH_WAIT;
+use crate::limits::{HURRIED_SWITCH_WAIT, SWITCH_WAIT};
 
 const TOO_FAR_BEHIND: &str = "your live queries have fallen too far behind; watch less";
 
@@ -16,13 +17,19 @@ impl Lanes {
     /// Whether the switch to a new schema must wait. It is for all of a gateway's views at once, so each
     /// must first have had all the changes before it, or have been closed.
     pub(crate) fn delay_switch(&mut self, now: Moment, effects: &mut Vec<Effect>) -> bool {
-        if self.switch_due_at.is_some_and(|it| now >= it) {
-            self.end(|lane| !lane.is_current(), effects);
+        if self.switch_due_at.take_if(|it| now >= *it).is_some() {
+            self.others.values().for_each(|it| it.hurry.set(true));
+            if std::mem::replace(&mut self.is_switch_late, true) {
+                self.end(|lane| !lane.is_current(), effects);
+            }
         }
         if self.others.values().all(Lane::is_current) {
-            self.switch_due_at = None;
+            (self.switch_due_at, self.is_switch_late) = (None, false);
         } else if self.switch_due_at.is_none() {
-            let at = *self.switch_due_at.insert(now + MAX_SWITCH_WAIT);
+            let at = *self.switch_due_at.insert(match self.is_switch_late {
+                true => now + HURRIED_SWITCH_WAIT,
+                false => now + SWITCH_WAIT,
+            });
             let gateway = self.place.gateways().next();
             effects.extend(gateway.map(|it| self.place.tell(it, ToGateway::WakeViewsAt(at))));
         }

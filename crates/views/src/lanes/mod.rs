@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use reprise_actor::metrics::{CopyMeter, LaneUse};
 use reprise_actor::{Effect, GatewayId, LaneId, ReadLimiter, Reader, Ticket, ToViews};
-use reprise_query::{ChangeLog, FeedId, Passage};
+use reprise_query::{ChangeLog, FeedId, Hurry, Passage};
 use reprise_types::{Moment, Position, TableId};
 
 use self::load::{PromptLoad, Window, costliest};
@@ -29,7 +29,9 @@ pub(crate) use self::round::Request;
 use self::round::{Inbox, Outcome, Round};
 use crate::Place;
 use crate::audit::FeedAudit;
-use crate::limits::{LEAST_STAY, MAX_COUNTED_LOG_BYTES, MAX_LANE_BACKLOG_BYTES};
+use crate::limits::{
+    HURRIED_BACKLOG_BYTES, LEAST_STAY, MAX_COUNTED_LOG_BYTES, MAX_LANE_BACKLOG_BYTES,
+};
 use crate::watches::Watches;
 
 pub(crate) struct Lanes {
@@ -38,8 +40,9 @@ pub(crate) struct Lanes {
     others: BTreeMap<LaneId, Lane>,
     /// Those that have been [given up on](ending), and still hold feeds.
     ended: BTreeMap<LaneId, Lane>,
-    /// When an upgrade stops waiting for the lanes that are behind.
+    /// When an upgrade takes its next step against the lanes that are behind, and whether it has hurried them yet.
     switch_due_at: Option<Moment>,
+    is_switch_late: bool,
     prompt_load: PromptLoad,
     /// Watchers of the prompt lane who are to join another as its next round begins.
     leaving: Vec<Ticket>,
@@ -54,6 +57,7 @@ pub(crate) struct Lanes {
 struct Lane {
     /// `None` while a job has them.
     watches: Option<Box<Watches>>,
+    hurry: Hurry,
     /// Where that job leaves them.
     outcome: Arc<Mutex<Option<Outcome>>>,
     /// Where it stands once its latest round has ended.
@@ -92,6 +96,7 @@ impl Lanes {
             others: BTreeMap::new(),
             ended: BTreeMap::new(),
             switch_due_at: None,
+            is_switch_late: false,
             prompt_load: PromptLoad::default(),
             leaving: Vec::new(),
             is_gateway_full: false,
@@ -138,6 +143,9 @@ impl Lanes {
                     log.bytes().min(MAX_COUNTED_LOG_BYTES) + size_of::<ChangeLog>();
                 lane.inbox.changes.push(log.clone());
                 lane.waiting_since.get_or_insert(waiting_since);
+            }
+            if lane.inbox.change_bytes > HURRIED_BACKLOG_BYTES {
+                lane.hurry.set(true);
             }
         }
         self.end(|it| it.inbox.change_bytes > MAX_LANE_BACKLOG_BYTES, effects);
@@ -208,6 +216,7 @@ impl Lanes {
                 }
             };
             if is_due {
+                lane.hurry.set(self.is_switch_late);
                 let is_paced = lane.sends_much || now < self.paced_until;
                 let round = lane.next_round(id, &self.place, self.seed, &prompt, now);
                 effects.push(lane.begin(Round { is_paced, ..round }, prompt.watches));
@@ -264,8 +273,10 @@ impl Lanes {
 
 impl Lane {
     fn new(place: &Place, id: LaneId, position: Position, seed: u64) -> Self {
+        let watches = Box::new(Watches::new(place.clone(), id, position, seed));
         Self {
-            watches: Some(Box::new(Watches::new(place.clone(), id, position, seed))),
+            hurry: watches.feeds().hurry().clone(),
+            watches: Some(watches),
             outcome: Arc::default(),
             position,
             inbox: Inbox::default(),

@@ -103,9 +103,10 @@ impl Round {
             self.follow(&inbox.changes, watches, &mut effects);
         }
         for (had, views) in inbox.joining {
-            for (view, missed) in views
-                .iter()
-                .zip(self.catch_up(&views, &inbox.changes[had..]))
+            for (view, missed) in
+                views
+                    .iter()
+                    .zip(self.catch_up(&views, &inbox.changes[had..], watches))
             {
                 if missed.is_none() {
                     effects.extend(
@@ -138,12 +139,20 @@ impl Round {
     }
 
     /// What the last of the round's changes did to each view, unless that was too costly to find even here.
-    fn catch_up(&self, views: &[Holdings], changes: &[Arc<ChangeLog>]) -> Vec<Option<Vec<Bytes>>> {
+    fn catch_up(
+        &self,
+        views: &[Holdings],
+        changes: &[Arc<ChangeLog>],
+        watches: &Watches,
+    ) -> Vec<Option<Vec<Bytes>>> {
         if changes.is_empty() {
             return vec![Some(Vec::new()); views.len()];
         }
         reached("views: a watcher joins a lane in the middle of a round");
-        let mut feeds = self.place.new_feeds(self.lane, self.seed);
+        let mut feeds = self
+            .place
+            .new_feeds(self.lane, self.seed)
+            .hurrying_with(watches.feeds());
         let ids = Vec::from_iter(views.iter().map(|it| feeds.adopt(it)));
         let found = feeds.advance_by(&self.tables, changes.iter().map(Arc::as_ref));
         let found = BTreeMap::from_iter(

@@ -243,6 +243,19 @@ impl Game {
         }
     }
 
+    pub(crate) fn touched_memory_bytes(&self) -> usize {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => 0,
+            Rules::Module(live) | Rules::Restoring(live) => live.instance.touched_bytes(),
+        }
+    }
+
+    pub(crate) fn release_touched_memory(&mut self) {
+        if let Rules::Module(live) = &mut self.rules {
+            live.instance.release_touched_memory();
+        }
+    }
+
     /// That of the module's schema, as it was read.
     pub(crate) fn schema_hash(&self) -> Option<[u8; 32]> {
         match &self.rules {

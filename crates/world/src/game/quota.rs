@@ -1,7 +1,7 @@
 //! How large a world may grow, so that it cannot take its neighbours' memory.
 //!
 //! Rows and the entries of indexes are counted by their sizes, and not by the nodes that hold them, so
-//! every copy gives the same verdict. A transaction is judged as a whole: one that frees as much as it takes always stands.
+//! every copy gives the same verdict. A transaction is judged as a whole: one that frees as much as it takes passes any quota.
 //! A timer's has freed the row that it consumed.
 
 use reprise_sandbox::Finished;
@@ -17,6 +17,9 @@ use crate::limits::{
     FREE_INDEX_BYTES, FREE_OUTSIDE_BYTES, MAX_OUTBOX_BYTES, QUOTA_LEEWAY_DIVISOR,
     QUOTA_PER_OUTBOX_BYTE,
 };
+
+/// A copy of a primary index may have each key twice.
+const COPY_BYTES_PER_RULED_INDEX_BYTE: i64 = 2;
 
 /// How much of its quota a world has used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +145,9 @@ impl Game {
         revision: Revision,
     ) -> Result<(), Failure> {
         let freed = self.firing.as_ref().map_or(0, |it| it.freed_bytes);
+        if let Some(cap) = self.limits.cap_bytes {
+            self.check_room_for_copies(cap, freed, reducer, revision)?;
+        }
         if self.growth(revision) <= freed && !planted("refuse-deletes-over-quota") {
             return Ok(());
         }
@@ -158,6 +164,27 @@ impl Game {
             true => Ok(()),
             false if self.limits.quota_bytes() != Some(quota) => Err(no_room()),
             false => Err(over(quota)),
+        }
+    }
+
+    /// The indexes of a table with a rule may have copies, for its visible rows, which no quota counts. Which ones do is
+    /// the planner's choice, and that may decide no outcome. So a trade of other bytes for any such entries must pay for theirs.
+    fn check_room_for_copies(
+        &self,
+        cap: u64,
+        freed: i64,
+        reducer: Option<ReducerId>,
+        revision: Revision,
+    ) -> Result<(), Failure> {
+        let copies = self.store.ruled_index_growth() * COPY_BYTES_PER_RULED_INDEX_BYTE;
+        let is_unpaid = copies > 0
+            && Features::at(revision).caps_count_ruled_indexes
+            && self.tables().index_bytes() > FREE_INDEX_BYTES
+            && (0..copies).contains(&(freed - self.growth(revision)));
+        let limit = cap.saturating_add(self.leeway(reducer, cap, revision));
+        match is_unpaid && self.used_bytes(revision) + copies as u64 > limit {
+            true => Err(no_room()),
+            false => Ok(()),
         }
     }
 

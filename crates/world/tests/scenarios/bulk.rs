@@ -451,6 +451,51 @@ fn an_upgrade_cannot_add_indexes_that_its_nodes_have_no_room_for() {
     assert_eq!(stage.upgrade(indexed(1), None), Ok(()));
 }
 
+/// `fill` writes 100 rows with a note, and `trade` gives them a shorter tag in its place, which is indexed.
+fn tagged(visibility: Visibility) -> Bytes {
+    let text = |name| Field::new(name, Type::String);
+    let mut items = table(
+        "items",
+        &[Field::new("id", Type::U32), text("tag"), text("note")],
+    );
+    items.indexes.push(index(1, false));
+    items.visibility = visibility;
+    let of_batch = |name| reducer(name, Trigger::Anyone, vec![Field::new("batch", Type::U16)]);
+    let schema = Schema {
+        tables: vec![items],
+        reducers: ["fill", "trade"].map(of_batch).into(),
+    };
+    let write = |tag: usize, note: usize| {
+        let row = format!(
+            "(call $input (i32.const 1000)) (i32.store16 (i32.const 0) (i32.load16_u (i32.const 1032)))
+            (i32.store16 (i32.const 2) (local.get $i)) (i32.store8 (i32.const 4) (i32.const {tag}))
+            (i32.store8 offset=5 (i32.const {tag}) (i32.const {note}))"
+        );
+        repeat(100, &(row + &upsert(0, 6 + tag + note)))
+    };
+    module(&schema, &[], &[b'a'; 200], &[write(0, 125), write(60, 0)])
+}
+
+#[test]
+fn a_capped_world_cannot_trade_plain_bytes_for_indexes_that_a_rule_may_have_copied() {
+    let rule = || Visibility::Rule("id <> 0".into());
+    for (visibility, revision, stands) in [
+        (rule(), 7, false),
+        (rule(), 6, true),
+        (Visibility::Public, 7, true),
+    ] {
+        let mut stage = published(tagged(visibility), Revision(revision));
+        for batch in 200..400u16 {
+            value(stage.ask(invoke("trade", batch)));
+        }
+        assert_eq!(fill(&mut stage, 1), 1);
+        stage.apply([Input::Cap(Some(stage.world.room().used_bytes))]);
+
+        assert_eq!(result(stage.ask(invoke("trade", 0u16))).is_ok(), stands);
+        value(stage.ask(invoke("trade", 200u16)));
+    }
+}
+
 /// The next step of an upgrade, from a primary whose nodes have this much room for it.
 fn step_within(stage: &Stage, room_bytes: u64) -> Input {
     Input::UpgradeWithin {

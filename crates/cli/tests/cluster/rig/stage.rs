@@ -236,6 +236,25 @@ impl Stage {
         nodes.iter().map(hold).collect()
     }
 
+    /// From now on the node is started by a shell, which runs this line first.
+    pub(crate) fn restart_by_shell(&mut self, node: usize, line: &str) {
+        use std::os::unix::fs::PermissionsExt;
+
+        let (wrapper, binary) = (
+            self.data(node).with_extension("sh"),
+            env!("CARGO_BIN_EXE_reprise"),
+        );
+        std::fs::write(
+            &wrapper,
+            format!("#!/bin/sh\n{line}\nexec '{binary}' \"$@\"\n"),
+        )
+        .unwrap();
+        std::fs::set_permissions(&wrapper, std::fs::Permissions::from_mode(0o755)).unwrap();
+        self.terminate(node).unwrap();
+        self.set_binary(node, &wrapper);
+        self.restart(node).unwrap();
+    }
+
     pub(crate) fn restart_all(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|&node| self.restart(node).unwrap());
     }

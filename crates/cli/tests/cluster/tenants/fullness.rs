@@ -120,7 +120,7 @@ fn publish_notes_as(
     ask(stage, &stage.token, "POST worlds/notes/publish", &module)
 }
 
-fn notes(visibility: Visibility, indexes: usize, columns: u16) -> Schema {
+pub(super) fn notes(visibility: Visibility, indexes: usize, columns: u16) -> Schema {
     let index = |name, column, unique| Index {
         name,
         columns: vec![column],

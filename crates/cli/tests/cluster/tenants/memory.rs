@@ -9,7 +9,7 @@ use reprise_types::{ErrorCode, QueryId, RequestId, wire};
 use serde_json::json;
 
 use super::{ask, peak_megabytes};
-use crate::rig::{NODES, Socket, Stage, assert_says, wait_until};
+use crate::rig::{NODES, Socket, Stage, assert_says, find, wait_until};
 use crate::sleep::is_asleep;
 
 /// The size of the first update to a query. There is none if the copy stops serving, as it may on
@@ -97,15 +97,25 @@ fn wait_for_sleep(stage: &Stage, world: &str) {
     });
 }
 
-/// The rows that a node has in memory.
-fn loaded_megabytes(stage: &Stage, node: usize) -> u64 {
+/// The sum of a node's metrics of memory whose lines have these words.
+fn megabytes(stage: &Stage, node: usize, words: &str) -> u64 {
     let page = stage.metrics(node, &stage.token).unwrap_or_default();
-    let rows = page
+    let is_wanted = |it: &&str| it.starts_with("reprise_") && it.contains("_memory_bytes");
+    let lines = page
         .lines()
-        .filter(|it| it.starts_with("reprise_world_memory_bytes") && it.contains("\"rows\""));
-    rows.map(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
+        .filter(is_wanted)
+        .filter(|it| it.contains(words));
+    lines
+        .map(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
         .sum::<u64>()
         >> 20
+}
+
+/// Runs a reducer that takes a text.
+fn say(stage: &Stage, node: usize, world: &str, reducer: &str, text: &str) {
+    let (arguments, key) = (json!({ "text": text }), rand::random::<u128>().to_string());
+    let call = |node| stage.call(node, world, reducer, &arguments, Some(&key));
+    stage.insist([node], call).success().unwrap();
 }
 
 #[test]
@@ -130,8 +140,8 @@ fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaire
     thread::scope(|scope| {
         let visit = |(place, world)| {
             scope.spawn(move || {
-                let call = |node| stage.call(node, world, "context", &json!({}), Some("key"));
-                stage.insist([place % NODES.len()], call).success().unwrap();
+                // It adds a row, so it fails if waking the others has had this world capped.
+                say(stage, place % NODES.len(), world, "write", "hi");
                 stage.wait_until_ready(2);
                 wait_for_sleep(stage, world);
             })
@@ -140,12 +150,13 @@ fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaire
         while !visits.iter().all(|it| it.is_finished()) {
             most = NODES
                 .iter()
-                .map(|&it| loaded_megabytes(stage, it))
+                .map(|&it| megabytes(stage, it, "\"rows\""))
                 .fold(most, u64::max);
             thread::sleep(std::time::Duration::from_millis(50));
         }
     });
-    assert!((9..=45).contains(&most), "a node loaded {most} MB of rows");
+    // A node's worlds have three quarters of its memory.
+    assert!((9..=37).contains(&most), "a node loaded {most} MB of rows");
 }
 
 #[test]
@@ -168,4 +179,110 @@ fn a_world_cannot_grow_into_the_room_that_a_sleeping_one_needs_to_wake() {
         answer.get("error").is_some()
     });
     assert_says(answer, "nearly full");
+}
+
+#[test]
+fn a_copy_that_waits_for_memory_keeps_its_log_short_and_loses_nothing() {
+    let flags = ["--sleep-after-ms=0", "--snapshot-log-bytes=500000"];
+    let mut stage = Stage::start("mischief", &["a", "b"], &flags);
+    let has_short_log = |stage: &Stage, world| {
+        say(stage, 0, world, "mutter", &"x".repeat(50_000));
+        megabytes(stage, 2, "\"log\"") < 3
+    };
+    for world in ["a", "b"] {
+        (0..7).for_each(|step| _ = grow(&stage, world, step).success().unwrap());
+        stage.settle();
+        wait_until("a snapshot", || has_short_log(&stage, world));
+    }
+    stage.restart_by_shell(2, "export REPRISE_MEMORY_MB=16");
+    let [loaded, waiting] = find("a world to be loaded", || {
+        let is_loaded = |[it, _]: &[&str; 2]| megabytes(&stage, 2, &format!("world=\"{it}\"")) > 12;
+        [["a", "b"], ["b", "a"]].into_iter().find(is_loaded)
+    });
+
+    (0..100).for_each(|_| say(&stage, 0, waiting, "mutter", &"x".repeat(100_000)));
+    wait_until("the log to be trimmed", || has_short_log(&stage, waiting));
+
+    assert!(megabytes(&stage, 2, "\"rows\"") < 20, "both are loaded");
+    stage.order(&format!("world delete {loaded} --yes"));
+    stage.worlds = vec![waiting];
+    stage.settle();
+    let count = stage.rows_from([2], waiting, "SELECT COUNT(*) AS n FROM letter");
+    assert_eq!(count, json!([{"n": 280}]));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn more_worlds_than_a_node_has_addresses_for_take_turns_to_wake() {
+    let mut stage = Stage::of_size(1, "mischief", &["w0"], &["--", "--sleep-after-ms=1000"]);
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    let worlds = Vec::from_iter((1..=20).map(|it| format!("w{it}")));
+    for world in &worlds {
+        let request = format!("POST worlds/{world}/publish");
+        ask(&stage, &stage.token, &request, &module)
+            .success()
+            .unwrap();
+    }
+    wait_until("sleep", || worlds.iter().all(|it| is_asleep(&stage, 0, it)));
+
+    // A world takes 8 GiB of them.
+    stage.restart_by_shell(0, &format!("ulimit -v {}", 128 << 20));
+    thread::scope(|scope| {
+        for world in &worlds {
+            scope.spawn(|| say(&stage, 0, world, "write", "hi"));
+        }
+    });
+
+    let log = stage.log(0).unwrap();
+    assert!(!log.contains("mmap"), "{log}");
+}
+
+#[test]
+fn small_worlds_that_begin_to_change_keep_no_more_history_than_their_node_has_room_for() {
+    let stage = Stage::of_size(1, "mischief", &["w0"], &["--", "--memory-mb=16"]);
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    let worlds = Vec::from_iter((1..=20).map(|it| format!("w{it}")));
+    for world in &worlds {
+        let request = format!("POST worlds/{world}/publish");
+        ask(&stage, &stage.token, &request, &module)
+            .success()
+            .unwrap();
+    }
+
+    for world in worlds.iter().cycle().take(20 * 30) {
+        say(&stage, 0, world, "shout", &"x".repeat(40_000));
+    }
+
+    // Worlds have 12 MiB and the node's own 128, of which these take 42 when idle.
+    wait_until("old changes to be forgotten", || {
+        worlds.iter().for_each(|it| say(&stage, 0, it, "shout", ""));
+        megabytes(&stage, 0, "history") < 12 + 128 - 42
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_node_takes_back_the_memory_that_calls_have_used() {
+    use reprise_types::resources::{MEMORY_MIB, SECTION};
+
+    let stage = Stage::of_size(1, "mischief", &["rows"], &["--", "--memory-mb=220"]);
+    let declared = String::from_iter(MEMORY_MIB.declare(256).map(|it| format!("\\{it:02x}")));
+    let module = super::assemble(
+        &super::spinning_schema(10_000_000),
+        &[],
+        "(memory.fill (i32.const 0) (i32.const 1) (i32.const 0x10000000))
+            (call $finish (i32.const 0) (i32.const 0) (i32.const 0))",
+        &format!(r#"(@custom "{SECTION}" "{declared}")"#),
+    );
+    let send = |request, body: &[u8]| ask(&stage, &stage.token, request, body).success().unwrap();
+    send("POST worlds/paths/publish?ceiling_us=10000000", &module);
+    send("POST worlds/paths/call/spin", b"");
+    let before = super::status_megabytes(&stage, 0, "VmRSS:");
+
+    (0..20).for_each(|step| _ = grow(&stage, "rows", step));
+
+    wait_until("the module's memory to be given back", || {
+        send("POST worlds/paths/call/spin", b"");
+        super::status_megabytes(&stage, 0, "VmRSS:") < before
+    });
 }

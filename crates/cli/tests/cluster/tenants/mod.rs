@@ -11,6 +11,7 @@ mod guests;
 mod hidden;
 mod holding;
 mod importing;
+mod lanes;
 mod large_modules;
 mod memory;
 mod modules;
@@ -136,9 +137,13 @@ fn assemble(schema: &Schema, data: &[u8], call: &str, functions: &str) -> Vec<u8
 
 /// The most memory that a node has ever had, in megabytes.
 fn peak_megabytes(stage: &Stage, node: usize) -> u64 {
+    status_megabytes(stage, node, "VmHWM:")
+}
+
+fn status_megabytes(stage: &Stage, node: usize, field: &str) -> u64 {
     let path = format!("/proc/{}/status", stage.pid(node).unwrap());
     let status = std::fs::read_to_string(path).unwrap();
-    let (_, rest) = status.split_once("VmHWM:").unwrap();
+    let (_, rest) = status.split_once(field).unwrap();
     let kilobytes: u64 = rest.split_whitespace().next().unwrap().parse().unwrap();
     kilobytes >> 10
 }

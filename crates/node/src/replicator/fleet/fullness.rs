@@ -10,7 +10,7 @@ use crate::copy::WorldCopy;
 use crate::host::DiskNeed;
 use crate::host::load_queue::{Claim, LoadLimits};
 use crate::limits::{
-    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_AWAKE_COPIES,
+    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
     MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
     WORLD_BYTES_PER_FREE_BYTE,
 };
@@ -35,8 +35,8 @@ impl Replicator {
             + self.host.process.changes.bytes()
     }
 
-    /// What they take that the directory's weights leave out: that, rows too few to have been weighed, and the memory
-    /// that their modules declare. A module may never touch that, so it guides placement and caps no world.
+    /// What they take that the directory's weights leave out: that, rows too few to have been weighed, and what they
+    /// may yet take though no cap could stop it: their first rows, and the memory that their modules declare.
     ///
     /// A node that is running out of addresses has no use for the memory that is left, and says that it has none.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
@@ -44,7 +44,7 @@ impl Replicator {
             .active_copies()
             .filter(|it| it.sleeping_bytes().is_none())
             .count()
-            > MAX_AWAKE_COPIES
+            > self.host.process.config.tuning.awake_copies
         {
             return self.host.process.config.machine.memory_bytes;
         }
@@ -53,10 +53,11 @@ impl Replicator {
             .active
             .iter()
             .filter_map(|it| self.copies.get_key_value(it))
-            .filter(|it| it.1.used_bytes() + it.1.declared_memory_bytes() > 0)
+            .filter(|it| it.1.promised_bytes() + it.1.declared_memory_bytes() > 0)
             .map(|(&world, copy)| {
                 let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-                directory::unweighed_bytes(copy.used_bytes(), listed) + copy.declared_memory_bytes()
+                directory::unweighed_bytes(copy.promised_bytes(), listed)
+                    + copy.declared_memory_bytes()
             });
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
@@ -111,9 +112,15 @@ impl Replicator {
             let largest_sleeper = self.largest_sleeper_bytes();
             let rows = self.review_loads(largest_sleeper, now);
             let config = &self.host.process.config;
-            let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
+            let modules: u64 = self
+                .active_copies()
+                .map(WorldCopy::touched_memory_bytes)
+                .sum();
+            let used = rows + (self.overhead_bytes() + modules).saturating_sub(FREE_OVERHEAD_BYTES);
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
+            // This comes before any cap.
+            (self.host.process).set_short_of_memory(free_bytes < room / WORLD_BYTES_PER_FREE_BYTE);
             let receipts = self.active_copies().map(|copy| copy.receipt_bytes()).sum();
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
             let staged = self.active_copies().flat_map(|copy| copy.staged_bytes());

@@ -1,5 +1,6 @@
 //! The real disk, and the thread that writes the log to it.
 
+mod ballast;
 mod crash_record;
 mod folder;
 mod founding;
@@ -12,6 +13,7 @@ mod shutdown;
 mod writer;
 
 pub(crate) use self::shutdown::is_mark_about_to_go;
+pub(crate) use ballast::Ballast;
 pub use crash_record::reach_path;
 pub(crate) use crash_record::{CrumbFiles, read_aborts};
 pub(crate) use folder::{DataFolder, report_replacement};

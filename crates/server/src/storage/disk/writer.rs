@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use reprise_node::ReplicatorEvent;
 use reprise_wal::{Log, LogError, Record};
 
-use super::Scrubber;
+use super::{Ballast, Scrubber};
 use crate::front::metrics::LogGauges;
 use crate::limits;
 use crate::runtime::mailbox::Mailbox;
@@ -20,6 +20,7 @@ pub(crate) struct Write {
 
 pub(crate) fn write_log(
     mut log: Log,
+    ballast: &Ballast,
     writes: &Receiver<Write>,
     replicator: &Mailbox<ReplicatorEvent>,
     scrubber: &Scrubber,
@@ -32,7 +33,7 @@ pub(crate) fn write_log(
             false => limits::LOG_IDLE,
         };
         let result = match writes.recv_timeout(timeout) {
-            Ok(first) => commit(&mut log, first, writes, replicator, gauges),
+            Ok(first) => commit(&mut log, ballast, first, writes, replicator, gauges),
             Err(RecvTimeoutError::Timeout) => upkeep(&mut log),
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
@@ -43,6 +44,7 @@ pub(crate) fn write_log(
 
 fn commit(
     log: &mut Log,
+    ballast: &Ballast,
     first: Write,
     writes: &Receiver<Write>,
     replicator: &Mailbox<ReplicatorEvent>,
@@ -53,7 +55,7 @@ fn commit(
         last = write.number;
         log.append(write.records);
     }
-    gauges.time_flush(last - before, || sync(log, replicator))?;
+    gauges.time_flush(last - before, || sync(log, ballast, replicator))?;
     replicator.post([ReplicatorEvent::Flushed { write: last }]);
     Ok(())
 }
@@ -66,14 +68,18 @@ fn upkeep(log: &mut Log) -> Result<(), LogError> {
     }
 }
 
-fn sync(log: &mut Log, replicator: &Mailbox<ReplicatorEvent>) -> Result<(), LogError> {
-    let mut result = log.sync();
+fn sync(
+    log: &mut Log,
+    ballast: &Ballast,
+    replicator: &Mailbox<ReplicatorEvent>,
+) -> Result<(), LogError> {
+    let mut result = ballast.sync(log);
     if matches!(result, Err(LogError::Full)) {
         replicator.post([ReplicatorEvent::DiskFull]);
         tracing::error!("the disk is full; nothing can be logged until there is room");
         while matches!(result, Err(LogError::Full)) {
             thread::sleep(limits::DISK_FULL_RETRY);
-            result = log.sync();
+            result = ballast.sync(log);
         }
         tracing::info!("the disk is no longer full");
     }

@@ -43,6 +43,25 @@ impl Simulation {
         self.finish()
     }
 
+    pub(super) fn deleted_from_full_disks(&mut self) -> Checked {
+        let (world, _) = self.play_apart_from_the_directory()?;
+        self.until("the newest revision", |it| {
+            let history = it.checker.history(WorldId::DIRECTORY);
+            history.is_ok_and(|it| it.revision() == reprise_types::Revision::NEWEST)
+        })?;
+        self.run_for(ms(3000))?;
+        let until = self.now() + ms(40_000);
+        for node in self.settings.node_ids() {
+            self.inflict(Fault::DiskFull, node, until);
+        }
+        self.run_for(ms(3000))?;
+
+        self.until_deleted(world)?;
+        self.run_for(until.since(self.now()))?;
+        self.until_forgotten(world)?;
+        self.finish()
+    }
+
     /// A player's node hears from the directory that the world is gone, before its own copy has ended.
     pub(super) fn queried_during_a_deletion(&mut self) -> Checked {
         let (world, voters) = self.play_apart_from_the_directory()?;

@@ -1,4 +1,4 @@
-// A game whose rows take no room in the log, and do not compress.
+// A game whose rows take no room in the log, and need not compress.
 
 import { reducer, t, table } from "@reprise/module";
 
@@ -15,3 +15,15 @@ export const shape = reducer({
 });
 
 export const erase = reducer({ args: { id: t.u32 }, run: (_, { id }) => void chunks.delete(id) });
+
+/** Ten blank chunks, which compress to nothing until they are shaped. */
+export const lay_out = reducer({
+  args: { first: t.u32 },
+  budgetUs: 10_000,
+  run(_, { first }) {
+    const cells = new Uint8Array(20_000);
+    for (let id = first; id < first + 10; id++) chunks.upsert({ id, cells });
+  },
+});
+
+export const chat = reducer({ args: { text: t.string }, budgetUs: 10_000, run() {} });
