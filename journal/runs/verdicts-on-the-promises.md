@@ -1,6 +1,6 @@
 # Verdicts on the promises that were weaker, or at odds
 
-A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here. The verdicts are model-labelled.
+A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here, as has each older report (KN) that has no file among the bugs. The verdicts are model-labelled.
 
 | Verdict | Means |
 |---|---|
@@ -74,7 +74,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-15 | No promise depends on the clocks | PENDING | |
 | CON-16 | A step ahead is "for good" | Words | The time never goes back, and runs 5% slow until the clocks have caught up. What is for good is that timers have fired |
 | CON-17 | LIVE-18: cheap calls do not wait | Words | As LESS-3 and LESS-4. The page of limits now says "every voter" too |
-| CON-18 | LIVE-17: neighbours | Bug | KN-26 |
+| CON-18 | LIVE-17: neighbours | None | LIVE-17 is about one world. How many a token may make, and how large, is the operator's grant (SEC-11) |
 | CON-19 | RUN-7: a refused call did not run | PENDING | KN-20 |
 | CON-20 | A committed call's effects are in the cache | Cannot | If no node has room for the view, either the outcome is withheld for ever or it is given without a view. The view is emptied, and the game is told first, so it never shows a state from before the call |
 | CON-21 | What makes an outcome unknown | Words | The guide now names a restore and an accepted loss. A client stops looking only for a world that has been deleted |
@@ -97,3 +97,25 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-38 | Memory for rows | PENDING | KN-33 |
 | CON-39 | Each known issue has a line in `bugs` | Holds | `./x test` checks it |
 | CON-40 | The promises are checked after the last fix | None | It is a step of each release, and [the runs](../README.md#runs) say what each check covered |
+
+## Older reports
+
+| Row | On | Verdict | Why |
+|---|---|---|---|
+| KN-25 | The compiler's process is no jail | None | It takes a bug in Wasmtime, and none is known. The page on security says what is trusted |
+| KN-26 | A token for many worlds can fill a node | None | As CON-18 |
+| KN-27 | Any player who knows a match's name can enter it | None | As for any open world, the token's worlds and `connect` decide who enters |
+| KN-29 | A publisher can send a world's secrets to an allowed host | None | Sending them there is what a module has them for. The operator lists the hosts. See also CON-25 |
+| KN-30 | Folders and archives are not encrypted; players learn the names of private tables | None | SEC-2 hides rows. Encryption is left to the disk and the store |
+| KN-32 | An input that trips a fault in the server stops its world | Cannot | Copies run the same code on the same inputs, so they share its faults. LIVE-15 bounds the harm, and no such input is known |
+| KN-34 | A peer that lies can stop a node | None | The guarantees assume that nodes do not lie. What a break-in gains is N25 |
+| KN-35, KN-37, KN-40, KN-41, KN-42 | Crowds beyond what was measured, gaps beside a lost zone, and waits and refusals in overload | Speed | No call was lost or ran twice. Whether an overload ends is KN-2 |
+| KN-44 | While the directory is down, no issued token is served and nothing is repaired | Cannot | As LESS-10. Two repairs that no one orders could also seat two sets of voters |
+| KN-47 | An import stops its world for a second for each million rows | Speed | As LESS-35 |
+| KN-48, KN-49, KN-50 | Promises that were reworded | | See LESS-1 to LESS-6, and LESS-16 |
+| KN-51 | LIVE-4, and the fleet's gap of 2.1 s | Speed | As LESS-12 |
+| KN-53 | FLT-3 | Holds | As CON-13 |
+| KN-56 | The container, Kubernetes and Unity files have never run, nor has a build for macOS or Windows | None | The manual says so. They remain untested |
+| KN-64 | The world of 20 GB was not measured | Speed | |
+| N67 | On a link of 8 Mbit/s, a large input makes another world wait for 2.4 s | Speed | [Its file](../bugs/replication/N67-one-queue-for-all-worlds.md) has the attempts |
+| WEAK-8, WEAK-10, WEAK-11 | | | See LESS-33, LESS-34 and LESS-13 |
