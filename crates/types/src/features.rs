@@ -83,6 +83,12 @@ features! {
     /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
     /// may have been dropped is refused.
     guards_late_retries: 6,
+    /// A receipt answers a later token of the same name, and that of a dated key answers any administrator.
+    receipts_outlive_tokens: 7,
+    /// A step in the world's time takes little from the day for which a receipt is retained.
+    retention_ignores_leaps: 7,
+    /// A keyed request that does not fit the module leaves a receipt, which bars only that same request.
+    misfits_leave_receipts: 7,
 
     // Sessions.
 
@@ -191,6 +197,10 @@ features! {
     disconnect_assumes_account: 7,
     /// A match sees its template's players leave, and sends nothing for them.
     template_players_leave: 7,
+    /// A match turns away for good a client whose session was in an earlier world of its name.
+    matches_refuse_earlier_sessions: 7,
+    /// A parcel says whether only timers have caused it, and is then no use of a match.
+    routine_parcels: 7,
     /// The end of a followed upgrade is retained, like the receipt of its publish.
     retains_followed_upgrades: 7,
 
