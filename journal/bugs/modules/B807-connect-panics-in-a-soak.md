@@ -8,8 +8,9 @@
 
 **Fix.** A panic, a trap or a spent budget there is logged, as any reducer's is.
 
-**Left.** **Open** for the `connect` before a query. One copy runs that alone, at no position of its own, so the log has no place for it.
+At first that left out the `connect` before a query, which one copy runs alone. That copy now adds a line to its own log, once for each position, and a soak reads every copy's lines since the switch.
+The line has the position that the copy had reached, so `reprise logs --follow` may already be past it, and it is lost if that copy restarts.
 
-**Test.** `a panic in onConnect is logged …` in `sdk/typescript-module/tests/tests/projects.test.ts`.
+**Test.** `a panic in onConnect is logged …` in `sdk/typescript-module/tests/tests/projects.test.ts`, and `cluster/soaks.rs`.
 
-**Cost.** None.
+**Cost.** Each second, a soak asks every copy for its log.

@@ -3,6 +3,7 @@
 //! Nothing is remembered between runs. A world that has the module already is left alone, so the
 //! same command carries on from where it stopped.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
@@ -17,6 +18,8 @@ use crate::output::{Output, list, plain};
 
 /// A copy that restarts has lost some of its log, so the log is read throughout a soak.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long one copy has to give its own log.
+const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Rollout<'a> {
     pub(super) release: &'a Release,
@@ -89,15 +92,40 @@ fn check_health(plan: &Plan, switched_at: u64, soak: Duration) -> Result<()> {
         thread::sleep(left.min(LOOK_INTERVAL));
         plan.target.send(Request::get("schema"))?;
         after = after.max(check_log(plan, after)?);
+        check_each_copy(&plan.target, switched_at)?;
         if left <= LOOK_INTERVAL {
             return Ok(());
         }
     }
 }
 
+/// The `connect` before a query runs on one copy, and only that logs its failure. A copy that is down has lost its log.
+fn check_each_copy(target: &Target, switched_at: u64) -> Result<()> {
+    let copies = target.send(Request::get("copies"))?;
+    let listed = list(&copies["copies"])
+        .iter()
+        .filter_map(|it| it["url"].as_str());
+    let named = target.cluster.urls.iter().map(String::as_str);
+    let path = format!("logs?after={}", switched_at.saturating_sub(1));
+    let ask = |url| {
+        target
+            .send_to(url, Request::get(&path).within(COPY_TIMEOUT))
+            .ok()
+    };
+    let urls = BTreeSet::from_iter(named.chain(listed));
+    urls.into_iter()
+        .filter_map(ask)
+        .try_for_each(|logs| check_lines(&logs))
+}
+
 /// Returns the position up to which it has read.
 fn check_log(plan: &Plan, after: u64) -> Result<u64> {
     let logs = log_after(&plan.target, after)?;
+    check_lines(&logs)?;
+    Ok(logs["position"].as_u64().unwrap_or(after))
+}
+
+fn check_lines(logs: &Value) -> Result<()> {
     match list(&logs["lines"])
         .iter()
         .find(|line| line["level"] == "error")
@@ -106,7 +134,7 @@ fn check_log(plan: &Plan, after: u64) -> Result<u64> {
             let (reducer, message) = (plain(&line["reducer"]), plain(&line["message"]));
             bail!("it has the new module, and `{reducer}` has logged an error: {message}")
         }
-        None => Ok(logs["position"].as_u64().unwrap_or(after)),
+        None => Ok(()),
     }
 }
 

@@ -89,6 +89,7 @@ mod sites;
 mod sleep;
 mod slow_peers;
 mod snapshots;
+mod soaks;
 mod spreading;
 mod stops;
 mod store_answers;

@@ -148,7 +148,7 @@ impl Running {
         }
     }
 
-    fn keep_logs(&mut self) {
+    pub(super) fn keep_logs(&mut self) {
         self.logs.extend(self.output.logs.drain(..));
         // A staged publish looks for errors, so no amount of chatter may push out the last.
         let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_KEPT_LOG_LINES));

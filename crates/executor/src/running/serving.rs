@@ -87,6 +87,10 @@ impl Running {
                         .because(format!("this node cannot run the module: {fault}"))
                 })?;
             permit.charge(admission.work_us as usize * ROWS_PER_WORK_US);
+            // Only this copy has the line. Any number of queries at one position leave just one.
+            let crash = admission.crash.filter(|it| self.logs.back() != Some(it));
+            self.logs.extend(crash);
+            self.keep_logs();
             admission.verdict
         });
         self.answer(admit.ticket, Done::Admitted(verdict))

@@ -5,8 +5,8 @@
 
 use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
 use reprise_types::{
-    Account, Bytes, Data, Error, ErrorCode, FailureKind, Features, Identity, ReducerId, SessionId,
-    Timestamp, Trigger,
+    Account, Bytes, Data, Error, ErrorCode, FailureKind, Features, Identity, LogLine, ReducerId,
+    SessionId, Timestamp, Trigger,
 };
 
 use super::{Game, Live, Rules, cost};
@@ -20,6 +20,18 @@ pub struct Admission {
     pub verdict: Result<(), Error>,
     /// What it took to find out, in nominal microseconds.
     pub work_us: u32,
+    /// A line for the log, if `connect` panicked, trapped or ran out of budget.
+    pub crash: Option<LogLine>,
+}
+
+impl Admission {
+    fn without_running(verdict: Result<(), Error>) -> Self {
+        Self {
+            verdict,
+            work_us: 0,
+            crash: None,
+        }
+    }
 }
 
 impl Game {
@@ -32,23 +44,19 @@ impl Game {
         clock: &Clock,
     ) -> Result<Admission, HostFault> {
         let Some(reducer) = self.connect_for(caller) else {
-            let (verdict, work_us) = (Ok(()), 0);
-            return Ok(Admission { verdict, work_us });
+            return Ok(Admission::without_running(Ok(())));
         };
         let arguments = match self
             .check_running()
             .and_then(|()| self.arguments(reducer, caller, account))
         {
             Ok(arguments) => arguments,
-            Err(error) => {
-                return Ok(Admission {
-                    verdict: Err(error),
-                    work_us: 0,
-                });
-            }
+            Err(error) => return Ok(Admission::without_running(Err(error))),
         };
         let finished = self.run_and_roll_back(reducer, &arguments, caller, time, clock)?;
+        let failure = finished.result.as_ref().err();
         Ok(Admission {
+            crash: failure.and_then(|it| self.obituary(reducer, it, clock)),
             work_us: finished.work_us,
             verdict: verdict(finished),
         })
