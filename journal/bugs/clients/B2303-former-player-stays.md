@@ -8,8 +8,11 @@
 
 **Fix.** A check waits for no earlier one, and the pause is 100 ms. A guest counts as a player, and the next connection asks for its token first.
 
-**Left.** The former player stays until the new function has answered.
+That still let a purchase run as Ann while Bob's function had yet to answer. So a call that is made after a new function has come is now kept back until that function, or a later one, has named the same player.
+If it names another, the call is refused. A guest's calls do not wait, since signing in may never end.
 
-**Test.** Two more in `sdk/typescript/tests/hooks.test.js`.
+**Other ways.** Closing the connection, or hiding its rows, at each new function would never end for a page whose function is new at every render. So Ann's rows stay until Bob is known.
 
-**Cost.** A page with no `token`, whose function is new at each render, has it called up to ten times a second.
+**Test.** Five more in `sdk/typescript/tests/hooks.test.js`.
+
+**Cost.** A page with no `token`, whose function is new at each render, has it called up to ten times a second. Its calls wait for the next such answer, so they wait throughout an outage of its issuer. Passing `token`, or keeping the function with `useCallback`, avoids both.

@@ -10,9 +10,9 @@
 
 **Other ways.** Connecting again whenever the function differs would never end, since connecting renders. Refusing a page with no `token` would break those that work.
 
-**Left.** The former connection stays until the new function has answered. A changed `WebSocket` class makes no new connection.
+**Left.** A changed `WebSocket` class makes no new connection.
 
-[B2303](B2303-former-player-stays.md) has since changed when the functions are asked.
+[B2303](B2303-former-player-stays.md) has since changed when the functions are asked, and calls wait for their answers.
 
 **Test.** The first three in `sdk/typescript/tests/hooks.test.js`.
 

@@ -1,7 +1,7 @@
 // A connection to a world that lasts as long as a component.
 
 import type { Client, Options, RepriseError } from "@reprise/client";
-import { useEffect, useRef, useState } from "react";
+import { useEffect, useInsertionEffect, useRef, useState } from "react";
 import { SignIn } from "./sign-in.js";
 
 export interface Connection<World> {
@@ -41,6 +41,7 @@ export function useWorld<World extends Client>(
       if (!isWanted) return;
       world = await Kind.connect<World>({ ...options, token, refreshToken: signIn.refresh });
       if (!isWanted) return world.close();
+      signIn.guard(world);
       world.onConnected(() => show(true));
       world.onDisconnected(() => show(false));
       world.onClosed((reason) => show(false, reason));
@@ -57,7 +58,10 @@ export function useWorld<World extends Client>(
       setLatest(undefined);
     };
   }, [Kind, key]);
-  useEffect(() => currentSignIn.current?.follow(options.refreshToken), [options.refreshToken]);
+  // An insertion effect comes before those of the page's children, which may call reducers.
+  const { refreshToken } = options;
+  useInsertionEffect(() => currentSignIn.current?.follow(refreshToken), [refreshToken]);
+  useEffect(() => void currentSignIn.current?.check(), [refreshToken]);
 
   return latest?.key === key ? latest.connection : CONNECTING;
 }

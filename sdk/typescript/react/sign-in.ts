@@ -2,7 +2,7 @@
 //
 // A page's function is usually new at each render, so only the tokens that it gives can tell.
 
-import type { Options } from "@reprise/client";
+import type { Client, Options } from "@reprise/client";
 
 type Refresh = Options["refreshToken"];
 
@@ -13,9 +13,15 @@ const RETRY_MS = 1000;
 
 export class SignIn {
   readonly #onOtherPlayer: () => void;
-  #newest: Refresh;
+  /** The page's functions are numbered in the order in which they came. */
+  #newest: { refresh: Refresh; number: number };
   /** The latest function that there has been no reason to check, or that is being checked. */
-  #checked: Refresh;
+  #checked = 0;
+  /** The latest that is known to speak for the connected player. */
+  #confirmed = 0;
+  /** For each later one, what lets go of the calls that have been made since it came. */
+  readonly #holds = new Map<number, () => void>();
+  #client: Pick<Client, "holdCalls"> | undefined;
   /** Who has been signed in by a function. A guest has not. */
   #player: string | undefined;
   #isPausing = false;
@@ -24,43 +30,71 @@ export class SignIn {
 
   constructor({ token, refreshToken }: Options, onOtherPlayer: () => void) {
     this.#isWatching = !token;
-    this.#newest = this.#checked = refreshToken;
+    this.#newest = { refresh: refreshToken, number: 0 };
     this.#onOtherPlayer = onOtherPlayer;
   }
 
   /** What the client is given as its `refreshToken`. */
   readonly refresh = async (): Promise<string> => {
-    const by = this.#newest;
-    const token = (await by?.()) ?? "";
-    if (this.#player === undefined) [this.#player, this.#checked] = [playerOf(token), by];
-    void this.#check();
+    const { refresh, number } = this.#newest;
+    const token = (await refresh?.()) ?? "";
+    if (this.#player === undefined) {
+      [this.#player, this.#checked] = [playerOf(token), number];
+      this.#confirm(number);
+    }
+    void this.check();
     return token;
   };
 
-  follow(newest: Refresh): void {
-    this.#newest = newest;
-    void this.#check();
+  /** From now on, this client's calls wait whenever it is not known whose they are. */
+  guard(client: Pick<Client, "holdCalls">): void {
+    this.#client = client;
+    this.#holdCalls();
+  }
+
+  /** Takes the page's new function, without calling it. */
+  follow(refresh: Refresh): void {
+    this.#newest = { refresh, number: this.#newest.number + 1 };
+    this.#holdCalls();
   }
 
   end(): void {
     this.#isWatching = false;
   }
 
-  /** It does not wait for an earlier function, which may never answer. */
-  async #check(isRetry = false): Promise<void> {
-    const by = this.#newest;
-    if (!this.#isWatching || this.#isPausing || (this.#checked === by && !isRetry)) return;
-    [this.#checked, this.#isPausing] = [by, true];
+  /** Asks the newest function who the player is. It does not wait for an earlier one, which may never answer. */
+  async check(isRetry = false): Promise<void> {
+    const { refresh, number } = this.#newest;
+    if (!this.#isWatching || this.#isPausing || (this.#checked === number && !isRetry)) return;
+    [this.#checked, this.#isPausing] = [number, true];
     setTimeout(() => {
       this.#isPausing = false;
-      void this.#check();
+      void this.check();
     }, CHECK_PAUSE_MS);
     try {
-      const player = playerOf((await by?.()) ?? "");
-      if (player !== (this.#player ?? "") && this.#isWatching) this.#onOtherPlayer();
+      const player = playerOf((await refresh?.()) ?? "");
+      if (!this.#isWatching) return;
+      if (player === (this.#player ?? "")) return this.#confirm(number);
+      this.end();
+      this.#onOtherPlayer();
     } catch {
       // Its issuer may be out of reach.
-      setTimeout(() => by === this.#newest && this.#check(true), RETRY_MS);
+      setTimeout(() => number === this.#newest.number && this.check(true), RETRY_MS);
+    }
+  }
+
+  /** A guest plays on while signing in, which may take long or never end. */
+  #holdCalls(): void {
+    const { number } = this.#newest;
+    if (this.#isWatching && this.#player && this.#client && number > this.#confirmed) {
+      this.#holds.set(number, this.#client.holdCalls());
+    }
+  }
+
+  #confirm(number: number): void {
+    this.#confirmed = Math.max(this.#confirmed, number);
+    for (const [since, release] of this.#holds) {
+      if (since <= number && this.#holds.delete(since)) release();
     }
   }
 }

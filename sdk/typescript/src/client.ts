@@ -222,6 +222,15 @@ export class Client {
     return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
   }
 
+  /** For `useWorld`: keeps back later calls, until what this returns is called. */
+  holdCalls(): () => void {
+    const release = this.#session.calls.hold();
+    return () => {
+      release();
+      this.#session.wake();
+    };
+  }
+
   /** For bindings: a table's rows, the type that each of its columns must have, and its key. */
   protected bind(name: string, columns: Record<string, string>, key?: string[]): RowSet {
     return Object.assign(this.#cache.table(name), { expected: columns, expectedKey: key });

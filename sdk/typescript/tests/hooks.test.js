@@ -7,6 +7,7 @@ import { act, createElement } from "react";
 import { createRoot } from "react-dom/client";
 import { useWorld } from "../react/connection.ts";
 import { snapshotOf, watch } from "../react/store.ts";
+import { Calls } from "../src/session/calls.ts";
 import { Signal } from "../src/signal.ts";
 
 // React's `act` opens a channel for each render and never closes it, which would keep Node running.
@@ -55,7 +56,25 @@ class FakeWorld {
 
   subscribe = () => new Promise((resolve) => this.requests.push(resolve));
   async unsubscribe() {}
-  close() {}
+  calls = new Calls();
+  holdCalls = () => this.calls.hold();
+  outcomes = [];
+
+  close() {
+    this.sendCalls();
+    this.calls.giveUpAll();
+  }
+
+  call() {
+    const packed = new Uint8Array();
+    const settle = ({ outcome }) => this.outcomes.push(outcome);
+    this.calls.add({ reducer: "buy", packed, deadline: Infinity, repack: () => packed, settle });
+  }
+
+  /** Returns how many went. */
+  sendCalls() {
+    return [...this.calls.messages(0)].length;
+  }
 
   move(rows, missedEvents = false) {
     if (rows.length + this.rows.length > 0) this.touched.emit();
@@ -130,6 +149,37 @@ test("a function that never answers does not keep the former player connected", 
   await render({ refreshToken: () => new Promise(() => {}) });
 
   assert.ok(await becomesBob(render));
+});
+
+/** Ann is connected, and the page calls a reducer while its new function has yet to answer. */
+async function callDuringSignIn(player) {
+  const render = mount();
+  const world = await render({ refreshToken: () => jwt("ann") });
+  let answer;
+  const token = new Promise((resolve) => (answer = resolve));
+  await render({ refreshToken: () => token });
+  world.call();
+  assert.equal(world.sendCalls(), 0);
+  await act(async () => answer(jwt(player)));
+  return world;
+}
+
+test("a call that is made while another player signs in never runs as the former", async () => {
+  assert.deepEqual((await callDuringSignIn("bob")).outcomes, ["refused"]);
+});
+
+test("such a call is sent once the new function has named the same player", async () => {
+  assert.equal((await callDuringSignIn("ann")).sendCalls(), 1);
+});
+
+test("calls are sent although the function is new at every render", async () => {
+  const render = mount();
+  const again = () => render({ refreshToken: () => jwt("ann") });
+  await again();
+  await again();
+  (await again()).call();
+
+  while ((await again()).sendCalls() === 0) await act(() => sleep(5));
 });
 
 test("a guest who signs in by `refreshToken` is connected again", async () => {

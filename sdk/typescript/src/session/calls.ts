@@ -49,6 +49,15 @@ export class Calls {
   readonly #withdrawals = new Map<number, number>();
   /** No call's deadline is earlier. */
   #firstDeadline = Infinity;
+  /** No call after any of these may be sent. The oldest comes first. */
+  readonly #barriers = new Set<{ after: number }>();
+
+  /** Keeps back the calls that are made from now on, until what this returns is called. */
+  hold(): () => void {
+    const barrier = { after: this.#newest };
+    this.#barriers.add(barrier);
+    return () => void this.#barriers.delete(barrier);
+  }
 
   add(invocation: Invocation): void {
     const error = this.#refusal(invocation);
@@ -92,7 +101,8 @@ export class Calls {
       yield encode.withdraw(sequence);
     }
     this.#sent = Math.max(this.#sent, this.#acknowledged);
-    while (this.#sent < Math.min(this.#newest, this.#acknowledged + MAX_UNSETTLED_CALLS)) {
+    const [{ after: last } = { after: this.#newest }] = this.#barriers;
+    while (this.#sent < Math.min(last, this.#acknowledged + MAX_UNSETTLED_CALLS)) {
       const message = this.#attempt(++this.#sent);
       if (message) yield message;
     }
