@@ -45,7 +45,12 @@ await sell.dispatchEvent("click", { detail: 2 });
 await ask("UPDATE offer SET price = 600");
 await bob.getByRole("button", { name: "Buy for 60" }).click();
 await bob.locator("#toast", { hasText: "The price has changed" }).waitFor({ state: "attached" });
+const formerButton = await bob.getByRole("button", { name: "Buy for 60" }).elementHandle();
 await ask("UPDATE listing SET price = 600");
+// This click was on its way while both rows changed.
+await bob.locator("#toast").evaluate((toast) => toast.replaceChildren());
+await formerButton.evaluate((button) => button.click());
+await bob.locator("#toast", { hasText: "The price has changed" }).waitFor({ state: "attached" });
 await bob.getByRole("button", { name: "Buy for 600" }).click();
 await shows(bob, "#gold", /^400$/);
 await shows(ada, "#gold", /^1599$/);

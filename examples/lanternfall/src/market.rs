@@ -69,6 +69,14 @@ pub fn close_stall(_tx: &mut Tx, stall: Stall) {
     drop(stall);
 }
 
+/// Accepts an offer only at the price that the buyer was shown.
+#[reducer]
+pub fn buy(tx: &mut Tx, offer: u64, price: u64) -> Result<u64> {
+    let asked = tx.offer().get(offer).ok_or("no such offer")?.price;
+    ensure!(asked == price, "the price has changed");
+    accept(tx, offer)
+}
+
 /// Buys what is on offer, and returns the item's id.
 #[reducer]
 pub fn accept(tx: &mut Tx, offer: u64) -> Result<u64> {

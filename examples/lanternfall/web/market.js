@@ -48,7 +48,7 @@ export function showMarket(world) {
 function makeRow({ tables, reducers }, { id, brightness, price }) {
   const seller = tables.stall.get(id)?.seller ?? "A wanderer";
   const button = make("button", `Buy for ${price}`);
-  button.addEventListener("click", () => reducers.accept({ offer: id }).catch(complain));
+  button.addEventListener("click", () => reducers.buy({ offer: id, price }).catch(complain));
   return {
     element: make("li", make("span", `${seller}: no. ${brightness}`), button),
     offer: id,

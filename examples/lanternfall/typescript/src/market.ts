@@ -69,6 +69,17 @@ export const open_stall = reducer({
 /** A timer's row is deleted as it fires, which is all that a stall needs. */
 export const close_stall = timer(stalls, () => {});
 
+/** Accepts an offer only at the price that the buyer was shown. */
+export const buy = reducer({
+  args: { offer: t.u64, price: t.u64 },
+  returns: t.u64,
+  run(tx, args) {
+    const { price } = offers.get(args.offer) ?? fail("no such offer");
+    ensure(price === args.price, "the price has changed");
+    return accept.run(tx, args);
+  },
+});
+
 /** Buys what is on offer, and returns the item's id. */
 export const accept = reducer({
   args: { offer: t.u64 },
