@@ -227,6 +227,8 @@ pub struct ImportOptions {
     pub may_overwrite: bool,
     /// Whether it is a later piece of a file whose first piece found the table empty.
     pub was_empty: bool,
+    /// Whether it is a piece of a file that has stamps in another.
+    pub is_export: bool,
     /// The only columns to write, if not all.
     pub columns: Option<Vec<String>>,
 }

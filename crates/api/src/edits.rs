@@ -124,6 +124,12 @@ impl<'a> EditReader<'a> {
                 Expected::Filling(version)
             }
             Some((Provenance::Other, version)) => Expected::Inherited(version),
+            None if self.options.is_export
+                && !self.options.may_overwrite
+                && features.imports_check_added_rows =>
+            {
+                Expected::Added
+            }
             None => Expected::Anything,
         };
         Ok(Edit {

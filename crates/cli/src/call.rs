@@ -1,6 +1,7 @@
 //! `reprise call`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use reprise_types::json::parse;
 use reprise_types::{ErrorCode, Escaped};
 use serde_json::{Map, Value};
 
@@ -90,13 +91,16 @@ fn arguments(words: &[String], types: &Value) -> Result<Value> {
     if let [object] = words[..]
         && object.trim_start().starts_with('{')
     {
-        return serde_json::from_str(object).context("the arguments are not JSON");
+        return parse(object).map_err(|problem| anyhow!("cannot read the arguments: {problem}"));
     }
     let mut arguments = Map::new();
     for word in words {
         let (name, text) = (word.split_once('='))
             .with_context(|| format!("give `{word}` a name, as in `amount={word}`"))?;
         let value = value(text, types[name].as_str().unwrap_or_default());
+        if value.is_object() || value.is_array() {
+            parse(text).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
+        }
         ensure!(
             arguments.insert(name.to_owned(), value).is_none(),
             "`{name}` is given twice"

@@ -74,6 +74,8 @@ pub enum Expected {
     Lacking(ColumnSet, Box<Self>),
     /// As `Inherited` in an empty table, which this was before an earlier piece of the file.
     Filling(Version),
+    /// Nothing, since it has no stamp and a row in another piece of its file has one.
+    Added,
 }
 
 /// What an import of edits did to its table. It is the import's result, packed in the order of [`Counts::ty`].

@@ -6,7 +6,7 @@
 
 **The cause.** Any text that began as a label does was one.
 
-**The fix.** A label is a whole word, and an export marks it with an apostrophe. So no export is refused, and the message says how to mark a row of one's own. Making the check a note was rejected, since real totals would then be stored.
+**The fix.** A label is a whole word, and an export [says that its rows are data](KN-19-totals-without-a-label.md). So no export is refused, and the message names the option for a file of one's own. Making the check a note was rejected, since real totals would then be stored.
 
 **The test.** `a_name_that_begins_as_a_label_does_is_data`, in `cli/src/tables/reader.rs`.
 

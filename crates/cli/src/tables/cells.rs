@@ -7,10 +7,7 @@ use reprise_types::{Type, json};
 use serde_json::Value;
 
 use super::decimals::{Decimal, with_point};
-use super::marks::{BREAKS, NULL_ROW, is_spoiled, marked, marked_inside, unmarked};
-
-/// A spreadsheet keeps this many digits of a number.
-const SPREADSHEET_DIGITS: usize = 15;
+use super::marks::{Apostrophes, is_spoiled, text_of, unmarked};
 
 /// What becomes of spaces around a text.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -28,6 +25,12 @@ pub(super) struct CellReader {
     /// In CSV, what to do with spaces around a text. It is needed only if a text has some
     #[arg(long)]
     pub(super) spaces: Option<Spaces>,
+    /// In CSV, what to do with the apostrophe of a text such as '007. It is needed only if the file does not say
+    #[arg(long)]
+    pub(super) apostrophes: Option<Apostrophes>,
+    /// In CSV, take every row as data, even one that looks like the totals of those above it
+    #[arg(long)]
+    pub(super) no_totals: bool,
     /// Whether the file comes from where a point may mark thousands.
     #[arg(skip)]
     pub(super) has_semicolons: bool,
@@ -53,10 +56,10 @@ impl CellReader {
             }
             Type::String if is_spoiled(cell) => {
                 return Err(format!(
-                    "{cell:.40} is what a spreadsheet leaves of a long number or a formula; if it is the text itself, put an apostrophe before it"
+                    "{cell:.40} is what a spreadsheet leaves of a long number or a formula; if it is the text itself, put an apostrophe before it and add `--apostrophes remove`"
                 ));
             }
-            Type::String => return Ok(unmarked(cell).into()),
+            Type::String => return text_of(cell, self.apostrophes).map(Value::from),
             Type::Bytes | Type::Identity => unmarked(word).into(),
             Type::Bool => match &*word.to_lowercase() {
                 "true" | "t" | "yes" | "y" | "1" => true.into(),
@@ -65,7 +68,7 @@ impl CellReader {
             },
             Type::F32 | Type::F64 => with_point(unmarked(word), self.decimal, self.has_semicolons)?.into(),
             Type::List(_) | Type::Struct(_) | Type::Enum(_) if word.starts_with(['[', '{']) => {
-                serde_json::from_str(word).map_err(|problem| format!("it is not JSON: {problem}"))?
+                json::parse(text_of(word, self.apostrophes)?)?
             }
             _ if *ty == Type::UNIT && word.is_empty() => Value::Null,
             Type::List(_) | Type::Struct(_) | Type::Enum(_) => word.into(),
@@ -125,39 +128,5 @@ pub(super) fn without_option(ty: &Type) -> &Type {
     match ty {
         Type::Option(inner) => inner,
         _ => ty,
-    }
-}
-
-/// A line of CSV, without its ending. One that `is_stamped` is meant to be imported again, and not to be read by
-/// other programs, so its long floats are marked too.
-pub(super) fn write_record<'a>(
-    values: impl Iterator<Item = (&'a Value, &'a Type)>,
-    is_stamped: bool,
-) -> String {
-    let mut cells = Vec::from_iter(
-        values.map(|(value, ty)| quoted(marked_inside(&write_cell(value, ty, is_stamped)))),
-    );
-    if cells.iter().all(String::is_empty) {
-        NULL_ROW.clone_into(&mut cells[0]);
-    }
-    cells.join(",")
-}
-
-fn write_cell(value: &Value, ty: &Type, is_stamped: bool) -> String {
-    let is_long = |float: f64| format!("{float:.*e}", SPREADSHEET_DIGITS - 1).parse() != Ok(float);
-    match (value, without_option(ty)) {
-        (Value::Null, _) => String::new(),
-        (Value::String(text), Type::String | Type::Bytes | Type::Identity) => marked(text),
-        (Value::String(text), _) => text.clone(),
-        (_, Type::F64) if is_stamped && value.as_f64().is_some_and(is_long) => format!("'{value}"),
-        _ => value.to_string(),
-    }
-}
-
-/// The library's writer looks out for only one separator, and a spreadsheet may split at several.
-fn quoted(cell: String) -> String {
-    match cell.contains(BREAKS) || cell.contains([',', '"']) {
-        true => format!("\"{}\"", cell.replace('"', "\"\"")),
-        false => cell,
     }
 }

@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
-use super::marks::{NULL_ROW, marked_inside, unmarked_inside, with_own_apostrophes};
+use super::marks::{Apostrophes, MARKED_FIELD, NULL_ROW};
 use super::reader::Rows;
 use super::records::Records;
 use super::totals::Totals;
@@ -66,6 +66,7 @@ pub(super) fn csv_rows(
         names,
         header,
         reader,
+        latest_sign: None,
         totals: Totals::default(),
         evidence: Evidence::default(),
     };
@@ -81,6 +82,8 @@ struct Body<R> {
     names: Vec<String>,
     header: Vec<Option<Field>>,
     reader: CellReader,
+    /// A line that was copied or added among exported ones has apostrophes as they do.
+    latest_sign: Option<Apostrophes>,
     totals: Totals,
     evidence: Evidence,
 }
@@ -92,52 +95,57 @@ impl<R: BufRead> Body<R> {
         while let Some(mut cells) = self.records.next()? {
             let line = self.records.line;
             if is_blank(&cells) {
-                let is_optional =
-                    |it: &Field| matches!(it.ty, Type::Option(_)) && it.name != STAMP_FIELD;
                 ensure!(
-                    cells.len() < self.header.len()
-                        || !self.header.iter().flatten().all(is_optional),
+                    cells.len() < self.header.len() || !self.may_be_all_null(),
                     "line {line} is empty; remove it, or for a row of nulls write {NULL_ROW} in its first cell"
                 );
                 continue;
             }
-            if cells[0] == NULL_ROW && is_blank(&cells[1..]) {
-                cells[0].clear();
-            }
-            self.follow_stamp(&mut cells);
-            let row = self.read(&cells, line)?;
+            let row = self.read(&mut cells, line)?;
             self.evidence
                 .check(needs_proof && self.reader.is_piecemeal)?;
             return Ok(Some((line, row)));
         }
-        self.totals.finish();
+        self.totals.finish()?;
         self.evidence.check(needs_proof).map(|()| None)
     }
 
-    /// Takes the mark off a row's stamp, or else protects the apostrophes of its text.
-    fn follow_stamp(&self, cells: &mut [String]) {
-        let place = self
-            .header
-            .iter()
-            .position(|it| it.as_ref().is_some_and(|it| it.name == STAMP_FIELD));
-        let Some(stamp) = place.and_then(|it| cells.get_mut(it)) else {
-            return;
-        };
-        if stamp.trim_start().starts_with('\'') {
-            stamp.retain(|it| it != '\'');
-        } else if !stamp.trim().is_empty() {
-            for (cell, column) in cells.iter_mut().zip(&self.header) {
-                *cell = match column.as_ref().map(|it| without_option(&it.ty)) {
-                    Some(Type::String) => with_own_apostrophes(cell),
-                    _ => marked_inside(cell),
-                };
-            }
-        }
+    fn may_be_all_null(&self) -> bool {
+        let may_be_null = |it: &Field| matches!(it.ty, Type::Option(_)) || it.ty == Type::UNIT;
+        (self.header.iter().flatten()).all(|it| may_be_null(it) && it.name != STAMP_FIELD)
     }
 
-    fn read(&mut self, cells: &[String], line: u64) -> Result<Map<String, Value>> {
-        let (header, reader) = (&self.header, self.reader);
+    /// What a row that an export wrote says of its apostrophes. Takes the mark off its stamp.
+    fn take_export_sign(&self, cells: &mut [String]) -> Option<Apostrophes> {
+        let is_stamp = |it: &Option<Field>| it.as_ref().is_some_and(|it| it.name == STAMP_FIELD);
+        if let Some(place) = self.header.iter().position(is_stamp) {
+            let stamp = cells.get_mut(place).filter(|it| !it.trim().is_empty())?;
+            let is_marked = stamp.contains('\'');
+            stamp.retain(|it| it != '\'');
+            return Some(if is_marked {
+                Apostrophes::Remove
+            } else {
+                Apostrophes::Keep
+            });
+        }
+        let place = self.names.iter().position(|it| it.trim() == MARKED_FIELD)?;
+        let sign = std::mem::take(cells.get_mut(place)?);
+        (!sign.trim().is_empty()).then_some(Apostrophes::Remove)
+    }
+
+    fn read(&mut self, cells: &mut [String], line: u64) -> Result<Map<String, Value>> {
         ensure!(cells != self.names, "line {line} repeats the header");
+        let sign = self.take_export_sign(cells);
+        self.latest_sign = sign.or(self.latest_sign);
+        if cells[0] == NULL_ROW && is_blank(&cells[1..]) && self.may_be_all_null() {
+            cells[0].clear();
+        }
+        let apostrophes = self.reader.apostrophes.or(self.latest_sign);
+        let (header, cells) = (&self.header, &*cells);
+        let reader = CellReader {
+            apostrophes,
+            ..self.reader
+        };
         // Otherwise a cell that should have had quotes could spill unnoticed into a column that is left out.
         ensure!(
             cells.len() <= self.names.len() || header.last().is_some_and(Option::is_some),
@@ -154,7 +162,9 @@ impl<R: BufRead> Body<R> {
             .iter()
             .zip(cells)
             .filter_map(|(column, cell)| Some((column.as_ref()?, cell.trim())));
-        self.totals.check(&row, named.clone(), line)?;
+        let valued = named.clone().map(|(it, cell)| (it, &row[&it.name], cell));
+        self.totals
+            .check(valued, sign.is_some() || reader.no_totals, line)?;
         for (column, word) in named.filter(|_| reader.decimal.is_none()) {
             if matches!(without_option(&column.ty), Type::F32 | Type::F64) {
                 self.evidence.note(word, line);
@@ -194,6 +204,7 @@ fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>
     for name in names {
         let column = find(columns, name).cloned();
         match &column {
+            None if name.trim() == MARKED_FIELD => header.push(None),
             Some(found) if header.contains(&column) => bail!("it names `{}` twice", found.name),
             None if !name.trim().is_empty() && is_complete => {
                 eprintln!(
@@ -220,12 +231,12 @@ fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>
     header.truncate(
         names
             .iter()
-            .rposition(|it| !it.trim().is_empty())
+            .rposition(|it| !matches!(it.trim(), "" | MARKED_FIELD))
             .map_or(0, |it| it + 1),
     );
-    let unnamed = header
+    let unnamed = names[..header.len()]
         .iter()
-        .position(Option::is_none)
+        .position(|it| it.trim().is_empty())
         .filter(|_| !is_complete);
     ensure!(
         unnamed.is_none(),
@@ -257,7 +268,7 @@ fn read_row(
             continue;
         };
         let value = reader
-            .read(&unmarked_inside(cell), ty)
+            .read(cell, ty)
             .map_err(|problem| anyhow!("line {line}, column `{name}`: {problem}"))?;
         row.insert(name.clone(), value);
     }

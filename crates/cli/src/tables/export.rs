@@ -8,7 +8,7 @@ use reprise_types::{ErrorCode, Escaped, Field, Type, json};
 use reprise_world::edit::{STAMP_FIELD, stamps};
 use serde_json::Value;
 
-use super::cells::write_record;
+use super::csv_writer::write_csv;
 use super::sources::columns_of;
 use crate::api::{Request, Target, path_step};
 use crate::output::list;
@@ -53,17 +53,17 @@ enum Format {
 
 impl Format {
     /// Only CSV needs the columns.
-    fn write(
+    fn write<Rows: Iterator<Item = Result<Value>>>(
         self,
         columns: &[Field],
-        mut rows: impl Iterator<Item = Result<Value>>,
+        rows: impl Fn() -> Rows,
         out: &mut impl Write,
     ) -> Result<()> {
         match self {
-            Self::Jsonl => rows.try_for_each(|row| Ok(writeln!(out, "{}", Escaped(row?))?)),
+            Self::Jsonl => rows().try_for_each(|row| Ok(writeln!(out, "{}", Escaped(row?))?)),
             Self::Json => {
                 write!(out, "[")?;
-                for (number, row) in rows.enumerate() {
+                for (number, row) in rows().enumerate() {
                     write!(
                         out,
                         "{}\n{}",
@@ -76,24 +76,10 @@ impl Format {
             Self::Csv => {
                 // CSV has no escapes, and a player's text must not drive a terminal.
                 let is_shown = io::stdout().is_terminal();
-                let names = Vec::from_iter(columns.iter().map(|it| &*it.name));
-                let is_stamped = names.contains(&STAMP_FIELD);
-                writeln!(out, "{}", names.join(","))?;
-                for row in rows {
-                    let mut row = row?;
-                    if let Some(Value::String(stamp)) = row.get_mut(STAMP_FIELD) {
-                        stamp.insert(0, '\'');
-                    }
-                    let record = write_record(
-                        columns.iter().map(|it| (&row[&it.name], &it.ty)),
-                        is_stamped,
-                    );
-                    match is_shown {
-                        true => writeln!(out, "{}", Escaped(record))?,
-                        false => writeln!(out, "{record}")?,
-                    }
-                }
-                Ok(())
+                write_csv(columns, rows, |line| match is_shown {
+                    true => Ok(writeln!(out, "{}", Escaped(line))?),
+                    false => Ok(writeln!(out, "{line}")?),
+                })
             }
         }
     }
@@ -136,13 +122,17 @@ impl Export {
                 }),
             "a publish has just changed the table's columns; export it again"
         );
-        self.write(columns, list(&answer["rows"]).iter().cloned().map(Ok), out)
+        self.write(
+            columns,
+            || list(&answer["rows"]).iter().cloned().map(Ok),
+            out,
+        )
     }
 
-    fn write(
+    fn write<Rows: Iterator<Item = Result<Value>>>(
         &self,
         mut columns: Vec<Field>,
-        rows: impl Iterator<Item = Result<Value>>,
+        rows: impl Fn() -> Rows,
         out: &mut impl Write,
     ) -> Result<()> {
         columns.extend((!self.plain).then(|| Field::new(STAMP_FIELD, Type::String)));
@@ -159,14 +149,16 @@ impl Export {
 
         let ty = Type::Struct(columns.clone());
         let world = past.recording.nonce();
-        let stamps = stamps(world, columns, || tables.rows(id));
-        let rows = tables.rows(id).zip(stamps).map(|(row, stamp)| {
-            let mut row = json::from_packed(&ty, row)?;
-            if !self.plain {
-                row[STAMP_FIELD] = stamp?.to_string().into();
-            }
-            Ok(row)
-        });
+        let rows = || {
+            let stamps = stamps(world, columns, || tables.rows(id));
+            tables.rows(id).zip(stamps).map(|(row, stamp)| {
+                let mut row = json::from_packed(&ty, row)?;
+                if !self.plain {
+                    row[STAMP_FIELD] = stamp?.to_string().into();
+                }
+                Ok(row)
+            })
+        };
         self.write(columns.clone(), rows, out)
     }
 }

@@ -3,12 +3,11 @@
 
 use std::path::PathBuf;
 use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use reprise_world::edit::STAMP_FIELD;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
@@ -91,24 +90,19 @@ struct Transaction {
 impl Import {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let targets = self.worlds.targets().context(NOTHING)?;
-        let mut copy = None;
+        let _copy;
         let sources = match (&self.folder, &self.table) {
             (Some(folder), _) => Source::all_in(folder)?,
             (None, table) => {
-                if self.file.is_none() && targets.len() > 1 {
-                    io::copy(
-                        &mut io::stdin(),
-                        copy.insert(tempfile::NamedTempFile::new()?),
-                    )?;
-                }
-                let file = self
-                    .file
-                    .clone()
-                    .or(copy.as_ref().map(|it| it.path().to_owned()));
-                vec![Source {
+                let mut source = Source {
                     table: table.clone().unwrap_or_default(),
-                    file,
-                }]
+                    file: self.file.clone(),
+                };
+                _copy = match targets.len() > 1 || self.piecemeal {
+                    true => source.make_rereadable().context(NOTHING)?,
+                    false => None,
+                };
+                vec![source]
             }
         };
 
@@ -144,19 +138,18 @@ impl Import {
 impl Upload<'_> {
     fn run(&self, sources: &[Source], output: Output, is_one_of_many: bool) -> Result<()> {
         let mut parts = self.open(&sources[0])?;
-        let fills = self.options.piecemeal
-            && !self.options.overwrite
-            && self.is_empty(&sources[0]).context(NOTHING)?;
+        let checks_pieces = self.options.piecemeal && !self.options.overwrite;
+        let is_export = checks_pieces && self.open(&sources[0])?.has_stamps().context(NOTHING)?;
+        let fills = is_export && self.is_empty(&sources[0]).context(NOTHING)?;
         let mut rows = 0;
         let (mut position, mut counts) = (Json::Null, Some(Counts::default()));
         while position.is_null() || parts.has_more() {
             let first = parts.next_part().with_context(|| imported(rows))?;
-            let has_stamps = || String::from_utf8_lossy(&first.text).contains(STAMP_FIELD);
-            // Another world's rows may fill an empty table, but only the first piece finds it so.
-            let step = if fills && rows > 0 && has_stamps() {
-                "?was_empty=true&"
-            } else {
-                "?"
+            let step = match first.has_stamps {
+                // Another world's rows may fill an empty table, but only the first piece finds it so.
+                true if fills && rows > 0 => "?was_empty=true&",
+                false if is_export => "?is_export=true&",
+                _ => "?",
             };
             let transaction =
                 match self.options.piecemeal || (sources.len() == 1 && !parts.has_more()) {
@@ -286,7 +279,7 @@ impl Upload<'_> {
         &self,
         source: &Source,
         step: &str,
-        Part { text, lines }: Part,
+        Part { text, lines, .. }: Part,
     ) -> Result<Json, Refusal> {
         let answer = self.send(source, step, text);
         answer.map_err(|it| it.reworded(|message| with_lines(message, &[(&source.table, lines)])))

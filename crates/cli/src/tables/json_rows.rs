@@ -14,6 +14,8 @@ struct Objects<R> {
     line: u64,
     rows: u64,
     is_in_array: bool,
+    /// What has been read since this was last cleared.
+    taken: Vec<u8>,
 }
 
 pub(super) fn json_rows(text: impl BufRead + 'static, columns: Vec<Field>) -> Rows {
@@ -22,6 +24,7 @@ pub(super) fn json_rows(text: impl BufRead + 'static, columns: Vec<Field>) -> Ro
         line: 1,
         rows: 0,
         is_in_array: false,
+        taken: Vec::new(),
     };
     Box::new(std::iter::from_fn(move || {
         objects.next_row(&columns).transpose()
@@ -39,6 +42,8 @@ impl<R: BufRead> Objects<R> {
             true => anyhow!("cannot read row {number}: {error}"),
             false => anyhow!("line {line}, row {number} is not a JSON object in UTF-8, such as {{\"id\": 1}}: {error} of the row"),
         })?;
+        json::parse(&self.taken)
+            .map_err(|problem| anyhow!("line {line}, row {number}: {problem} of the row"))?;
         for Field { name, ty } in columns {
             if let Some(Err(problem)) = row.get(name).map(|it| json::to_value(ty, it)) {
                 bail!("line {line}, row {number}: `{name}`: {problem}");
@@ -50,6 +55,7 @@ impl<R: BufRead> Objects<R> {
     /// Returns whether there is another.
     fn skip_to_row(&mut self) -> Result<bool> {
         loop {
+            self.taken.clear();
             match (self.text.fill_buf()?.first(), self.is_in_array) {
                 (None, true) => bail!("the file has been cut short: its array has no `]`"),
                 (None, false) => return Ok(false),
@@ -69,6 +75,7 @@ impl<R: BufRead> Read for Objects<R> {
             return Ok(0);
         };
         *place = byte;
+        self.taken.push(byte);
         self.text.consume(1);
         self.line += u64::from(byte == b'\n');
         Ok(1)

@@ -1,13 +1,13 @@
 //! The apostrophes that keep text as it is while a spreadsheet opens and saves it.
 //!
 //! A spreadsheet runs `=1+1`, and turns `007`, `3-4` and `true` into a number, a date and a boolean. An export puts an
-//! apostrophe before such text, and an import removes one from just the same places. It marks each stamp too, which
-//! shows that the marks of its row are there.
+//! apostrophe before such text, and an import removes one from just the same places. Text in another file may
+//! begin with an apostrophe of its own, so a row must say that it has marks: by a marked stamp, or by [`MARKED_FIELD`].
 
 use std::borrow::Cow;
 
-use super::totals::is_label;
-
+/// The last column of an export that has no stamps, if its rows would be in doubt without one.
+pub(super) const MARKED_FIELD: &str = "@marked";
 /// The first cell of a row that has only nulls, which would otherwise look like an empty row.
 pub(super) const NULL_ROW: &str = "\\N";
 /// Where a spreadsheet may begin a cell, if it is set up for another separator and so overlooks our quotes.
@@ -20,6 +20,13 @@ const UNITS: &str = "e t z a p am pm r kr zł chf 年 月 日";
 /// Three letters of one are enough for a date.
 const MONTHS: &str = "january february march april may june july august september october november december \
                       märz mai juni juli oktober dezember";
+
+/// What becomes of an apostrophe before text such as `007`.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum Apostrophes {
+    Remove,
+    Keep,
+}
 
 pub(super) fn marked(text: &str) -> String {
     format!("{}{text}", if needs_mark(text) { "'" } else { "" })
@@ -39,7 +46,7 @@ pub(super) fn marked_inside(cell: &str) -> String {
         .collect()
 }
 
-pub(super) fn unmarked_inside(cell: &str) -> Cow<'_, str> {
+fn unmarked_inside(cell: &str) -> Cow<'_, str> {
     if !cell.contains(BREAKS) {
         return cell.into();
     }
@@ -53,18 +60,23 @@ pub(super) fn unmarked_inside(cell: &str) -> Cow<'_, str> {
         .collect()
 }
 
-/// Takes a cell of a row whose stamp has no mark, in which only spaces and a leading formula have one. Any other
-/// apostrophe is the text's own, and is doubled so that it stays.
-pub(super) fn with_own_apostrophes(cell: &str) -> String {
-    let text = cell.trim_start_matches('\'');
-    let is_mark = text.is_empty()
-        || text.trim() != text
-        || text.starts_with(FORMULA_STARTS)
-        || is_spoiled(text);
-    match is_mark || text == cell {
-        true => marked_inside(cell),
-        false => marked_inside(&marked(cell)),
+/// The text that a cell stands for. It fails if that depends on `apostrophes`, and nothing has said what they are.
+pub(super) fn text_of(cell: &str, apostrophes: Option<Apostrophes>) -> Result<String, String> {
+    let (kept, inner) = (without_basic_mark(cell), unmarked_inside(cell));
+    match (apostrophes, unmarked(&inner)) {
+        (Some(Apostrophes::Keep), _) => Ok(kept.to_owned()),
+        (None, removed) if removed != kept => Err(format!(
+            "{cell:.40} has an apostrophe that may only mark it as text; add `--apostrophes remove` or `--apostrophes keep`"
+        )),
+        (_, removed) => Ok(removed.to_owned()),
     }
+}
+
+/// An apostrophe is a mark in any file if it comes before nothing, before spaces or before a leading formula.
+fn without_basic_mark(cell: &str) -> &str {
+    let text = cell.trim_start_matches('\'');
+    let is_mark = text.is_empty() || text.trim() != text || text.starts_with(['=', '+', '-', '@']);
+    cell.strip_prefix('\'').filter(|_| is_mark).unwrap_or(cell)
 }
 
 /// Whether it is what a spreadsheet leaves of a long number, or of a formula that has failed.
@@ -85,7 +97,6 @@ fn needs_mark(text: &str) -> bool {
         || text.trim() != text
         || is_formula(text)
         || is_spoiled(text)
-        || is_label(text)
         || is_converted(&text.to_lowercase())
 }
 

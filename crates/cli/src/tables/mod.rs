@@ -2,6 +2,7 @@
 
 mod cells;
 mod csv_rows;
+mod csv_writer;
 mod decimals;
 mod export;
 mod import;

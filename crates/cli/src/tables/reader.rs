@@ -7,6 +7,7 @@ use std::iter::Peekable;
 
 use anyhow::Result;
 use reprise_types::Field;
+use reprise_world::edit::STAMP_FIELD;
 use serde_json::{Map, Value};
 
 use super::cells::CellReader;
@@ -45,6 +46,7 @@ pub(super) struct Part {
     pub(super) text: Vec<u8>,
     /// Where each of its rows is in the file.
     pub(super) lines: Vec<u64>,
+    pub(super) has_stamps: bool,
 }
 
 pub(super) struct Parts {
@@ -61,6 +63,16 @@ impl Parts {
         self.rows.peek().is_some()
     }
 
+    /// Reads on until a row has a stamp. It fails at a malformed row, since one might follow that.
+    pub(super) fn has_stamps(&mut self) -> Result<bool> {
+        for row in &mut self.rows {
+            if is_stamped(&row?.1) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// It is empty only if there are no more rows.
     pub(super) fn next_part(&mut self) -> Result<Part> {
         let mut part = Part::default();
@@ -73,10 +85,15 @@ impl Parts {
                 return Ok(part);
             }
             part.lines.push(*line);
+            part.has_stamps |= is_stamped(row);
             self.rows.next();
         }
         self.rows.next_if(Result::is_err).transpose().map(|_| part)
     }
+}
+
+fn is_stamped(row: &Map<String, Value>) -> bool {
+    row.get(STAMP_FIELD).is_some_and(|it| !it.is_null())
 }
 
 #[cfg(test)]
@@ -195,14 +212,26 @@ mod tests {
 
     #[test]
     fn a_name_that_begins_as_a_label_does_is_data() {
-        let file = "item_id,name\n1,Ann\n2,Bob\n3,Sumi\n6,'Total\n";
-        assert!(read(file, None).unwrap().ends_with(":\"Total\"}\n"));
+        let file = "item_id,name\n1,Ann\n2,Bob\n3,Sumi\n";
+        assert!(read(file, None).unwrap().ends_with(":\"Sumi\"}\n"));
     }
 
     #[test]
     fn a_row_of_totals_needs_no_label_to_be_refused() {
         let refusal = read("name,item_id,weight\na,1,0.5\nb,2,2\n,3,2.5\n", None);
         assert!(refusal.unwrap_err().to_string().contains("has the totals"));
+    }
+
+    #[test]
+    fn a_last_row_of_only_sums_is_refused_although_its_blanks_may_be_null() {
+        for last in ["75,", "75,23", "75,23\n,\n"] {
+            let file = format!("item_id,weight\n10,5\n20,7\n45,11\n{last}");
+            let refusal = read(&file, None).unwrap_err().to_string();
+            assert!(refusal.contains("line 5 has the totals"), "{refusal}");
+        }
+        for series in ["10,100\n20,200\n30,300", "0,0\n1,10\n2,20\n3,30"] {
+            assert!(read(&format!("item_id,weight\n{series}"), None).is_ok());
+        }
     }
 
     #[test]

@@ -6,9 +6,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use reprise_types::evolution::parse_type;
 use reprise_types::{Field, Type, json};
-use serde_json::{Value, json};
+use reprise_world::edit::STAMP_FIELD;
+use serde_json::{Map, Value, json};
 
-use super::cells::{CellReader, write_record};
+use super::cells::CellReader;
+use super::csv_writer::{cells_of, write_csv};
 use super::reader::read_rows;
 
 const PIECES: [&str; 30] = [
@@ -17,37 +19,53 @@ const PIECES: [&str; 30] = [
 ];
 
 fn cell(value: &Value, ty: &str) -> String {
-    write_record([(value, &parse_type(ty).unwrap())].into_iter(), true)
+    cells_of(&json!({"c0": value}), &columns(&[ty]), true).remove(0)
+}
+
+fn columns(types: &[&str]) -> Vec<Field> {
+    let column =
+        |(place, ty): (usize, &&str)| Field::new(&format!("c{place}"), parse_type(ty).unwrap());
+    types.iter().enumerate().map(column).collect()
+}
+
+fn export(types: &[&str], rows: &[Vec<Value>], is_stamped: bool) -> String {
+    let (mut columns, mut lines) = (columns(types), Vec::new());
+    columns.extend(is_stamped.then(|| Field::new(STAMP_FIELD, Type::String)));
+    let named = |row: &Vec<Value>| {
+        let values = row.iter().cloned().chain([json!("stamp")]);
+        Ok(columns.iter().map(|it| &it.name).zip(values).collect())
+    };
+    let keep = |line| {
+        lines.push(line);
+        Ok(())
+    };
+    write_csv(&columns, || rows.iter().map(named), keep).unwrap();
+    lines.join("\n")
+}
+
+fn import(types: &[&str], file: &str) -> Vec<Vec<Value>> {
+    let columns = columns(types);
+    let read = read_rows(
+        Cursor::new(file.to_owned()),
+        columns.clone(),
+        CellReader::default(),
+    );
+    let read: Vec<_> = read
+        .and_then(Iterator::collect)
+        .unwrap_or_else(|it| panic!("{file:?}: {it}"));
+    let values = |(_, row): (u64, Map<_, _>)| {
+        let value = |Field { name, ty }: &Field| {
+            json::from_value(ty, &json::to_value(ty, &row[name]).unwrap())
+        };
+        columns.iter().map(value).collect()
+    };
+    read.into_iter().map(values).collect()
 }
 
 fn assert_comes_back(types: &[&str], rows: &[Vec<Value>]) {
-    let column =
-        |(place, ty): (usize, &&str)| Field::new(&format!("c{place}"), parse_type(ty).unwrap());
-    let columns = Vec::from_iter(types.iter().enumerate().map(column));
     for is_stamped in [false, true] {
-        let mut lines = vec![Vec::from_iter(columns.iter().map(|it| &*it.name)).join(",")];
-        let record = |row: &Vec<Value>| {
-            write_record(row.iter().zip(columns.iter().map(|it| &it.ty)), is_stamped)
-        };
-        lines.extend(rows.iter().map(record));
-        let file = lines.join("\n");
-
-        let read = read_rows(
-            Cursor::new(file.clone()),
-            columns.clone(),
-            CellReader::default(),
-        );
-        let read: Vec<_> = read
-            .and_then(Iterator::collect)
-            .unwrap_or_else(|it| panic!("{file:?}: {it}"));
-
-        let ty = Type::Struct(columns.clone());
-        let values =
-            |row| json::from_value(&ty, &json::to_value(&ty, &Value::Object(row)).unwrap());
-        let read = read
-            .into_iter()
-            .map(|it| Vec::from_iter(values(it.1).as_object().unwrap().values().cloned()));
-        assert_eq!(Vec::from_iter(read), rows, "{file:?}");
+        let file = export(types, rows, is_stamped);
+        assert_eq!(import(types, &file), rows, "{file:?}");
     }
 }
 
@@ -142,4 +160,40 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
     assert_eq!(cell(&json!("0012"), "bytes"), "'0012");
     assert_eq!(cell(&json!(0.1 + 0.2), "f64"), "'0.30000000000000004");
     assert_eq!(cell(&json!(0.3), "f64"), "0.3");
+}
+
+#[test]
+fn rows_that_look_like_totals_come_back() {
+    for name in [json!("Total"), json!(""), Value::Null] {
+        let rows = [10, 20, 45, 75].map(|id| vec![json!(id), name.clone()]);
+        assert_comes_back(&["u8", "option<string>"], &rows);
+    }
+}
+
+#[test]
+fn a_plain_export_has_only_its_tables_columns_unless_a_row_would_be_in_doubt() {
+    let file = |text| export(&["string"], &[vec![json!(text)]], false);
+
+    assert_eq!(
+        ["Sum", "'tis", "=1", "007"].map(file),
+        ["c0\nSum", "c0\n'tis", "c0\n'=1", "c0,@marked\n'007,yes"]
+    );
+}
+
+/// See `journal/bugs/backups/B1203-spreadsheet-rounds-ids.md`.
+#[test]
+#[should_panic(expected = "a spreadsheet has changed it")]
+fn a_plain_exports_longest_floats_outlast_a_spreadsheet() {
+    let rows = [vec![json!(0.1 + 0.2)]];
+    let save = |cell: &str| {
+        cell.parse()
+            .map_or(cell.to_owned(), |it: f64| format!("{it:.14e}"))
+    };
+    let saved = Vec::from_iter(export(&["f64"], &rows, false).lines().map(save)).join("\n");
+
+    assert_eq!(
+        import(&["f64"], &saved),
+        rows,
+        "a spreadsheet has changed it"
+    );
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reprise_types::Field;
 use reprise_types::evolution::parse_type;
 use serde_json::Value;
+use tempfile::NamedTempFile;
 
 use super::cells::CellReader;
 use super::reader::{Rows, read_rows};
@@ -54,18 +55,34 @@ impl Source {
         Ok(sources)
     }
 
+    /// A pipe can be read only once, so it is copied to a file, which lasts as long as what this returns.
+    pub(super) fn make_rereadable(&mut self) -> Result<Option<NamedTempFile>> {
+        let mut pipe: Box<dyn io::Read> = match &self.file {
+            Some(path) if path.is_file() => return Ok(None),
+            Some(path) => Box::new(open_file(path)?),
+            None => Box::new(io::stdin()),
+        };
+        let mut copy = NamedTempFile::new()?;
+        io::copy(&mut pipe, &mut copy).context("cannot copy the input to a temporary file")?;
+        self.file = Some(copy.path().to_owned());
+        Ok(Some(copy))
+    }
+
     pub(super) fn open(&self, schema: &Value, cells: CellReader) -> Result<Rows> {
         let columns = columns_of(schema, &self.table)?;
         let Some(path) = &self.file else {
             return read_rows(decoded(io::stdin().lock()), columns, cells);
         };
         let name = path.display().to_string();
-        let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
-        let rows = read_rows(decoded(file), columns, cells).context(name.clone())?;
+        let rows = read_rows(decoded(open_file(path)?), columns, cells).context(name.clone())?;
         Ok(Box::new(
             rows.map(move |row| row.with_context(|| name.clone())),
         ))
     }
+}
+
+fn open_file(path: &Path) -> Result<File> {
+    File::open(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Takes a schema as a node describes it.

@@ -1,14 +1,13 @@
 //! Finds the row of totals that a spreadsheet often ends with. It may fit every column, and yet it is not data.
 //!
-//! A sum alone proves nothing, since the ids 1, 2 and 3 have one. So a row is refused only if it also has a cell that
-//! no export has: a label, or a blank for text that cannot be null, without an apostrophe.
+//! A sum alone proves nothing, since the ids 1, 2 and 3 have one. So the caller is asked only about a row that has a
+//! second sign too, and never about one that an export wrote.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, anyhow};
 use reprise_types::{Field, Type};
-use reprise_world::edit::STAMP_FIELD;
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 use super::cells::without_option;
 
@@ -16,70 +15,108 @@ use super::cells::without_option;
 const LABELS: &str = "total,totals,totale,totali,totales,totalt,totaux,totaal,grand total,grand totals,subtotal,\
                       subtotals,sum,sums,summe,summen,summa,suma,gesamt,ergebnis,итог,итого,合计,汇总,合計,集計,합계,요약";
 
+/// The sum of fewer numbers than this is also the next of a series, as in 10, 20, 30.
+const TELLING_TERMS: u64 = 3;
+
 #[derive(Default)]
 pub(super) struct Totals {
     /// What each column of numbers has added up to so far.
-    sums: BTreeMap<usize, f64>,
+    sums: BTreeMap<usize, Sum>,
     rows: u64,
-    /// The line of the latest row, if that has only sums and nulls.
-    suspect: Option<u64>,
+    /// The latest row, if that has only sums and blanks.
+    suspect: Option<Suspect>,
+}
+
+#[derive(Default)]
+struct Sum {
+    value: f64,
+    /// How many numbers other than zero went into it.
+    terms: u64,
+}
+
+struct Suspect {
+    line: u64,
+    /// Whether data would hardly come out so by chance.
+    is_likely: bool,
 }
 
 impl Totals {
-    /// Takes the next row, and its cells after their columns. A row with a stamp was exported from a world, and so is data.
+    /// Takes the next row's columns, each with its value and its cell.
     pub(super) fn check<'a>(
         &mut self,
-        row: &Map<String, Value>,
-        cells: impl Iterator<Item = (&'a Field, &'a str)>,
+        cells: impl Iterator<Item = (&'a Field, &'a Value, &'a str)>,
+        is_data: bool,
         line: u64,
     ) -> Result<()> {
-        let [mut has_sum, mut has_data, mut has_label, mut lacks_text] = [false; 4];
-        let mut has_more_than_id = false;
-        for (place, (column, cell)) in cells.enumerate() {
-            let is_sum =
-                number(&row[&column.name], &column.ty).is_some_and(|it| self.add(place, it));
-            has_sum |= is_sum;
-            has_more_than_id |= is_sum && row[&column.name] != self.rows + 1;
-            has_data |= !is_sum && !cell.is_empty();
+        let [
+            mut has_data,
+            mut has_label,
+            mut lacks_text,
+            mut has_more_than_id,
+        ] = [false; 4];
+        let (mut most_terms, mut width) = (None, 0);
+        for (place, (column, value, cell)) in cells.enumerate() {
+            let terms = number(value, &column.ty).and_then(|it| self.add(place, it));
+            (most_terms, width) = (most_terms.max(terms), place + 1);
+            has_more_than_id |= terms.is_some() && *value != self.rows + 1;
+            has_data |= terms.is_none() && !cell.is_empty();
             has_label |= *without_option(&column.ty) == Type::String && is_label(cell);
             lacks_text |= column.ty == Type::String && cell.is_empty();
         }
-        has_sum &= row.get(STAMP_FIELD).is_none_or(Value::is_null);
-        self.suspect = (has_sum && has_more_than_id && !has_data && self.rows > 1).then_some(line);
+        let has_sum = most_terms.is_some() && !is_data;
+        let is_likely = most_terms >= Some(TELLING_TERMS) && width > 1;
+        self.suspect = (has_sum && has_more_than_id && !has_data && self.rows > 1)
+            .then_some(Suspect { line, is_likely });
         self.rows += 1;
-        ensure!(
-            !(has_sum && has_label || self.suspect.is_some() && lacks_text),
-            "line {line} has the totals of the rows above it; remove it, or if it is data, put an apostrophe before its text"
-        );
-        Ok(())
-    }
-
-    /// Follows the last row.
-    pub(super) fn finish(&mut self) {
-        if let Some(line) = self.suspect.take() {
-            eprintln!(
-                "note: line {line} has only the totals of the rows above it, and is taken as data"
-            );
+        match has_sum && has_label || self.suspect.is_some() && lacks_text {
+            true => Err(refusal(line)),
+            false => Ok(()),
         }
     }
 
-    /// Returns whether the number is the sum of those above it.
-    fn add(&mut self, place: usize, number: f64) -> bool {
+    pub(super) fn suspects_last_row(&self) -> bool {
+        self.suspect.as_ref().is_some_and(|it| it.is_likely)
+    }
+
+    /// Follows the last row.
+    pub(super) fn finish(&mut self) -> Result<()> {
+        match self.suspect.take() {
+            Some(Suspect {
+                line,
+                is_likely: true,
+            }) => return Err(refusal(line)),
+            Some(Suspect { line, .. }) => eprintln!(
+                "note: line {line} has only the totals of the rows above it, and is taken as data"
+            ),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// If the number is the sum of those above it, returns how many terms that has.
+    fn add(&mut self, place: usize, number: f64) -> Option<u64> {
         let sum = self.sums.entry(place).or_default();
-        let is_sum = (number - *sum).abs() < sum.abs() * 1e-9;
-        *sum += number;
-        is_sum
+        let terms = ((number - sum.value).abs() < sum.value.abs() * 1e-9).then_some(sum.terms);
+        sum.value += number;
+        sum.terms += u64::from(number != 0.0);
+        terms
     }
 }
 
+fn refusal(line: u64) -> Error {
+    anyhow!(
+        "line {line} has the totals of the rows above it; remove it, or if it is data, add `--no-totals`"
+    )
+}
+
 fn number(value: &Value, ty: &Type) -> Option<f64> {
-    match without_option(ty) {
-        Type::F32 | Type::F64 => value.as_str()?.parse().ok(),
+    match (value, without_option(ty)) {
+        (Value::String(text), Type::F32 | Type::F64) => text.parse().ok(),
         _ => value.as_f64(),
     }
 }
 
-pub(super) fn is_label(text: &str) -> bool {
+fn is_label(text: &str) -> bool {
     let text = text.trim_end_matches([':', '：', '.', ' ']).to_lowercase();
     LABELS.split(',').any(|it| it == text)
 }

@@ -650,3 +650,82 @@ fn a_row_that_waits_for_a_unique_value_is_not_overwritten_by_another() {
         "same key",
     );
 }
+
+#[test]
+fn an_apostrophe_is_removed_only_if_its_file_or_the_command_says_that_it_is_a_mark() {
+    let stage = Stage::with("mischief");
+    let texts = || stage.rows("SELECT text FROM note ORDER BY id");
+    let file = "id,text\n1,'99\n2,a;'-b\n3,'=1\n";
+
+    let refusal = pipe(&stage, "import note", file).unwrap_err();
+    assert_says(&refusal, "line 2, column `text`");
+    assert_says(&refusal, "--apostrophes");
+
+    for (choice, expected) in [
+        ("keep", ["'99", "a;'-b", "=1"]),
+        ("remove", ["99", "a;-b", "=1"]),
+    ] {
+        pipe(&stage, &format!("import note --apostrophes {choice}"), file).unwrap();
+        assert_eq!(texts(), json!(expected.map(|it| json!({"text": it}))));
+        let plain = pipe(&stage, "export note --plain --format csv", "").unwrap();
+        assert_says(pipe(&stage, "import note", plain).unwrap(), "3 unchanged");
+    }
+}
+
+#[test]
+fn a_piece_of_only_added_lines_overwrites_no_row() {
+    let stage = Stage::with("mischief");
+    let note = |id: u32, text: &str| format!("{}\n", json!({"id": id, "text": text}));
+    pipe(&stage, "import note", note(1, "exported")).unwrap();
+    let exported = pipe(&stage, "export note", "").unwrap();
+    pipe(&stage, "import note", note(2, "a player's")).unwrap();
+    let filler = String::from_iter((100..1600).map(|id| note(id, &"x".repeat(1000))));
+    let added = note(2, "added");
+
+    for file in [
+        format!("{exported}{filler}{added}"),
+        format!("{added}{filler}{exported}"),
+    ] {
+        let refusal = pipe(&stage, "import note --piecemeal", file).unwrap_err();
+        assert_says(refusal, "it has been added");
+    }
+    assert_eq!(
+        stage.rows("SELECT text FROM note WHERE id = 2"),
+        json!([{"text": "a player's"}])
+    );
+}
+
+#[test]
+fn a_pipe_that_is_named_as_a_file_reaches_every_world() {
+    let stage = Stage::start("bank", &["east", "west"], &[]);
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(b"id,balance\n1,5\n").unwrap();
+    drop(writer);
+
+    let words = ["import", "account", "/dev/stdin", "--world", "east,west"];
+    output(stage.command().args(words).stdin(reader)).unwrap();
+
+    for world in ["east", "west"] {
+        let rows = stage.rows_from([0], world, "SELECT balance FROM account");
+        assert_eq!(rows, json!([{"balance": 5}]), "{world}");
+    }
+}
+
+#[test]
+fn json_that_names_a_field_twice_is_refused() {
+    let stage = bank();
+    let row = r#"{"id":1,"balance":5,"id":2}"#;
+    let arguments = r#"{"first":4,"count":1,"balance":5,"count":2}"#;
+    let post = |path, body: &str| stage.post(0, path, &stage.token, body.as_bytes()).status;
+    let is_named = |told: Result<_, String>| told.is_err_and(|it| it.contains("is given twice"));
+
+    let refusals = [
+        is_named(pipe(&stage, "import account", row)),
+        is_named(pipe(&stage, &format!("call open {arguments}"), "")),
+        post("import/account", row) == 400,
+        post("call/open", arguments) == 400,
+    ];
+
+    assert_eq!(refusals, [true; 4]);
+    assert_eq!(balances(&stage), [10, 10, 10]);
+}

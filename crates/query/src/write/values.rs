@@ -78,8 +78,7 @@ impl Binder<'_> {
             (Type::List(_) | Type::Struct(_) | Type::Enum(_), Text(_) | Given(_))
                 if text.trim_start().starts_with(['[', '{']) =>
             {
-                serde_json::from_str(text)
-                    .map_err(|problem| format!("{literal} is not JSON: {problem}"))?
+                json::parse(text).map_err(|problem| format!("{literal} does not fit: {problem}"))?
             }
             (_, Text(_) | Given(_)) => text.into(),
             _ => return Err(mismatch()),

@@ -14,10 +14,12 @@ use crate::{
 };
 
 mod canonical;
+mod names;
 mod read;
 mod text;
 
 pub use self::canonical::canonical;
+pub use self::names::parse;
 pub use self::read::{pack_arguments_text, pack_rows_text};
 pub use self::text::{
     measure_rows, write_measured_result, write_measured_rows, write_packed, write_result,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::Value as Json;
 
+use super::names::given_twice;
 use super::to_scalar;
 use crate::limits::MAX_ROW_BYTES;
 use crate::{Error, ErrorCode, Field, Reducer, Type, Variant, write_length};
@@ -213,6 +214,9 @@ impl<'a> Part<'a> {
             let Some(place) = place else {
                 return packer.fail(format!("`{name:.64}` is not expected"));
             };
+            if given[place].is_some() {
+                return packer.fail(given_twice(&name));
+            }
             let from = packer.out.len();
             if let Err(error) = map.next_value_seed(packer.part(&fields[place].ty)) {
                 packer.problem = packer.problem.take().map(|it| format!("`{name}`: {it}"));
@@ -345,9 +349,8 @@ mod tests {
     }
 
     #[test]
-    fn fields_may_come_in_any_order_and_the_last_of_a_name_counts() {
-        let text =
-            br#"{"shapes": [{"Dot": {"y": -1, "x": 0.5}}, "Empty"], "name": "a", "name": "b"}
+    fn fields_may_come_in_any_order() {
+        let text = br#"{"shapes": [{"Dot": {"y": -1, "x": 0.5}}, "Empty"], "name": "b"}
                        {"shapes": [{"Empty": null}]}"#;
 
         let rows = pack_rows_text(&columns(), text, 100, |row, _| Ok(row.to_vec())).unwrap();
@@ -378,6 +381,10 @@ mod tests {
             (
                 r#"{"shapes": [{"Empty": null, "Dot": 1}]}"#,
                 "more than one",
+            ),
+            (
+                r#"{"shapes": [{"Dot": {"x": 1, "y": 1, "x": 2}}]}"#,
+                "`shapes`: `x` is given twice",
             ),
             (r#"{"shapes": ["Full"]}"#, r#"found "Full""#),
             (r#"{"shapes": []} {"#, "row 2: it is not JSON"),

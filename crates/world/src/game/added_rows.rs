@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reprise_types::{Error, ErrorCode};
 
-use super::edits::conflict;
+use super::edits::{ADDED_OVER_ANOTHER, conflict};
 
 /// Each number is that of the first row of its kind.
 #[derive(Default)]
@@ -23,9 +23,7 @@ impl AddedRows {
     /// `table_hash` gives that of the table before the import.
     pub(super) fn check(&self, table_hash: impl FnOnce() -> u64) -> Result<(), Error> {
         if let Some(number) = self.overwriting.filter(|_| self.has_stamps) {
-            return Err(conflict(&format!(
-                "row {number}: it has been added to an export, and another row has its primary key by now"
-            )));
+            return Err(conflict(&format!("row {number}: {ADDED_OVER_ANOTHER}")));
         }
         // A stamp cannot tell a key that was edited from one whose column an upgrade has changed.
         let current = (!self.rekeyed.is_empty()).then(table_hash);

@@ -11,6 +11,8 @@ use crate::edit::{Edit, Expected, Version, hash_table, hash_value, lacks};
 
 const ON_CONFLICTS: &str =
     "export it again, or use `--overwrite` (`?overwrite=true`) to erase the change";
+pub(super) const ADDED_OVER_ANOTHER: &str =
+    "it has been added to an export, and another row has its primary key by now";
 
 /// An edit that has been found to fit its table.
 pub(super) struct CheckedEdit<'a> {
@@ -125,7 +127,7 @@ impl<'a> CheckedEdit<'a> {
             Expected::Exported(version)
             | Expected::Inherited(version)
             | Expected::Filling(version) => Some(version),
-            Expected::Anything | Expected::NoRow | Expected::Lacking(..) => None,
+            Expected::Anything | Expected::NoRow | Expected::Added | Expected::Lacking(..) => None,
         }
     }
 
@@ -137,6 +139,7 @@ impl<'a> CheckedEdit<'a> {
     ) -> Result<(), Error> {
         match (&self.edit.expected, exported) {
             (Expected::Anything, _) => Ok(()),
+            (Expected::Added, _) => Err(conflict(ADDED_OVER_ANOTHER)),
             (Expected::NoRow, _) => Err(WorldNonce::required_to("overwrite a row")),
             (_, Some(hash)) if hash == hash_value(column, old) => Ok(()),
             (_, Some(_)) => Err(ErrorCode::RowChanged.because(format!(

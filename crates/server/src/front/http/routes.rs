@@ -259,6 +259,7 @@ async fn import(
         may_empty: flag(http, "allow_empty")?,
         may_overwrite: flag(http, "overwrite")?,
         was_empty: flag(http, "was_empty")?,
+        is_export: flag(http, "is_export")?,
         columns: list(http, "columns")?,
     };
     Ok(RequestKind::Import {

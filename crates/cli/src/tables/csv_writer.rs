@@ -1,0 +1,76 @@
+//! Writes rows as CSV that a spreadsheet leaves alone, and that an import reads back with no options.
+
+use anyhow::Result;
+use reprise_types::{Field, Type};
+use reprise_world::edit::STAMP_FIELD;
+use serde_json::Value;
+
+use super::cells::without_option;
+use super::marks::{BREAKS, MARKED_FIELD, NULL_ROW, marked, marked_inside, text_of};
+use super::totals::Totals;
+
+/// A spreadsheet keeps this many digits of a number.
+const SPREADSHEET_DIGITS: usize = 15;
+
+/// Gives `emit` the header and then each record, without their endings. Rows that have no stamps are read twice.
+pub(super) fn write_csv<Rows: Iterator<Item = Result<Value>>>(
+    columns: &[Field],
+    rows: impl Fn() -> Rows,
+    mut emit: impl FnMut(String) -> Result<()>,
+) -> Result<()> {
+    let mut names = Vec::from_iter(columns.iter().map(|it| &*it.name));
+    let is_stamped = names.contains(&STAMP_FIELD);
+    let says_marked = !is_stamped && would_be_in_doubt(columns, rows())?;
+    names.extend(says_marked.then_some(MARKED_FIELD));
+    emit(names.join(","))?;
+    for row in rows() {
+        let mut cells = cells_of(&row?, columns, is_stamped);
+        if cells.iter().all(String::is_empty) {
+            NULL_ROW.clone_into(&mut cells[0]);
+        }
+        cells.extend(says_marked.then(|| "yes".to_owned()));
+        emit(Vec::from_iter(cells.into_iter().map(quoted)).join(","))?;
+    }
+    Ok(())
+}
+
+/// Whether an import would ask about an apostrophe, or take a row for totals.
+fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>>) -> Result<bool> {
+    let mut totals = Totals::default();
+    for row in rows {
+        let row = row?;
+        let cells = cells_of(&row, columns, false);
+        let named = (columns.iter().zip(&cells)).map(|(it, cell)| (it, &row[&it.name], &**cell));
+        if totals.check(named, false, 0).is_err()
+            || cells.iter().any(|it| text_of(it, None).is_err())
+        {
+            return Ok(true);
+        }
+    }
+    Ok(totals.suspects_last_row())
+}
+
+/// A row that `is_stamped` is meant to be imported again, and not to be read by other programs, so its long floats are
+/// marked too.
+pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<String> {
+    let is_long = |float: f64| format!("{float:.*e}", SPREADSHEET_DIGITS - 1).parse() != Ok(float);
+    let cell = |Field { name, ty }: &Field| match (&row[name], without_option(ty)) {
+        (Value::Null, _) => String::new(),
+        (Value::String(stamp), _) if name == STAMP_FIELD => format!("'{stamp}"),
+        (Value::String(text), Type::String | Type::Bytes | Type::Identity) => marked(text),
+        (Value::String(text), _) => text.clone(),
+        (value, Type::F64) if is_stamped && value.as_f64().is_some_and(is_long) => {
+            format!("'{value}")
+        }
+        (value, _) => value.to_string(),
+    };
+    columns.iter().map(|it| marked_inside(&cell(it))).collect()
+}
+
+/// The library's writer looks out for only one separator, and a spreadsheet may split at several.
+fn quoted(cell: String) -> String {
+    match cell.contains(BREAKS) || cell.contains([',', '"']) {
+        true => format!("\"{}\"", cell.replace('"', "\"\"")),
+        false => cell,
+    }
+}
