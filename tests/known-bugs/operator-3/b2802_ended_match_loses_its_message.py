@@ -1,12 +1,12 @@
 """B2802: `restore --all` leaves out a match that ended just before the loss, though the hub's archive lacks its message.
 
-The hub pays a stake into the match, which pays it back and expires. The archive's interval is the default one.
-With --delete, the match is deleted by hand. With --control, it is still there when the cluster is lost.
+The hub pays a stake into the match, which pays it back and is deleted. The archive's interval is the default one.
+With --expire, the match expires instead. With --control, it is still there when the cluster is lost.
 """
 from scene import hub_and_template, lose_and_restore, rig
 
 cluster = hub_and_template()
-expires = not rig.CONTROL and "--delete" not in rig.sys.argv
+expires = not rig.CONTROL and "--expire" in rig.sys.argv
 if expires:
     cluster.must("world", "template", "arena", "--expire-after", 2)
 cluster.must("world", "match", "arena", "x")
