@@ -63,7 +63,7 @@ impl Simulation {
     /// ended is owed the rest of its deletion, but only by a directory that is up.
     pub(crate) fn owes_service(&self, realm: Realm) -> bool {
         let is_stranded = |world| {
-            self.storm.is_stranded(world)
+            self.is_stranded(world)
                 || self.is_stillborn(world)
                 || self.storm.has_felled_directory && self.fleet.deletions.has_ended(world)
         };

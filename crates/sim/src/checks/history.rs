@@ -11,16 +11,18 @@ use reprise_directory as directory;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::failed_timers::OrderResult;
-use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
+use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin, Packing};
 use reprise_types::membership::VoterId;
 use reprise_types::{
-    Answer, Data, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
+    Answer, Data, ErrorCode, Identity, LogIndex, NodeId, Position, Revision, Schema, Sequence,
+    SessionId, Timestamp,
 };
 use reprise_wal::Entry;
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
 use super::admissions::Admissions;
+use super::listings::Listings;
 use super::parcels::SentMessages;
 use super::receipts::ReceiptAges;
 use super::sequels::Sequel;
@@ -46,6 +48,8 @@ pub(crate) struct History {
     keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
     /// The directory's changes, until the checker has followed them.
     pub(super) unread: Vec<Change>,
+    /// Only the directory has any.
+    pub(crate) listings: Listings,
     /// Each new revision, and the listed nodes as they were last seen, until those have been checked.
     pub(crate) rises: Vec<(Revision, Vec<VoterId>)>,
     /// The highest position that has reached any client.
@@ -57,6 +61,8 @@ pub(crate) struct History {
     pub(crate) receipt_ages: ReceiptAges,
     pub(crate) admissions: Admissions,
     pub(crate) sent: SentMessages,
+    /// Where the model has last refused a keyed request, by the name of the code. A gateway's refusals are left out.
+    pub(crate) refusals: BTreeMap<&'static str, Position>,
     pub(crate) has_been_capped: bool,
     /// The caps that were in force when a step of a restore was refused.
     pub(crate) restore_caps: Vec<u64>,
@@ -71,7 +77,9 @@ struct Checkpoint {
 
 impl History {
     pub(super) fn of_directory(runtime: Arc<Runtime>) -> Self {
-        Self::new(DIRECTORY.into(), World::directory(runtime), None)
+        let mut history = Self::new(DIRECTORY.into(), World::directory(runtime), None);
+        history.listings.note(Position(0), history.replay.tables());
+        history
     }
 
     pub(super) fn of_game(name: String, runtime: Arc<Runtime>, game: Box<dyn Game>) -> Self {
@@ -113,6 +121,7 @@ impl History {
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
             unread: Vec::new(),
+            listings: Listings::default(),
             rises: Vec::new(),
             seen: Position(0),
             claimed: BTreeSet::new(),
@@ -120,6 +129,7 @@ impl History {
             receipt_ages: ReceiptAges::default(),
             admissions: Admissions::default(),
             sent: SentMessages::default(),
+            refusals: BTreeMap::new(),
             has_been_capped: false,
             restore_caps: Vec::new(),
             sequel: None,
@@ -201,6 +211,16 @@ impl History {
 
     pub(crate) fn is_published_at(&self, position: Position) -> bool {
         (self.checkpoints.get(&position)).is_some_and(|it| !it.state.schema().tables.is_empty())
+    }
+
+    /// The schema at a position, if the world had one, and each that has followed it.
+    pub(crate) fn schemas_since(&self, position: Position) -> Vec<&Arc<Schema>> {
+        let first = self.checkpoints.range(..=position).next_back();
+        let all = first.into_iter().chain(self.checkpoints.range(position..));
+        let mut schemas = Vec::from_iter(all.map(|it| it.1.state.schema()));
+        schemas.retain(|it| !it.tables.is_empty());
+        schemas.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        schemas
     }
 
     /// The tables at a position that some copy claims to have reached.
@@ -329,7 +349,8 @@ impl History {
             Some(sequel) => sequel.note((next, &batch.inputs[0]), self.replay.tables(), &output),
             None => self.compare_with_model(batch, &output)?,
         };
-        if self.name == DIRECTORY {
+        if self.name == DIRECTORY && !output.changes.is_empty() {
+            self.listings.note(self.position(), self.replay.tables());
             self.unread.append(&mut output.changes);
         }
         let hashes = self.replay.hashes();
@@ -367,6 +388,7 @@ impl History {
         model.follow_upgrade(self.replay.upgrade().map(|it| &**it))?;
         model.game.inspect(&model.state)?;
         self.admissions.ask(model);
+        (self.refusals).extend(own_refusal(input, &step.told).map(|it| (it.name(), position)));
 
         let is_repeat = step.runs.is_empty()
             && matches!(input, Input::Call(_) | Input::Keyed(_) | Input::Dated(..));
@@ -493,6 +515,20 @@ fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bo
         && input.keyed().is_some_and(|it| it.action.write().is_some())
         && reprise_types::Data::from_packed(counts)
             .is_ok_and(|it: Vec<u64>| it.iter().any(|&rows| rows > 0))
+}
+
+fn own_refusal(input: &Input, told: &[(Origin, Told)]) -> Option<ErrorCode> {
+    match (&input.keyed()?.action, told) {
+        (
+            Action::Sent {
+                packing: Packing::Unfit(_) | Packing::NoLongerFit(_),
+                ..
+            },
+            _,
+        ) => None,
+        (_, [(_, Told::Answered(Fate::NotRun(code)))]) => Some(*code),
+        _ => None,
+    }
 }
 
 fn is_tick(input: &Input) -> bool {

@@ -15,6 +15,7 @@ mod admissions;
 mod answers;
 mod history;
 mod ledger;
+mod listings;
 mod parcels;
 mod promise;
 mod receipts;

@@ -16,8 +16,9 @@ use reprise_types::{
 use serde_json::Value as Json;
 
 use super::goals::Goal;
+use super::refusals::Schemas;
 use super::sequels::Repeat;
-use super::{choose_call, excuse, pack};
+use super::{choose_call, pack};
 use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, UnkeyedCalls, require};
 use crate::dice::Dice;
 use crate::model::Blame;
@@ -59,12 +60,48 @@ struct Task {
     began_in_calm: bool,
     /// The attempt whose answer is awaited.
     attempt: Option<RequestId>,
+    /// The highest position that any client had seen when it began.
+    seen_before: Position,
     /// Whether an earlier attempt may have run, or may yet.
     is_in_doubt: bool,
     /// For a publish that has been refused for the cluster's revision, the one that its module needs.
     refused_revision: Option<Revision>,
     /// For a publish that has been refused for lack of one, the nonce of its world.
     nonce: Option<WorldNonce>,
+}
+
+impl Task {
+    /// Whether a refusal for good is true of some state that the task could have met. A publish's is judged as it is taken.
+    fn is_barred(&self, caller: Identity, error: &Error, history: &History) -> bool {
+        use ErrorCode::{
+            BadArguments, BadQuery, Forbidden, KeyExpired, ReducerFailed, UnknownWorld,
+        };
+        let (code, since) = (error.code, self.seen_before);
+        let schemas = Schemas::since(since, history);
+        let model_agrees = history.refusals.get(code.name()) > Some(&since);
+        let is_outdated = |sql| matches!(code, BadQuery | BadArguments) && schemas.differ_for(sql);
+        match (&self.goal, code) {
+            (_, UnknownWorld) => !history.is_published_at(since),
+            (Goal::Publish(..), _) | (Goal::Call { .. }, ReducerFailed) => true,
+            (Goal::Call { .. }, KeyExpired) => self.goal.has_dated_key() && model_agrees,
+            (Goal::Call { invocation, .. }, _) => {
+                schemas.bar(invocation, caller, code)
+                    || code == Forbidden && history.admissions.may_refuse(caller, since)
+            }
+            (Goal::Query(asked), Forbidden) => {
+                history.admissions.may_refuse(caller, asked.earliest())
+            }
+            (Goal::Query(asked), BadQuery) => {
+                Schemas::since(asked.earliest(), history).differ_for(&asked.question.sql)
+            }
+            (Goal::Query(asked), _) => !caller.is_owner() && asked.is_too_costly(error, history),
+            (Goal::Write(sql, _), _) => model_agrees || is_outdated(sql),
+            (Goal::Import { parts, .. }, _) => {
+                model_agrees || parts.iter().any(|it| is_outdated(&it.0))
+            }
+            _ => model_agrees,
+        }
+    }
 }
 
 pub(crate) enum CallerEvent {
@@ -166,9 +203,7 @@ impl Caller {
             Ok(answer) => Some(answer),
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
             Err(error)
-                if error.code == ErrorCode::Forbidden
-                    && matches!(&task.goal, Goal::Query(asked)
-                        if history.admissions.may_refuse(identity, asked.earliest())) =>
+                if error.code == ErrorCode::Forbidden && matches!(task.goal, Goal::Query(_)) =>
             {
                 probe::reached("sim: the game turns a reader away");
                 return Ok(true);
@@ -240,10 +275,7 @@ impl Caller {
             code => code.is_transient(),
         };
         task.is_in_doubt |= error.code == ErrorCode::Unknown;
-        let is_owner = matches!(self.credentials, Some((Identity::OWNER, _)));
         match &mut task.goal {
-            Goal::Query(asked) if !is_owner && asked.is_too_costly(error, history) => Ok(true),
-            Goal::Query(_) if !may_lag => excuse(error, history).map(|()| true),
             // After a mishap it is tried afresh. A world that is out of room stays as it is.
             Goal::Publish(module, key, _)
                 if matches!(error.code, ErrorCode::BadModule | ErrorCode::Superseded)
@@ -328,6 +360,7 @@ impl Simulation {
                 goal,
                 began_in_calm: is_calm,
                 attempt: None,
+                seen_before: history.seen,
                 is_in_doubt: false,
                 refused_revision: None,
                 nonce: None,
@@ -367,6 +400,7 @@ impl Simulation {
     }
 
     fn hear_back(&mut self, id: usize, request: RequestId, response: Response) -> Checked {
+        let is_unlisted = self.is_unlisted(self.callers[id].realm);
         let caller = &mut self.callers[id];
         let Some(mut task) = caller.task.take_if(|task| task.attempt == Some(request)) else {
             return Ok(());
@@ -388,6 +422,20 @@ impl Simulation {
             && (response.as_ref()).is_err_and(|it| it.code == ErrorCode::NonceRequired);
         if lacks_nonce {
             task.nonce = directory::find(tables, &history.name).map(|it| WorldNonce(it.nonce));
+        }
+        if let Err(error) = &response {
+            let identity = (caller.credentials.as_ref()).map_or(Identity::WORLD, |it| it.0);
+            require!(
+                Promise::NoBreakdown,
+                error.code.is_transient()
+                    || error.code == ErrorCode::UnknownWorld && is_unlisted
+                    || error.code == ErrorCode::NonceRequired
+                        && task.nonce.is_none()
+                        && directory::last_position(tables, &history.name).is_some()
+                    || task.is_barred(identity, error, history),
+                "caller {id} is refused without a reason: {error}; it asked for {:.300}",
+                format!("{:?}", task.goal.request(history))
+            );
         }
         let history = &mut self.checker.histories[caller.realm];
         if !lacks_nonce && caller.answered(&mut task, response, history)? {

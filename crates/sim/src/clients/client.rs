@@ -6,9 +6,9 @@ use reprise_client::{Core, Event as News, Verdict, ViewChange};
 use reprise_node::ConnectionId;
 use reprise_types::limits::MAX_SQL_BYTES;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, ErrorCode, Identity, Moment, RequestId, Sequence, probe};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, RequestId, Sequence, probe};
 
-use super::{choose_call, choose_query, excuse};
+use super::{choose_call, choose_query};
 use crate::checks::{Asked, Checked, History, Promise, SessionCalls, ViewCheck};
 use crate::dice::Dice;
 
@@ -24,13 +24,13 @@ pub(super) struct Client {
     pub(super) calls: SessionCalls,
     pub(super) view: ViewCheck,
     unsettled: BTreeSet<Sequence>,
-    queries: BTreeMap<RequestId, Asked>,
+    pub(super) queries: BTreeMap<RequestId, Asked>,
+    /// Each live query that it has asked for, and where its view was when it first did.
+    pub(super) watched: BTreeMap<String, Position>,
     view_changes: usize,
     /// The calls made since the storm, and whether one has got through.
     calm_calls: BTreeSet<Sequence>,
     has_got_through: bool,
-    /// Whether its token may have been revoked.
-    pub(super) may_be_expelled: bool,
 }
 
 impl Client {
@@ -43,10 +43,10 @@ impl Client {
             view: ViewCheck::default(),
             unsettled: BTreeSet::new(),
             queries: BTreeMap::new(),
+            watched: BTreeMap::new(),
             view_changes: 0,
             calm_calls: BTreeSet::new(),
             has_got_through: false,
-            may_be_expelled: false,
         }
     }
 
@@ -95,14 +95,6 @@ impl Client {
         error.code == ErrorCode::Overloaded
             && error.message.contains("its quota")
             && who.map_or(!crowded_out.is_empty(), |who| crowded_out.contains(&who))
-    }
-
-    fn excuse(&self, error: &Error, history: &History) -> Checked {
-        let is_expelled = self.may_be_expelled && error.code == ErrorCode::Unauthenticated;
-        match is_expelled || self.is_turned_away(error, history) {
-            true => Ok(()),
-            false => excuse(error, history),
-        }
     }
 
     fn outstanding(&self) -> usize {
@@ -189,6 +181,7 @@ impl Client {
         let mut queries = Vec::new();
         for watch in model.game.choose_watches(count, &model.state, viewer, dice) {
             queries.push(watch.sql.clone());
+            (self.watched.entry(watch.sql.clone())).or_insert(self.core.position());
             self.view.asked_for(watch);
         }
         queries
@@ -212,15 +205,10 @@ impl Client {
             News::Updated { missed_events, .. } => {
                 self.view.updated(&self.core, missed_events, history)?;
             }
-            News::ViewChanged { result, .. } => {
-                self.view_changes -= 1;
-                result.map_or_else(|error| self.excuse(&error, history), |_| Ok(()))?;
-            }
+            News::ViewChanged { .. } => self.view_changes -= 1,
             News::Settled { call, verdict } => self.settled(call, verdict, history)?,
             News::Rows { request, result } => self.answered(request, result, history)?,
-            News::ViewLost(error) | News::QueryLost { error, .. } => {
-                self.excuse(&error, history)?
-            }
+            News::ViewLost(_) | News::QueryLost { .. } => {}
             News::Disconnected(_) | News::Closed(_) => {}
         }
         history.seen = history.seen.max(self.core.position());
@@ -283,13 +271,9 @@ impl Client {
     ) -> Checked {
         let asked = self.queries.remove(&request);
         let asked = asked.ok_or_else(|| Promise::RunOnce.broken("a query is answered twice"))?;
-        match result {
-            Ok(rows) => {
-                history.seen = history.seen.max(rows.position);
-                asked.answered(&rows, history)
-            }
-            Err(error) if asked.is_too_costly(&error, history) => Ok(()),
-            Err(error) => self.excuse(&error, history),
-        }
+        result.map_or(Ok(()), |rows| {
+            history.seen = history.seen.max(rows.position);
+            asked.answered(&rows, history)
+        })
     }
 }

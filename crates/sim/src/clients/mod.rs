@@ -6,6 +6,7 @@ mod client;
 mod goals;
 mod holders;
 mod players;
+mod refusals;
 mod requests;
 mod sequels;
 mod sockets;
@@ -15,13 +16,13 @@ use std::time::Duration;
 
 use reprise_types::input::Invocation;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Moment, Signature};
+use reprise_types::{Identity, Moment, Signature};
 
 pub(crate) use self::callers::{Caller, CallerEvent, needed_revision};
 pub(crate) use self::players::{Player, PlayerEvent};
 pub(crate) use self::requests::Requests;
 pub(crate) use self::sockets::{SocketEvent, Sockets};
-use crate::checks::{Asked, Checked, History, Promise, require};
+use crate::checks::{Asked, History};
 use crate::dice::Dice;
 use crate::model::pack_all;
 use crate::simulation::Simulation;
@@ -67,18 +68,6 @@ fn choose_query(viewer: Identity, history: &History, dice: &mut Dice) -> Option<
         seen_by_anyone: history.seen,
         seen_by_asker: Default::default(),
     })
-}
-
-/// Every query that a workload makes is good, though perhaps not under the module that a copy has.
-fn excuse(error: &Error, history: &History) -> Checked {
-    let is_about_upgrade = error.code == ErrorCode::BadQuery && history.model().upgrades > 0;
-    require!(
-        Promise::NoBreakdown,
-        error.code.is_transient() || is_about_upgrade,
-        "a good query in {} is refused: {error}",
-        history.name
-    );
-    Ok(())
 }
 
 /// Clients share a few addresses, and some come through a trusted proxy.

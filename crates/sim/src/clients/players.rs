@@ -1,14 +1,13 @@
 //! Players, and what drives their clients: sockets, alarms, pauses and crashes.
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
-use reprise_directory as directory;
 use reprise_node::{ConnectionId, Tuning};
 use reprise_types::{Bytes, Identity, Moment, NodeId, Position, SessionId, probe};
 
 use super::SocketEvent;
 use super::client::Client;
 use crate::accounts::credentials;
-use crate::checks::{Checked, History, Promise, Realm, SessionCalls, require};
+use crate::checks::{Checked, History, Realm, SessionCalls};
 use crate::faults::Blow;
 use crate::settings::{ADMIN_TOKEN, node_at, url};
 use crate::simulation::{Event, Simulation};
@@ -201,8 +200,9 @@ impl Simulation {
 
     fn obey_client(&mut self, id: usize, output: Output) -> Checked {
         let (now, is_calm) = (self.now(), self.is_calm());
-        let is_expelled = matches!(&output, Output::Event(News::Closed(Some(error)))
-            if self.is_expelled(id, error) || self.has_no_place_in_sequel(id, error));
+        if let Output::Event(news) = &output {
+            self.watch_refusals_of_player(id, news)?;
+        }
         let is_broken_off = self.is_broken_off(self.players[id].realm);
         let player = &mut self.players[id];
         let client = player.client.as_mut().expect("it has just been polled");
@@ -222,21 +222,7 @@ impl Simulation {
                     self.send_to_node(socket, SocketEvent::Close);
                 }
             }
-            Output::Event(News::Closed(reason)) => {
-                let history = &self.checker.histories[player.realm];
-                let tables = self.checker.directory().tables();
-                let is_deleted = (self.checker.world(player.realm))
-                    .is_ok_and(|world| directory::is_deleted(tables, world));
-                let is_fair = reason.as_ref().is_none_or(|it| {
-                    is_expelled
-                        || client.is_turned_away(it, history)
-                        || is_deleted && it.code == reprise_types::ErrorCode::UnknownWorld
-                });
-                require!(
-                    Promise::OnlyForward,
-                    is_fair,
-                    "player {id} gives up: {reason:?}"
-                );
+            Output::Event(News::Closed(_)) => {
                 player.is_banned = is_calm;
                 player.quit();
             }
@@ -247,8 +233,6 @@ impl Simulation {
                 self.give_up_on_a_full_world(id);
             }
             Output::Event(news) => {
-                client.may_be_expelled =
-                    (player.holds).is_some_and(|it| self.administrator.may_have_ended(it));
                 self.trace.detail(now, || format!("player {id}: {news:?}"));
                 let history = &self.checker.histories[player.realm];
                 // Under a cut-down limit, a game's timers alone can keep an ordinary view beyond it.

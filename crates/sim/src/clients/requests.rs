@@ -126,6 +126,9 @@ impl Simulation {
             return Ok(());
         }
 
+        if let Err(error) = &response {
+            self.watch_blame(self.callers[taken.caller].realm, error)?;
+        }
         let (now, text) = (self.now(), format!("{response:?}"));
         self.trace.absorb(now, text.as_bytes());
         (self.trace).detail(now, || {

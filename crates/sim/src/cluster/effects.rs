@@ -12,7 +12,7 @@ use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
 use crate::faults::{Cue, is_rewinders};
-use crate::fleet::{INIT, OPERATOR};
+use crate::fleet::{INIT, is_operators};
 use crate::simulation::Simulation;
 use crate::trace::Phase;
 
@@ -146,19 +146,16 @@ impl Simulation {
         id: RequestId,
         answer: Result<Json, Error>,
     ) -> Checked {
-        let has_wrong_directory =
-            id == OPERATOR && self.is_doubtful_answer(node) || self.is_unreliable(node, 0);
+        let has_wrong_directory = self.is_unreliable(node, 0);
         match answer {
             _ if id == INIT => Self::init_answered(answer),
             _ if self.administrator.has_sent(id) && has_wrong_directory => Ok(()),
             _ if self.administrator.has_sent(id) => self.administered(id, answer),
             // A wrong directory may refuse anything. Whoever must have an answer asks again.
-            Err(_) if has_wrong_directory && (id == OPERATOR || is_restorers(id)) => Ok(()),
+            Err(_) if has_wrong_directory && is_restorers(id) => Ok(()),
             _ if is_restorers(id) => self.step_answered(id, answer),
             _ if is_rewinders(id) => self.rewinder_answered(id, answer),
-            Ok(answer) if id == OPERATOR && !has_wrong_directory => self.order_answered(&answer),
-            Ok(_) if id == OPERATOR => Ok(()),
-            Err(error) if id == OPERATOR => self.order_refused(&error),
+            _ if is_operators(id) => self.order_answered(node, id, answer),
             _ => self.respond(node, id, answer),
         }
     }
@@ -187,6 +184,7 @@ impl Simulation {
         let wait = if is_answered {
             self.settings.weather.delay * 2
         } else {
+            self.machine(node).silent_peers.insert(peer);
             KNOCK_TIMEOUT
         };
         let mail = Mail::Replicator(ReplicatorEvent::Knocked { peer, is_answered });
@@ -271,8 +269,11 @@ impl Simulation {
         let now = machine.clock.steady(self.now());
         let is_absent = |peer: &NodeId| {
             let since = machine.link_down_since.get(&peer.to_string()).copied();
-            (since.unwrap_or(Some(Default::default())))
-                .is_some_and(|it| now >= it + self.settings.tuning.drop_absent_after)
+            let patience = match machine.silent_peers.contains(peer) {
+                true => self.settings.tuning.drop_absent_after,
+                false => self.settings.tuning.drop_stopped_after,
+            };
+            (since.unwrap_or(Some(Default::default()))).is_some_and(|it| now >= it + patience)
         };
         self.settings.node_ids().filter(is_absent).collect()
     }

@@ -57,6 +57,7 @@ impl Simulation {
                 self.may_have_lost_entries(node, world);
             }
         }
+        self.watch_new_life(node, &recovered)?;
         self.checker.ledger.recovered(node, &recovered)?;
 
         let (mut config, seed) = (self.settings.config(name), self.dice.bytes());
@@ -70,6 +71,7 @@ impl Simulation {
         machine.serving.clear();
         machine.reaches.clear();
         machine.link_down_since.clear();
+        machine.silent_peers.clear();
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));
@@ -109,6 +111,7 @@ impl Simulation {
         }
         if ending == Ending::PowerCut {
             machine.has_power = false;
+            machine.has_mark = false;
             machine.disk.cut_power();
         }
         let restart = machine.down_until.max(now + pause);

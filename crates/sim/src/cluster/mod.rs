@@ -11,7 +11,7 @@ mod stopwatch;
 mod upkeep;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(crate) struct Machine {
     pub(crate) down_until: Moment,
     /// Whether connections to it are refused while it is down, or just never answered.
     pub(crate) has_power: bool,
+    /// Whether its log has been synced since it last lost power, and so has a mark.
+    pub(crate) has_mark: bool,
     /// The last process whose messages died with it, before reaching the wire.
     pub(crate) silenced: Option<Life>,
     pub(crate) disk_stalled_until: Moment,
@@ -58,6 +60,8 @@ pub(crate) struct Machine {
     pub(crate) address: Option<String>,
     /// Since when each peer that it has met has been out of reach, if it is.
     pub(crate) link_down_since: BTreeMap<String, Option<Moment>>,
+    /// The peers that have left a knock of its process unanswered.
+    pub(crate) silent_peers: BTreeSet<NodeId>,
     /// When a message of its last arrived anywhere, which can be long after it died.
     pub(crate) last_heard_at: Moment,
     /// The old ones are kept, since a world may have had other voters altogether then.
@@ -104,6 +108,7 @@ impl Machine {
             life: 0,
             down_until: Moment(0),
             has_power: true,
+            has_mark: false,
             silenced: None,
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
@@ -113,6 +118,7 @@ impl Machine {
             reaches: Vec::new(),
             address: None,
             link_down_since: BTreeMap::new(),
+            silent_peers: BTreeSet::new(),
             last_heard_at: Moment(0),
             backups: Vec::new(),
             hung: Vec::new(),

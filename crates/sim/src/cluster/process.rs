@@ -8,12 +8,13 @@ use reprise_node::{
     Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now, Pass,
     Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
-use reprise_types::{Moment, NodeId, Position, WorldId};
+use reprise_types::{Moment, NodeId, Position, RequestId, WorldId};
 use reprise_wal::Log;
 use reprise_world::Hashes;
 
 use super::writer::Writer;
 use crate::agenda::Fifo;
+use crate::fleet::Order;
 
 pub(crate) struct Process {
     replicator: Seat<Replicator>,
@@ -43,9 +44,8 @@ pub(crate) struct Process {
     pub(crate) will_flip_input: bool,
     /// Whether it has said that its calendar has leapt, and not yet that this is over.
     pub(crate) has_clock_alarm: bool,
-    /// The operator's orders that it has yet to answer, and how many of those a wrong directory has seen.
-    pub(crate) open_orders: usize,
-    pub(crate) doubtful_orders: usize,
+    /// The operator's orders that it has yet to answer.
+    pub(crate) orders: BTreeMap<RequestId, Order>,
 }
 
 /// Which actor of a process.
@@ -167,8 +167,7 @@ impl Process {
             has_flipped_entry: false,
             will_flip_input: false,
             has_clock_alarm: false,
-            open_orders: 0,
-            doubtful_orders: 0,
+            orders: BTreeMap::new(),
         }
     }
 

@@ -162,6 +162,7 @@ impl Simulation {
             }
         }
         self.checker.ledger.synced(node, records)?;
+        self.machine(node).has_mark = self.settings.has_marks;
 
         let drops_entries =
             |it: &Record| matches!(it.body, RecordBody::Trim { .. } | RecordBody::Reset { .. });

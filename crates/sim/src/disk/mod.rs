@@ -208,7 +208,8 @@ fn count_down(count: &mut Option<u32>) -> bool {
 
 impl Folder for Disk {
     fn free_bytes(&self) -> Option<u64> {
-        self.device().free_bytes
+        let device = self.device();
+        device.is_full.then_some(0).or(device.free_bytes)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

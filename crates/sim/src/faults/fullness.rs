@@ -1,7 +1,8 @@
 //! Machines with too little memory or disk for their worlds, which must stop growing until there is room again.
 
-use reprise_types::NodeId;
+use reprise_directory as directory;
 use reprise_types::probe::reached;
+use reprise_types::{NodeId, Position};
 use reprise_wal::Folder;
 
 use super::{Fault, FaultEvent};
@@ -56,26 +57,34 @@ impl Simulation {
         disk.set_free_bytes(bytes);
         let text = format!("the disk of node {node} has {bytes:?} bytes free");
         self.trace.note(self.agenda.now(), &[node], text);
-        self.storm.has_filled_a_voter |= self.settings.may_vote(node);
+        self.storm.crowded.insert(node);
     }
 
     pub(super) fn resize(&mut self, node: NodeId, bytes: u64) {
         if std::mem::replace(&mut self.machine(node).memory_bytes, bytes) != bytes {
             let text = format!("node {node} is given {bytes} bytes of memory");
             self.trace.note(self.agenda.now(), &[node], text);
-            self.storm.has_filled_a_voter |= self.settings.may_vote(node);
+            self.storm.crowded.insert(node);
             self.inflict(Fault::Stop(Ending::Crash), node, self.now());
         }
     }
 
-    /// A node that never votes stops no world.
+    /// A node stops only the worlds that it has been given, and none if it never votes.
     pub(crate) fn watch_caps(&self) -> Checked {
-        for history in self.checker.games().filter(|it| it.has_been_capped) {
+        for (world, realm) in self.checker.worlds() {
+            let history = &self.checker.histories[realm];
+            if !history.has_been_capped {
+                continue;
+            }
+            let has_held = |node| {
+                let mut listings = self.checker.histories[0].listings.since(Position(0));
+                listings.any(|it| directory::copy(it, world, node).is_some())
+            };
             reached("sim: a world is capped");
             require!(
                 Promise::Progress,
-                self.storm.has_filled_a_voter,
-                "{} is capped, though every node that may vote has room",
+                (self.storm.crowded.iter()).any(|&it| self.settings.may_vote(it) && has_held(it)),
+                "{} is capped, though every node that may vote in it has had room",
                 history.name
             );
         }

@@ -198,7 +198,7 @@ impl Simulation {
 
     /// A world with too few seated lives must hear from every name, so it needs an operator if one
     /// will never answer. That may come about late, in a world that has only just been founded.
-    pub(super) fn write_off_what_holds_worlds_up(&mut self) {
+    pub(super) fn write_off_what_holds_worlds_up(&mut self) -> Checked {
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
         let (worlds, sound) = (self.checker.worlds().map(|it| it.0), self.sound_machines());
         let worlds: Vec<WorldId> = worlds.filter(|&it| self.is_stuck(it)).collect();
@@ -209,12 +209,16 @@ impl Simulation {
             // The other end of a cut link has nothing wrong with it any more.
             self.storm.casualties.clear();
             // It is gone for good, and its peers have seen it go, by the time that the operator says so.
-            return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
+            self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
+            return Ok(());
         }
         let mut culprits = BTreeSet::new();
         for world in worlds {
             match self.culprit(world, &sound) {
-                Some(culprit) => _ = culprits.insert(culprit),
+                Some(culprit) => {
+                    self.watch_wait(world, culprit)?;
+                    culprits.insert(culprit);
+                }
                 None if self.may_accept_loss(world) => self.accept_loss(world),
                 None => {}
             }
@@ -223,6 +227,7 @@ impl Simulation {
         culprits.into_iter().for_each(|it| self.declare_lost(it));
         (self.lost_and_holding_back().into_iter()).for_each(|it| self.say_lost(it));
         self.release_held_publishes();
+        Ok(())
     }
 
     /// Whether a late message has a sound node take a dead one to be running, and so refuse to call it lost.
@@ -250,8 +255,11 @@ impl Simulation {
         match ledger.is_forfeit(world) {
             true if directory::is_deleted(self.directory(), world) => false,
             true => !(self.listed_voters(world).iter()).any(|it| ledger.has_revived(*it, world)),
-            false if self.storm.is_stranded(world) || self.is_stillborn(world) => false,
-            false => !ledger.is_enough(world, &self.sound_machines()),
+            false if self.is_stranded(world) || self.is_stillborn(world) => false,
+            false => {
+                let sound = self.sound_machines();
+                !ledger.is_enough(world, &sound) || self.awaited_third(world, &sound).is_some()
+            }
         }
     }
 
@@ -265,8 +273,9 @@ impl Simulation {
                 .chain(self.ailing_machines())
                 .copied()
         };
-        gone()
-            .find(|&it| ledger.is_enough_without(world, sound, it))
+        let third = self.awaited_third(world, sound);
+        (third.filter(|_| ledger.is_enough(world, sound)))
+            .or_else(|| gone().find(|&it| ledger.is_enough_without(world, sound, it)))
             .or_else(|| gone().find(|&it| ledger.is_enough_with_a_joiner(world, sound, it)))
     }
 

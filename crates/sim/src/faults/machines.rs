@@ -165,6 +165,7 @@ impl Simulation {
 
     pub(super) fn fill_disk(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
         self.machine(node).disk.set_full(true);
+        self.storm.crowded.insert(node);
         self.agenda.at(until, Event::Fault(FaultEvent::Room(node)));
         Blow::lasting([node], format!("the disk of node {node} is full"))
     }

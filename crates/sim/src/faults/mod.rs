@@ -27,6 +27,7 @@ mod rot;
 mod scenarios;
 mod snapshot_rot;
 mod twins;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -128,8 +129,8 @@ pub(crate) struct Storm {
     has_grown: bool,
     /// The clock of a node that was a world's only voter, without the errors that it has had since.
     former_lone_clocks: BTreeMap<(WorldId, NodeId), Clock>,
-    /// Whether a node that may vote has had too little memory.
-    has_filled_a_voter: bool,
+    /// The nodes that have had too little memory or disk.
+    pub(crate) crowded: BTreeSet<NodeId>,
     /// Inputs as they were once a bit had flipped in them.
     flipped_inputs: Vec<Input>,
     /// The node on which a bit flips in every publish, so that the primary drops it.
@@ -165,7 +166,7 @@ impl Storm {
             has_overstepped: false,
             has_grown: false,
             former_lone_clocks: BTreeMap::new(),
-            has_filled_a_voter: false,
+            crowded: BTreeSet::new(),
             flipped_inputs: Vec::new(),
             spoils_publishes: None,
         }
@@ -201,10 +202,6 @@ impl Storm {
             }
     }
 
-    pub(crate) fn is_stranded(&self, world: WorldId) -> bool {
-        self.stranded.contains(&world) || self.last_world.is_some_and(|last| world > last)
-    }
-
     /// Whether the mix has anything that could make a snapshot fail.
     pub(crate) fn may_spoil_snapshots(&self) -> bool {
         use Fault::{Damage, DiskError, DiskFull, RollBack};
@@ -233,7 +230,7 @@ impl Simulation {
                 self.end_flipped_processes();
                 return self.calm_down();
             }
-            FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            FaultEvent::Inspect => return self.write_off_what_holds_worlds_up(),
             // But for the rot, which is to be the last fault, the run would have ended by now.
             FaultEvent::Last(_) | FaultEvent::Overstep(..) if self.rot.has_begun() => {}
             FaultEvent::Last(node) => self.inflict_for_good(node),

@@ -141,6 +141,18 @@ impl Simulation {
             && victims.iter().any(is_enough_without)
     }
 
+    /// Whether the directory's end has left a world with too few voters, or with one that no one will tell of it.
+    pub(crate) fn is_stranded(&self, world: WorldId) -> bool {
+        let ledger = &self.checker.ledger;
+        let has_enough = || {
+            let mut informed = self.sound_machines();
+            informed.retain(|&it| ledger.has_entries(it, world));
+            ledger.is_enough(world, &informed)
+        };
+        self.storm.stranded.contains(&world) && !has_enough()
+            || self.storm.last_world.is_some_and(|last| world > last)
+    }
+
     /// Whether one of a world's members is gone for good, or has the lasting fault.
     pub(crate) fn has_gap(&self, world: WorldId) -> bool {
         (self.checker.ledger.members(world).into_iter()).any(|it| self.is_out(it))

@@ -72,7 +72,7 @@ impl Simulation {
             }
             _ if voters.len() < 2 || self.checker.ledger.is_deleted(world) => return Ok(()),
             // The third must get its seat back.
-            _ if voters.len() == 2 && !(is_calm && is_third_fixed) => {}
+            _ if voters.len() == 2 && (is_cured || !is_calm || !is_third_fixed) => {}
             (true, true, _) if is_cured && rewinder.has_fenced => self.set_fence(world, false)?,
             (true, true, _) if is_cured => return Ok(()),
             (true, true, _) => self.swap_binary(node),

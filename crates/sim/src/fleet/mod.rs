@@ -4,6 +4,7 @@ mod deletions;
 mod founding;
 mod matches;
 mod operator;
+mod orders;
 mod upkeep;
 
 use std::collections::BTreeSet;
@@ -13,7 +14,7 @@ use reprise_store::Tables;
 use reprise_types::{NodeId, WorldId};
 
 pub(crate) use self::founding::INIT;
-pub(crate) use self::operator::OPERATOR;
+pub(crate) use self::orders::{Order, is_operators};
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::simulation::Simulation;
 
@@ -23,6 +24,8 @@ pub(crate) struct Fleet {
     retired: BTreeSet<NodeId>,
     /// The machines that are gone for good, with their disks.
     pub(crate) lost: BTreeSet<NodeId>,
+    /// How many orders the operator has given.
+    orders: u64,
     pub(crate) deletions: deletions::Deletions,
     pub(crate) matches: matches::Matches,
 }

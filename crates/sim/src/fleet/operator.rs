@@ -6,15 +6,13 @@
 
 use reprise_directory::{self as directory, Duty, Newcomer};
 use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Request, RequestKind};
-use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, WorldNonce};
+use reprise_types::{NodeId, WorldId, WorldNonce};
 
-use crate::checks::{Checked, Promise, require};
+use crate::checks::Checked;
 use crate::cluster::Mail;
 use crate::settings::{ADMIN_TOKEN, url};
 use crate::simulation::{Event, Simulation};
 
-/// Tells the operator's requests from the callers'.
-pub(crate) const OPERATOR: RequestId = RequestId(0);
 /// The operator has this many names for worlds that no one plays in, and uses them again.
 const QUIET_WORLDS: usize = 5;
 
@@ -202,6 +200,7 @@ impl Simulation {
         world: String,
         nonce: Option<WorldNonce>,
     ) {
+        let id = self.note_order(node, &kind, &world, nonce);
         let request = Box::new(Request {
             nonce,
             address: None,
@@ -209,59 +208,8 @@ impl Simulation {
             token: Some(ADMIN_TOKEN.into()),
             kind,
         });
-        let (id, gateway) = (OPERATOR, self.dice.within(0..self.settings.gateways));
+        let gateway = self.dice.within(0..self.settings.gateways);
         let event = GatewayEvent::Request { id, request };
         self.deliver(node, Mail::Gateway(GatewayId(gateway), event));
-        (self.machine(node).process.iter_mut()).for_each(|it| it.open_orders += 1);
-    }
-
-    /// A wrong directory has been given up, and its answers may still be on their way to a gateway.
-    pub(crate) fn doubt_open_orders(&mut self, node: NodeId) {
-        (self.machine(node).process.iter_mut()).for_each(|it| it.doubtful_orders = it.open_orders);
-    }
-
-    /// Counts an answer to an order, and says whether it may be one of those.
-    pub(crate) fn is_doubtful_answer(&mut self, node: NodeId) -> bool {
-        self.machine(node).process.as_mut().is_some_and(|it| {
-            let is_doubtful = it.doubtful_orders > 0;
-            it.open_orders -= 1;
-            it.doubtful_orders -= usize::from(is_doubtful);
-            is_doubtful
-        })
-    }
-
-    /// Only a creation is answered with one world and its voters, and no template's terms.
-    pub(crate) fn order_answered(&mut self, answer: &serde_json::Value) -> Checked {
-        let created = answer["id"]
-            .as_u64()
-            .filter(|_| answer["voters"].is_array() && answer["template"].is_null());
-        require!(
-            Promise::Progress,
-            created.is_none_or(|it| self.checker.ledger.has_committed(WorldId(it))),
-            "a creation is acknowledged before its world has started: {answer}"
-        );
-        self.check_announcement(answer)
-    }
-
-    /// An order may come too early for its world, or too late for its node. In a fleet the directory
-    /// also says no to what would take a vote away.
-    pub(crate) fn order_refused(&mut self, error: &Error) -> Checked {
-        use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
-        if let Some(checked) = self.check_match_refusal(error) {
-            return checked;
-        }
-        // A request to join that was held up has the address from which its node has since moved.
-        let is_late_join = directory::nodes(self.directory()).any(|it| {
-            let words = format!("the node at {} is named `{}`", it.url, it.name);
-            it.peer != it.name && error.message.starts_with(&words)
-        });
-        let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
-            || is_late_join
-            || error.code.is_transient()
-            || error.code == ErrorCode::NonceRequired && self.excuse_nonce_refusal()
-            || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
-            || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));
-        require!(Promise::NoBreakdown, is_excused, "an order fails: {error}");
-        Ok(())
     }
 }

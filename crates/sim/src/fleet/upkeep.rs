@@ -18,6 +18,7 @@ impl Simulation {
         nodes
             .find_map(|node| self.owed_by(node))
             .or_else(|| self.owed_in_nodes())
+            .or_else(|| self.owed_in_absences())
             .or_else(|| self.owed_in_seats())
             .or_else(|| self.owed_in_revisions())
     }
@@ -84,6 +85,20 @@ impl Simulation {
             .disables(node, world, is_behind, self.is_writing(node))
     }
 
+    /// With too few sound nodes to go round, a world that lacks a sound voter must have taken each that there is.
+    fn owed_to_the_last(&self, sound: &[NodeId]) -> Option<String> {
+        directory::placements(self.directory()).find_map(|placement| {
+            let (world, voters) = (placement.world, &placement.seating.voters);
+            let is_fit = |it: &&NodeId| self.is_in_service(**it) && !self.is_disabled(**it, world);
+            let spare = sound.iter().find(|it| !voters.contains(it))?;
+            (voters.iter().filter(is_fit).count() < 3 && !self.is_stillborn(world)).then(|| {
+                format!(
+                    "node {spare} could repair world {world}, and the directory has {placement:?}"
+                )
+            })
+        })
+    }
+
     /// Every world is back to three sound voters, if there are three, and the directory knows.
     pub(crate) fn owed_in_seats(&self) -> Option<String> {
         let is_open = |row: &NodeRow| {
@@ -92,8 +107,9 @@ impl Simulation {
         let open = directory::nodes(self.directory()).filter(is_open);
         let open: Vec<_> = open.map(|it| it.id).collect();
         let sound = open.iter().filter(|it| !self.storm.is_casualty(**it));
-        if sound.count() < 3 {
-            return None;
+        let sound = Vec::from_iter(sound.copied());
+        if sound.len() < 3 {
+            return self.owed_to_the_last(&sound);
         }
         directory::placements(self.directory()).find_map(|placement| {
             let (world, latest) = (
@@ -113,8 +129,13 @@ impl Simulation {
                     .members(world)
                     .iter()
                     .all(|it| fit.contains(it));
-            let is_excused = self.is_stillborn(world) || self.checker.ledger.is_forfeit(world);
-            (!is_done && !is_excused).then(|| {
+            // The ledger does not follow a forfeit world's seats, so the directory's word is taken for them.
+            let listed = &placement.seating.voters;
+            let is_revived = self.checker.ledger.is_forfeit(world)
+                && placement.is_settled()
+                && listed.len() == 3
+                && listed.iter().all(|it| fit.contains(it));
+            (!is_done && !is_revived && !self.is_stillborn(world)).then(|| {
                 let seats = describe_seats(&latest);
 format!("world {world} has {seats}, {fit:?} are fit, and the directory has {placement:?}")
             })

@@ -130,18 +130,26 @@ impl Ledger {
         !self.committed(world).is_empty()
     }
 
-    /// A change has ended for these machines only once one of them knows that it has.
-    fn is_enough_given(
-        &self,
-        world: WorldId,
-        machines: &[NodeId],
-        lost: &WriteOffs,
-        least_named: usize,
-    ) -> bool {
-        let Some(group) = self.groups.get(&world).filter(|it| !it.is_deleted) else {
-            return !self.is_forfeit(world);
+    /// Whether a seat's node still has the life that was given it.
+    pub(crate) fn is_present_life(&self, seat: VoterId, world: WorldId) -> bool {
+        self.life(seat.node, world) == seat
+    }
+
+    /// Whether a world has two seats, both of whose lives have ended, and one with the loss of its log.
+    pub(crate) fn has_two_doubtful_seats(&self, world: WorldId) -> bool {
+        let seats = self.configuration(world).voters;
+        let has_lost_its_log = |seat: VoterId| {
+            let life = self.life(seat.node, world);
+            (life.disk, life.incarnation) != (seat.disk, seat.incarnation)
         };
-        let lives: Vec<VoterId> = machines.iter().map(|&it| self.life(it, world)).collect();
+        seats.len() == 2
+            && !seats.lives().any(|it| self.is_present_life(it, world))
+            && seats.lives().any(has_lost_its_log)
+    }
+
+    /// The configurations that these machines must obey. A change has ended for them only once one knows that it has.
+    pub(crate) fn possible_for(&self, world: WorldId, machines: &[NodeId]) -> Vec<&Configuration> {
+        let group = &self.groups[&world];
         let logs = || {
             let copies = machines
                 .iter()
@@ -151,7 +159,21 @@ impl Ledger {
         let known = logs().map(|log| group.known_to(log).at.index).max();
         let committed = (group.configurations.iter()).filter(|it| Some(it.at.index) >= known);
         let is_held = |it: &&Configuration| logs().any(|log| log.entry(it.at.index) == Some(it.at));
-        let possible = Vec::from_iter(committed.chain(group.open().filter(is_held)));
+        committed.chain(group.open().filter(is_held)).collect()
+    }
+
+    fn is_enough_given(
+        &self,
+        world: WorldId,
+        machines: &[NodeId],
+        lost: &WriteOffs,
+        least_named: usize,
+    ) -> bool {
+        if self.groups.get(&world).is_none_or(|it| it.is_deleted) {
+            return !self.is_forfeit(world);
+        }
+        let lives: Vec<VoterId> = machines.iter().map(|&it| self.life(it, world)).collect();
+        let possible = self.possible_for(world, machines);
         // A voter that is on its way out still has its copy, and so can be the second disk.
         let is_named = |life: &&VoterId| possible.iter().any(|it| it.names(life.node));
         let has_disks = lives.iter().filter(is_named).count() >= least_named;

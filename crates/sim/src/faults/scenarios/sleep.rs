@@ -117,7 +117,7 @@ impl Simulation {
 
         self.storm.has_overstepped = true;
         self.run_for(ms(1000))?;
-        self.write_off_what_holds_worlds_up();
+        self.write_off_what_holds_worlds_up()?;
         self.until("the world to go on, and to sleep", |it| {
             cast.iter().all(|&node| {
                 let sleeps =
