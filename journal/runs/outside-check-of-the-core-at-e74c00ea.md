@@ -49,7 +49,8 @@ forks after an accepted loss; and forks of a world whose primary's clock was 40 
 ## The find
 
 **B2701. A first publish over HTTP creates its world, and is then answered 307,** which means that it did not run. That happens if the world is placed on other nodes: 3 of 6 publishes on six nodes.
-The world stays listed with no module. If it is created first, the same node passes the publish on. The cause was not traced.
+The world stays listed with no module. If it is created first, the same node passes the publish on. The cause was not traced. 495c5681 has it too.
+In one scene with two full disks, three first publishes got 503, "this node has no copy", and their worlds were listed afterwards as well.
 
 ## Leads
 
