@@ -115,7 +115,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | KN-48, KN-49, KN-50 | Promises that were reworded | | See LESS-1 to LESS-6, and LESS-16 |
 | KN-51 | LIVE-4, and the fleet's gap of 2.1 s | Speed | As LESS-12 |
 | KN-53 | FLT-3 | Holds | As CON-13 |
-| KN-56 | The container, Kubernetes and Unity files have never run, nor has a build for macOS or Windows | None | The manual says so. They remain untested |
+| KN-56 | The container, Kubernetes and Unity files have never run, nor has a build for macOS or Windows | None | No fault is known in them, and they remain untested |
 | KN-64 | The world of 20 GB was not measured | Speed | |
 | N67 | On a link of 8 Mbit/s, a large input makes another world wait for 2.4 s | Speed | [Its file](../bugs/replication/N67-one-queue-for-all-worlds.md) has the attempts |
 | WEAK-8, WEAK-10, WEAK-11 | | | See LESS-33, LESS-34 and LESS-13 |
