@@ -1,6 +1,6 @@
 # Verdicts on the promises that were weaker, or at odds
 
-A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here, as has each older report (KN) that has no file among the bugs. The verdicts are model-labelled.
+A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here, as has each older report (KN) that has no file among the bugs. The verdicts are model-labelled. A second reader refuted eight of the first ones, and most of those are now bugs.
 
 | Verdict | Means |
 |---|---|
@@ -23,7 +23,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | LESS-6 | TIME-6: timers' shares | Speed | The same timers fire in the same order, and none is refused |
 | LESS-7 | An upgrade is a rolling restart | Holds | This release keeps the peers' protocol. A loaded cluster of 495c5681 was upgraded so |
 | LESS-8 | Clients without a minor version | None | Those are from before efa92482. The break was made by 495c5681, and its changelog has the step |
-| LESS-9 | A stall of 50 ms at a publish | Speed | |
+| LESS-9 | A stall of 50 ms at a publish | Speed | The stall is as long as the switch takes, and no call is lost or refused for it. The target of 50 ms [was missed](../decisions/failed-timers.md), with 97 and later 61 ms |
 | LESS-10 | `status` and metrics without the directory | Cannot | A node that is cut off cannot know that an issued token is still good, and SEC-10 says that no node accepts a revoked one. The owner's token and a scraper's secret work |
 | LESS-11 | A clean restart leans on one peer | Bug | WEAK-12 |
 | LESS-12 | Gaps at a failover | Speed | |
@@ -35,7 +35,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | LESS-18 | Any text is a good key | Cannot | A key that is dated far ahead must be remembered until that date, or run twice. Memory is bounded, so it is refused before it first runs |
 | LESS-19 | RUN-16 for keys from before revision 6 | Cannot | Those worlds recorded nothing of a key once its receipt had gone |
 | LESS-20 | The time steps forward at once | Cannot | A step cannot be undone, and a clock that is wrong at boot looks like an outage. The wait of four seconds is what keeps timers from firing early |
-| LESS-21 | A rule without its index can be published | Cannot | Its queries' costs would show hidden rows, against SEC-2. An index under any rule is N50 |
+| LESS-21 | A rule without its index can be published | Bug | N50. An index that the store kept unasked would lift the refusal, and has not been built |
 | LESS-22 | Indexes are counted as if no row were hidden | Cannot | One call can show every row, and copies must all have room for it |
 | LESS-23 | SEC-18: SQL only reads | None | Writes by SQL are a feature. A `--write` token could already replace any table by an import |
 | LESS-24 | Six sentences that left the manual | Holds | They are back. Their tests are in `archive_losses.rs`, `rewinds.rs`, `losses.rs`, `conformance/waiting.rs` and `tenants/crowding.rs`. Damage inside an old archived file takes a drill, as it did |
@@ -51,7 +51,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | LESS-34 | A failed call leaves a receipt | Cannot | Guarantee 8 again: without it the retry would run, and might succeed. No row, query or reducer sees it. Failed timers are KN-17 |
 | LESS-35 | 128 ms; an import stops its world | Bug | N30. An import's pause is speed: it is one transaction, and `--piecemeal` has none |
 | LESS-36 | A rewind with `--accept-loss`; a late retry | Bug | WEAK-5, WEAK-14 |
-| LESS-37 | 400 worlds, of up to 20 GB | Speed | Calls that are missed during a repair are F3 |
+| LESS-37 | 400 worlds, of up to 20 GB | Speed | A world of 20 GB is untested on this release. Calls that are missed during a repair are F3 |
 
 ## Where two pages disagreed
 
@@ -67,19 +67,19 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-8 | A silent joiner | PENDING | R17 |
 | CON-9 | When a seat is given up | Bug | While the directory is down none is, which is KN-43 |
 | CON-10 | ORD-18: an upgrade is never refused | PENDING | U12 |
-| CON-11 | UPG-1: no player is disconnected | Cannot | A client that would misread the new schema must be told so (RUN-14), and the publish asks first. A watcher whose thread is behind is closed as at any other time, and comes back by itself |
+| CON-11 | UPG-1: no player is disconnected | Cannot | A client that would misread the new schema must be told so (RUN-14), and the publish asks first, as UPG-1 now says. Closing a watcher whose thread is behind is KN-39 |
 | CON-12 | 128 ms, of time or of work | Words | It is metered work. The stall itself is N30 |
 | CON-13 | FLT-3: a full or stalled disk | Holds | Its copies are replaced (`repairs.rs`), and FLT-3 now promises that |
 | CON-14 | DUR-15 and DUR-16 | Bug | WEAK-7, WEAK-12 |
 | CON-15 | No promise depends on the clocks | PENDING | |
 | CON-16 | A step ahead is "for good" | Words | The time never goes back, and runs 5% slow until the clocks have caught up. What is for good is that timers have fired |
-| CON-17 | LIVE-18: cheap calls do not wait | Words | As LESS-3 and LESS-4. The page of limits now says "every voter" too |
+| CON-17 | LIVE-18: cheap calls do not wait | Bug | As LESS-3: a cheap call passes the queue, but waits for the call that is running. That is N30 |
 | CON-18 | LIVE-17: neighbours | None | LIVE-17 is about one world. How many a token may make, and how large, is the operator's grant (SEC-11) |
 | CON-19 | RUN-7: a refused call did not run | PENDING | KN-20 |
 | CON-20 | A committed call's effects are in the cache | Cannot | If no node has room for the view, either the outcome is withheld for ever or it is given without a view. The view is emptied, and the game is told first, so it never shows a state from before the call |
-| CON-21 | What makes an outcome unknown | Words | The guide now names a restore and an accepted loss. A client stops looking only for a world that has been deleted |
-| CON-22 | A UUIDv7 without hyphens | Cannot | One hexadecimal digest in 64 looks like one, with a random date, and would be refused. A UUID's text has hyphens by its standard. Other keys are WEAK-14 |
-| CON-23 | LIVE-14: no fault stops a node | Words | After a failed flush no one knows what the disk holds, so the node must exit. LIVE-14 now lists the faults that it always meant. An abort is KN-32 |
+| CON-21 | What makes an outcome unknown | Words | RUN-12 and the guide now name a restore and an accepted loss. RUN-13 names the two answers that no further looking can change: a refused token, and a deleted world |
+| CON-22 | A UUIDv7 without hyphens | Bug | WEAK-14. One hexadecimal digest in 64 looks like such a key, with a random date, and would be refused if they counted |
+| CON-23 | LIVE-14: no fault stops a node | Words | After a failed flush no one knows what the disk holds, so the node must exit. LIVE-14 now names that, a disk that cannot be read, and a poison input |
 | CON-24 | A message runs once | PENDING | KN-8 |
 | CON-25 | OUT-5, and a secret that a service echoes in another encoding | Cannot | A service that has the secret can return any function of it. The page names the forms that are blanked |
 | CON-26 | LIVE-21: `status` without the directory | Cannot | As LESS-10. LIVE-21 now says which tokens |
@@ -89,14 +89,14 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-30 | RUN-15: an import of any size | Holds | `imports.rs` tests it, and RUN-15 now promises it |
 | CON-31 | DUR-21: an earlier folder is refused | Holds | Only one from before format 4 is, as DUR-21 now says |
 | CON-32 | A token that only reads runs `connect` | Words | The console opens no session. A client that does is a player, and what `connect` writes is the module's doing |
-| CON-33 | PostgreSQL's settings | Words | Time zones are now honoured or refused. Timeouts and the planner's settings change no answer, and drivers send them unasked. The page now says what VIEW-20 does |
+| CON-33 | PostgreSQL's settings | Words | Time zones are now honoured or refused. Drivers and tools send timeouts unasked, so refusing those would shut them out. A write may then commit that PostgreSQL would have cancelled, and is reported as committed. The page says that they have no effect |
 | CON-34 | FLT-19: sleep changes no answer | None | A module's log is a buffer of recent lines, which a restart empties too. "Try again" is no answer about the world |
 | CON-35 | A repeating timer and sleep | Words | A world with an hourly timer does sleep |
 | CON-36 | A lost query is back in half a minute | PENDING | N88 |
 | CON-37 | FLT-7: a retired node exits | Bug | K20 |
 | CON-38 | Memory for rows | PENDING | KN-33 |
 | CON-39 | Each known issue has a line in `bugs` | Holds | `./x test` checks it |
-| CON-40 | The promises are checked after the last fix | None | It is a step of each release, and [the runs](../README.md#runs) say what each check covered |
+| CON-40 | The promises are checked after the last fix | PENDING |  |
 
 ## Older reports
 
@@ -109,13 +109,14 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | KN-30 | Folders and archives are not encrypted; players learn the names of private tables | None | SEC-2 hides rows. Encryption is left to the disk and the store |
 | KN-32 | An input that trips a fault in the server stops its world | Cannot | Copies run the same code on the same inputs, so they share its faults. LIVE-15 bounds the harm, and no such input is known |
 | KN-34 | A peer that lies can stop a node | None | The guarantees assume that nodes do not lie. What a break-in gains is N25 |
-| KN-35, KN-37, KN-40, KN-41, KN-42 | Crowds beyond what was measured, gaps beside a lost zone, and waits and refusals in overload | Speed | No call was lost or ran twice. Whether an overload ends is KN-2 |
+| KN-35, KN-40, KN-41, KN-42 | Collapse, long waits and refusals in overload, and a starved primary that does not hand over | Bug | They are listed with KN-2 |
+| KN-37 | A reboot beside a lost zone stops worlds for 5 to 7 s | Speed | They go on by themselves |
 | KN-44 | While the directory is down, no issued token is served and nothing is repaired | Cannot | As LESS-10. Two repairs that no one orders could also seat two sets of voters |
 | KN-47 | An import stops its world for a second for each million rows | Speed | As LESS-35 |
 | KN-48, KN-49, KN-50 | Promises that were reworded | | See LESS-1 to LESS-6, and LESS-16 |
 | KN-51 | LIVE-4, and the fleet's gap of 2.1 s | Speed | As LESS-12 |
 | KN-53 | FLT-3 | Holds | As CON-13 |
 | KN-56 | The container, Kubernetes and Unity files have never run, nor has a build for macOS or Windows | None | No fault is known in them, and they remain untested |
-| KN-64 | The world of 20 GB was not measured | Speed | |
-| N67 | On a link of 8 Mbit/s, a large input makes another world wait for 2.4 s | Speed | [Its file](../bugs/replication/N67-one-queue-for-all-worlds.md) has the attempts |
+| KN-64 | The world of 20 GB was not measured | None | It is still untested |
+| N67 | On a link of 8 Mbit/s, a large input makes another world wait for 2.4 s | Bug | [Its file](../bugs/replication/N67-one-queue-for-all-worlds.md) has the attempts |
 | WEAK-8, WEAK-10, WEAK-11 | | | See LESS-33, LESS-34 and LESS-13 |

@@ -10,3 +10,5 @@
 
 **Fix.** The test needed a question that does no harm if it is asked too soon. Node a now keeps its note of the earlier cluster, so a plain order is always refused, and the reason changes once a misses c.
 From then on an order with `--replace`, which nothing else holds back, must get 503.
+
+A second reader found that weaker, since no plain order had to wait any more. So a is then restarted without its note, while c is still down, and the test goes on as it did.

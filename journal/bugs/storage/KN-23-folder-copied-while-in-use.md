@@ -1,6 +1,6 @@
 # KN-23. A folder that was copied while its node ran can seem damaged
 
-**No bug.** It was found by reading the manual.
+**No bug.** It was found by reading the manual, and a second reader agreed with what follows.
 
 **How it shows.** `reprise verify` reports damage near the end of the log of a folder that was copied file by file while its node wrote to it.
 

@@ -185,17 +185,27 @@ fn init_waits_for_every_founder_and_then_is_refused_for_as_long_as_one_has_the_c
     [B, C].iter().for_each(|&node| remove_notes(&stage, node));
     restart_founders_empty(&mut stage, &["--found=never"]);
     stage.kill(C).unwrap();
-    let order = |path| stage.http(A, "POST", path, &stage.token, &[]).unwrap();
+    let order = |stage: &Stage, path: &str| stage.http(A, "POST", path, &stage.token, &[]).unwrap();
     wait_until("a to miss c", || {
-        let answer = order("cluster/init");
+        let answer = order(&stage, "cluster/init");
         assert_ne!(answer.status, 200);
         answer.body.to_string().contains("node c is out of reach")
     });
-    wait_until("the order to be refused for that alone", || {
-        let answer = order("cluster/init?replace=true");
-        assert_eq!(answer.status, 503);
-        answer.body.to_string().contains("node c is out of reach")
+    let assert_waits = |stage: &Stage, path| {
+        wait_until("the order to be refused for that alone", || {
+            let answer = order(stage, path);
+            assert_eq!(answer.status, 503);
+            answer.body.to_string().contains("node c is out of reach")
+        });
+    };
+    assert_waits(&stage, "cluster/init?replace=true");
+    stage.kill(A).unwrap();
+    remove_notes(&stage, A);
+    stage.restart_with(A, &["--found=never"]).unwrap();
+    wait_until("a to listen", || {
+        stage.http(A, "GET", "alive", &stage.token, &[]).is_ok()
     });
+    assert_waits(&stage, "cluster/init");
     assert_eq!(
         stage
             .http(A, "POST", "cluster/init", "guess", &[])
@@ -206,7 +216,7 @@ fn init_waits_for_every_founder_and_then_is_refused_for_as_long_as_one_has_the_c
 
     // Any founder's URL will do.
     let mut init = stage.at(vec![stage.urls[B].clone()]).command();
-    let mut init = init.args(["cluster", "init", "--replace"]).spawn().unwrap();
+    let mut init = init.args(["cluster", "init"]).spawn().unwrap();
     stage.restart(C).unwrap();
     assert!(init.wait().unwrap().success());
     let second = stage.founding(A);

@@ -390,3 +390,22 @@ fn the_csharp_clients_limits_have_no_digit_separators_which_mono_misreads() {
         [""; 0]
     );
 }
+
+#[test]
+fn a_publish_that_makes_its_world_on_other_nodes_is_passed_on_to_them() {
+    let stage = Stage::fleet(6, &["first"], &[], 3_600_000);
+    let module = bundled_module("bank").unwrap();
+    let is_placed_elsewhere = |number| {
+        let world = format!("w{number}");
+        let path = format!("worlds/{world}/publish");
+        wait_until("the publish to succeed", || {
+            let answer = stage.http(0, "POST", &path, &stage.token, &module);
+            let status = answer.map_or(0, |it| it.status);
+            assert_ne!(status, 307);
+            status == 200
+        });
+        assert_eq!(accounts(&stage, &world), json!([]));
+        !stage.voters(&world).contains(&0)
+    };
+    assert!((0..12).any(is_placed_elsewhere));
+}

@@ -46,6 +46,15 @@ fn a_voter_whose_disk_has_stalled_is_replaced() {
 }
 
 #[test]
+fn so_is_one_whose_disk_is_full() {
+    let (stage, voters) = play_apart_from_the_directory();
+
+    stage.fill_disk(voters[2]).unwrap();
+
+    wait_for_three_voters_but(&stage, &[voters[2]]);
+}
+
+#[test]
 fn a_repair_passes_over_a_stalled_disk() {
     let mut stage = Stage::fleet(5, &["ash"], &[], GRACE_MS);
     stage.order("node drain e");

@@ -9,7 +9,7 @@ mod redaction;
 mod tests;
 mod turns;
 
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use reprise_node::{Effect, Fetch, Fetched};
@@ -87,38 +87,6 @@ pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
         fetcher.idle.keep(service, client);
         done(fetch.promise.keep(fetched));
     });
-}
-
-/// Posts providers' requests to the other nodes of the cluster, which may have an authority of their own.
-pub(crate) struct Relay {
-    trust: Trust,
-    client: OnceLock<Option<Client>>,
-}
-
-impl Relay {
-    pub(crate) fn new(trust: Trust) -> Self {
-        let client = OnceLock::new();
-        Self { trust, client }
-    }
-
-    /// Returns that node's answer.
-    pub(crate) async fn pass_on(&self, url: &str, payload: Payload) -> Option<Response> {
-        let Payload { mut headers, body } = payload;
-        headers.retain(|it| !RESERVED_HEADERS.contains(&it.name.as_str()));
-        let call = HttpRequest {
-            headers,
-            body,
-            ..HttpRequest::post(url)
-        };
-        let made = || client(&self.trust, true, ATTEMPT_TIMEOUT).ok();
-        let client = self.client.get_or_init(made).clone()?;
-        let runtime = &FETCHER.as_ref().ok()?.runtime;
-        let passed = runtime.spawn(async move { attempt(&client, &call, &[], None).await });
-        match passed.await {
-            Ok(Fetched::Answered(response, _)) => Some(response),
-            _ => None,
-        }
-    }
 }
 
 fn client(trust: &Trust, allows_private: bool, timeout: Duration) -> reqwest::Result<Client> {

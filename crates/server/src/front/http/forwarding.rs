@@ -7,14 +7,16 @@
 
 use std::sync::Arc;
 
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, CONTENT_TYPE, HOST, HeaderValue, UPGRADE};
 use hyper::http::request::Parts;
 use hyper::upgrade::{self, OnUpgrade};
-use hyper::{Response, StatusCode, Version};
+use hyper::{HeaderMap, Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
+use reprise_node::{OutsideRequest, RequestKind};
 use reprise_tls::Address;
-use reprise_types::{Error, ErrorCode};
+use reprise_types::{Bytes, Error, ErrorCode};
 use tokio::io::copy_bidirectional;
 use tokio::time::{Instant, sleep};
 
@@ -125,16 +127,7 @@ impl Front {
         } else if request.method() == hyper::Method::POST {
             visit.arrive()?;
         }
-        let headers = request.headers_mut();
-        headers.insert(NO_FORWARD, HeaderValue::from_static("1"));
-        headers.remove(FORWARDED_FOR);
-        let address = visit.address().map(|it| it.to_string()).unwrap_or_default();
-        let proof = self.config.auth.vouch_for(&address);
-        for (name, value) in [(FORWARDED_FOR, address), (FORWARDED_PROOF, proof)] {
-            if !value.is_empty() {
-                headers.insert(name, value.try_into().expect("it is plain text"));
-            }
-        }
+        self.vouch(request.headers_mut(), visit);
 
         let length = request.body().size_hint().exact();
         let mut held = None;
@@ -147,21 +140,79 @@ impl Front {
             None => PassedBody::Right(streamed),
         });
         let _in_flight = self.pass()?;
-        self.try_each_voter(request, destination, visit).await
+        let Destination { world, urls, .. } = destination;
+        self.try_each_voter(request, &world, &urls, visit).await
+    }
+
+    /// The body of a request that must not be redirected, if its world turns out to be elsewhere once it has been read.
+    /// A provider follows no redirect, and a publish may have just created the world.
+    pub(super) fn body_to_pass_on(
+        &self,
+        request: &HttpRequest,
+        kind: &RequestKind,
+    ) -> Option<Bytes> {
+        match kind {
+            _ if request.headers().contains_key(NO_FORWARD) => None,
+            RequestKind::Outside {
+                request: OutsideRequest::Webhook(_, payload),
+                ..
+            } => Some(payload.body.clone()),
+            RequestKind::Publish(it) if !self.config.auth.is_confined() => Some(it.module.clone()),
+            _ => None,
+        }
+    }
+
+    /// Passes on such a request, first to the node that the gateway has named. Its answer is small.
+    pub(super) async fn forward_late(
+        &self,
+        request: &HttpRequest,
+        body: Bytes,
+        node: String,
+        visit: &Arc<Visit>,
+    ) -> Result<HttpResponse, Error> {
+        let world = request.uri().path().split('/').nth(3).unwrap_or_default();
+        let voters = (self.gauges.actors).voters_elsewhere(world, false, &self.config);
+        let mut urls = voters.unwrap_or_default();
+        urls.retain(|it| *it != node);
+        urls.insert(0, node);
+
+        let body = hyper::body::Bytes::from_owner(body);
+        let mut copy = hyper::Request::new(PassedBody::Left(body.into()));
+        *copy.method_mut() = request.method().clone();
+        *copy.uri_mut() = request.uri().clone();
+        *copy.headers_mut() = request.headers().clone();
+        self.vouch(copy.headers_mut(), visit);
+
+        let answer = self.try_each_voter(copy, world, &urls, visit).await?;
+        let (head, body) = answer.into_parts();
+        let body = body.collect().await.map_err(|_| silence(world))?;
+        Ok(Response::from_parts(head, body.to_bytes().into()))
+    }
+
+    /// Says who the client is, and that the request is to go no further.
+    fn vouch(&self, headers: &mut HeaderMap, visit: &Visit) {
+        headers.insert(NO_FORWARD, HeaderValue::from_static("1"));
+        headers.remove(FORWARDED_FOR);
+        let address = visit.address().map(|it| it.to_string()).unwrap_or_default();
+        let proof = self.config.auth.vouch_for(&address);
+        for (name, value) in [(FORWARDED_FOR, address), (FORWARDED_PROOF, proof)] {
+            if !value.is_empty() {
+                headers.insert(name, value.try_into().expect("it is plain text"));
+            }
+        }
     }
 
     /// Goes on to the next voter only while the request has certainly not run.
     async fn try_each_voter(
         &self,
         mut request: hyper::Request<PassedBody>,
-        Destination { world, urls, .. }: Destination,
+        world: &str,
+        urls: &[String],
         visit: &Arc<Visit>,
     ) -> Result<Response<Incoming>, Error> {
         let (client, began_at) = (upgrade::on(&mut request), Instant::now());
         let ((head, mut body), mut refusal) = (request.into_parts(), None);
-        let silence =
-            || ErrorCode::Unknown.because(format!("the node that has `{world}` did not answer"));
-        for url in &urls {
+        for url in urls {
             let Some(address) = Address::parse(url) else {
                 continue;
             };
@@ -182,12 +233,15 @@ impl Front {
             };
             let answer = tokio::select! {
                 answer = link.sender.try_send_request(hyper::Request::from_parts(head, body)) => answer,
-                () = self.until_down(url) => return Err(silence()),
+                () = self.until_down(url) => return Err(silence(world)),
             };
             let mut response = match answer {
                 Ok(response) => response,
                 Err(mut error) => {
-                    body = error.take_message().ok_or_else(silence)?.into_body();
+                    body = error
+                        .take_message()
+                        .ok_or_else(|| silence(world))?
+                        .into_body();
                     continue;
                 }
             };
@@ -271,6 +325,10 @@ impl Front {
             sleep(FORWARD_REVIEW).await;
         }
     }
+}
+
+fn silence(world: &str) -> Error {
+    ErrorCode::Unknown.because(format!("the node that has `{world}` did not answer"))
 }
 
 /// The head with which a request goes to the node at `url`, which may lead through a proxy that goes by path or host.

@@ -86,7 +86,6 @@ pub(crate) struct Front {
     seats: Seats,
     config: Config,
     tls: Option<Arc<ServerConfig>>,
-    relay: crate::fetch::Relay,
     address_limiter: AddressLimiter,
     metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
@@ -120,7 +119,6 @@ impl Front {
             requests: AtomicUsize::new(0),
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
-            relay: crate::fetch::Relay::new(settings.defences.public_trust.clone()),
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
             metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
@@ -345,14 +343,14 @@ impl Front {
         request: &mut HttpRequest,
         asked: Box<Request>,
         body: Option<Arc<Body>>,
-        visit: &Visit,
+        visit: &Arc<Visit>,
     ) -> Result<HttpResponse, Error> {
         // Those who have not signed in get only small answers.
         let caller = Caller(
             body.as_ref().map_or(Identity::guest(0), |it| it.caller()),
             visit,
         );
-        let webhook = outside::Forward::of(&asked.kind, body.as_ref());
+        let kept = (self.body_to_pass_on(request, &asked.kind)).map(|it| (it, body.clone()));
         let answer = match body.filter(|it| it.is_large()) {
             Some(body) => self.ask_with_large(body, asked).await?,
             None if routes::is_export(request) => self.export(caller.0, asked).await?,
@@ -363,13 +361,8 @@ impl Front {
         let body = match answer {
             Answer::Json(json) => hold(json.to_string().into())?,
             Answer::Elsewhere(node) => {
-                return match webhook {
-                    Some(webhook) => {
-                        let _counted = self.address_limiter.take_socket()?;
-                        webhook
-                            .send(&self.relay, &format!("{node}{}", request.uri().path()))
-                            .await
-                    }
+                return match kept {
+                    Some((body, _charge)) => self.forward_late(request, body, node, visit).await,
                     None => Ok(redirect(&node, request.uri())),
                 };
             }

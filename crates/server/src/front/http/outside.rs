@@ -1,18 +1,14 @@
 //! The routes for a world's outbox, senders, settings, secrets and webhooks.
 
-use std::sync::Arc;
-
 use reprise_node::{OutsideRequest, RequestKind};
 use reprise_types::outside::{Header, MAX_BODY_BYTES, Order, Payload};
 use reprise_types::{Error, ErrorCode};
 use reprise_world::limits::{MAX_OUTCOMES_PER_INPUT, MAX_SETTING_BYTES};
 use serde::Deserialize;
 
-use super::bodies::Body;
+use super::HttpRequest;
 use super::options::{json_body, malformed, text_body};
 use super::routes::{body, idempotency_key, unknown_path};
-use super::{HttpRequest, HttpResponse, respond_with_text};
-use crate::fetch::Relay;
 
 pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKind, Error> {
     let method = http.method().clone();
@@ -64,42 +60,6 @@ pub(super) async fn webhook(http: &mut HttpRequest, reducer: String) -> Result<R
         request: OutsideRequest::Webhook(reducer, payload),
         key: None,
     })
-}
-
-/// A webhook for a world that this node may not hold. Providers follow no redirect, so it is passed on.
-pub(super) struct Forward {
-    payload: Payload,
-    _charge: Option<Arc<Body>>,
-}
-
-impl Forward {
-    /// Marks a webhook that has been passed on once, so that two nodes cannot pass it back and forth.
-    const HEADER: &str = "reprise-forwarded";
-
-    pub(super) fn of(kind: &RequestKind, body: Option<&Arc<Body>>) -> Option<Self> {
-        let RequestKind::Outside {
-            request: OutsideRequest::Webhook(_, payload),
-            ..
-        } = kind
-        else {
-            return None;
-        };
-        let is_first = payload.header(Self::HEADER).is_none();
-        is_first.then(|| Self {
-            payload: payload.clone(),
-            _charge: body.cloned(),
-        })
-    }
-
-    pub(super) async fn send(mut self, relay: &Relay, url: &str) -> Result<HttpResponse, Error> {
-        let (name, value) = (Self::HEADER.into(), "1".into());
-        self.payload.headers.push(Header { name, value });
-        let answer = relay.pass_on(url, self.payload).await;
-        let silence = || ErrorCode::Unknown.because("the node that holds the world did not answer");
-        answer
-            .map(|it| respond_with_text(it.status, it.payload.body))
-            .ok_or_else(silence)
-    }
 }
 
 fn name(text: &str) -> Result<String, Error> {
