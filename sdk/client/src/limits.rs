@@ -26,6 +26,10 @@ pub(crate) const MAX_DECLINE_DOUBLINGS: u32 = 8;
 
 /// The most that patience is multiplied by when every node seems slow.
 pub(crate) const MAX_STRETCH: u32 = 32;
+/// It is multiplied by at least this on a new link, if another node has gone silent...
+pub(crate) const CROWDED_STRETCH: u32 = 8;
+/// ...within this long.
+pub(crate) const SILENCE_REMEMBERED: Duration = Duration::from_secs(10);
 /// How often a client with stretched patience measures whether it still needs it.
 pub(crate) const STRETCH_REVIEW: Duration = Duration::from_millis(500);
 /// How often a client pings however much it hears, since the node's pings wait behind all that.

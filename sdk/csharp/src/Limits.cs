@@ -46,6 +46,10 @@ namespace Reprise
 
         /// <summary>The most that patience is multiplied by when every node seems slow.</summary>
         public const int MaxStretch = 32;
+        /// <summary>It is multiplied by at least this on a new link, if another node has gone silent...</summary>
+        public const int CrowdedStretch = 8;
+        /// <summary>...within this long.</summary>
+        public const double SilenceRemembered = 10000;
         /// <summary>How often a client with stretched patience measures whether it still needs it.</summary>
         public const double StretchReview = 500;
         /// <summary>How often a client pings however much it hears, since the node's pings wait behind all that.</summary>

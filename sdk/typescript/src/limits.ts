@@ -32,6 +32,10 @@ export const MAX_DECLINE_MS = 256_000;
 
 /** The most that patience is multiplied by when every node seems slow. */
 export const MAX_STRETCH = 32;
+/** It is multiplied by at least this on a new link, if another node has gone silent... */
+export const CROWDED_STRETCH = 8;
+/** ...within this long. */
+export const SILENCE_REMEMBERED_MS = 10_000;
 /** How often a client with stretched patience measures whether it still needs it. */
 export const STRETCH_REVIEW_MS = 500;
 /** How often a client pings however much it hears, since the node's pings wait behind all that. */

@@ -404,3 +404,28 @@ fn a_peer_that_pauses_in_a_long_message_is_within_reach_again_before_its_end() {
         was_in_time
     });
 }
+
+/// Each loss of their link would cost the only two voters an election, and their players their connections.
+#[test]
+fn a_starved_peer_is_not_given_up_on_again_and_again() {
+    let mut stage = Stage::with("bank");
+    stage.kill(2).unwrap();
+    let losses = || {
+        stage
+            .log(0)
+            .unwrap()
+            .matches("node b is out of reach")
+            .count()
+    };
+
+    let mut unnoticed = 0;
+    wait_until("the link to outlast five stalls in a row", || {
+        let before = losses();
+        stage.pause(1).unwrap();
+        thread::sleep(Duration::from_millis(300));
+        stage.resume(1).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        unnoticed = if losses() == before { unnoticed + 1 } else { 0 };
+        unnoticed == 5
+    });
+}

@@ -17,6 +17,7 @@ mod in_flight;
 mod lag;
 mod link;
 pub(crate) mod message;
+mod patience;
 pub(crate) mod reports;
 mod sending;
 
@@ -75,6 +76,7 @@ struct Link {
     challenge: u64,
     echo: u64,
     heard_at: Option<Moment>,
+    patience: patience::Patience,
     /// Whether a whole message has come since a connection last closed.
     is_connection_known: bool,
     /// Since when the next message has been coming.
@@ -290,7 +292,8 @@ impl Peers {
         let mut changed = Vec::new();
         for (&peer, link) in &mut self.links {
             let heard_at = link.heard_at.map(|heard_at| now.min(heard_at + asleep));
-            link.heard_at = heard_at.filter(|&heard_at| now < heard_at + tuning.peer_timeout);
+            link.heard_at =
+                heard_at.filter(|&it| link.patience.allows(it, tuning.peer_timeout, now));
 
             let is_up = link.heard_at.is_some() && link.is_open(self.founding);
             if is_up != link.down_since.is_none() {

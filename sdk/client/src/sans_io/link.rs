@@ -124,7 +124,8 @@ impl Core {
             offset: 0,
             is_broken: false,
         });
-        self.watch.restart(now);
+        self.watch
+            .restart(self.nodes.may_be_crowded(&url, now), now);
         self.outbox.push(Output::Open { link, url });
     }
 

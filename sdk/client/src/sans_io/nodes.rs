@@ -8,7 +8,7 @@ use reprise_types::Moment;
 
 use crate::limits::{
     FAILURE_REMEMBERED, FIRST_BACKOFF, FIRST_DECLINE, FRONT_DOOR_TRIES, MAX_BACKOFF,
-    MAX_DECLINE_DOUBLINGS, SILENT_NODE_SHUNNED,
+    MAX_DECLINE_DOUBLINGS, SILENCE_REMEMBERED, SILENT_NODE_SHUNNED,
 };
 
 /// Every node that the client knows of, in an order of its own, so that clients spread out.
@@ -32,6 +32,7 @@ struct Node {
     /// Since it last welcomed the client.
     failures: u32,
     last_failure: Option<Setback>,
+    went_silent_at: Option<Moment>,
     /// Of all the nodes, the one whose turn comes first is tried.
     turn: Option<Moment>,
     /// Its invitations that were taken up since it last welcomed the client.
@@ -54,6 +55,7 @@ impl Node {
             has_welcomed: false,
             failures: 0,
             last_failure: None,
+            went_silent_at: None,
             turn: None,
             invitations: 0,
             declined_until: None,
@@ -164,6 +166,7 @@ impl Nodes {
         let backoff = (FIRST_BACKOFF * (1 << node.failures.min(16))).min(MAX_BACKOFF);
         let rests_until = now + asked + random.random_range(backoff / 2..=backoff);
 
+        node.went_silent_at = was_silent.then_some(now);
         node.failures = node.failures.saturating_add(1);
         node.last_failure = Some(Setback {
             at: now,
@@ -173,6 +176,15 @@ impl Nodes {
             true => rests_until + SILENT_NODE_SHUNNED,
             false => rests_until,
         });
+    }
+
+    /// Nodes seldom die together. So if another has just been silent, one that is known to be within reach is more
+    /// likely slow than dead, and giving up on it too would only add to the load.
+    pub(super) fn may_be_crowded(&self, url: &str, now: Moment) -> bool {
+        let is_recent = |at| now.since(at) < SILENCE_REMEMBERED;
+        (self.known.iter()).any(|it| it.url == url && (it.is_given || it.has_welcomed))
+            && (self.known.iter())
+                .any(|it| it.url != url && it.went_silent_at.is_some_and(is_recent))
     }
 
     /// Whether every node has failed of late, when time-outs are `stretch` times as long as usual.

@@ -8,13 +8,17 @@ use std::time::Duration;
 use reprise_types::{Moment, probe};
 
 use crate::Patience;
-use crate::limits::{KEEPALIVE, MAX_EXCUSES, MAX_STALL, MAX_STRETCH, OWN_PAUSE, STRETCH_REVIEW};
+use crate::limits::{
+    CROWDED_STRETCH, KEEPALIVE, MAX_EXCUSES, MAX_STALL, MAX_STRETCH, OWN_PAUSE, STRETCH_REVIEW,
+};
 
 #[derive(Debug)]
 pub(super) struct Watch {
     patience: Patience,
     /// What patience is multiplied by.
     stretch: u32,
+    /// The least that it is multiplied by on this link.
+    least_stretch: u32,
     heard_at: Moment,
     /// When the first part came of a frame that is not yet whole.
     arriving_since: Option<Moment>,
@@ -42,6 +46,7 @@ impl Watch {
         Self {
             patience,
             stretch: 1,
+            least_stretch: 1,
             heard_at: now,
             arriving_since: None,
             owed_since: None,
@@ -54,9 +59,10 @@ impl Watch {
     }
 
     /// Starts on a new link.
-    pub(super) fn restart(&mut self, now: Moment) {
+    pub(super) fn restart(&mut self, may_be_crowded: bool, now: Moment) {
         *self = Self {
             stretch: self.stretch,
+            least_stretch: if may_be_crowded { CROWDED_STRETCH } else { 1 },
             review_at: now + STRETCH_REVIEW,
             ..Self::new(self.patience, now)
         };
@@ -77,9 +83,11 @@ impl Watch {
     /// A pong that would have come in good time with half the patience halves it, but not while
     /// whatever needed that patience may still be unanswered.
     pub(super) fn ponged(&mut self, is_catching_up: bool, now: Moment) {
-        let is_quick = |sent| now.since(sent) * 4 < self.patience.leave_after * self.stretch;
+        let stretch = self.stretch();
+        let is_quick = |sent| now.since(sent) * 4 < self.patience.leave_after * stretch;
         if self.timing_since.take().is_some_and(is_quick) && !is_catching_up {
             self.stretch = (self.stretch / 2).max(1);
+            self.least_stretch = (self.least_stretch / 2).max(1);
         }
     }
 
@@ -88,7 +96,7 @@ impl Watch {
     }
 
     pub(super) fn stretch(&self) -> u32 {
-        self.stretch
+        self.stretch.max(self.least_stretch)
     }
 
     pub(super) fn be_more_patient(&mut self) {
@@ -111,7 +119,7 @@ impl Watch {
             }
             None => {
                 let ping_at = self.end_of_wait(self.heard_at, self.patience.ping_after);
-                match self.stretch {
+                match self.stretch() {
                     1 => ping_at,
                     _ => ping_at.min(self.review_at),
                 }
@@ -144,8 +152,8 @@ impl Watch {
     }
 
     fn end_of_wait(&self, start: Moment, when_owed: Duration) -> Moment {
-        let idle = start + self.patience.idle.max(when_owed * self.stretch);
-        let owed = |since: Moment| since.max(start) + when_owed * self.stretch;
+        let idle = start + self.patience.idle.max(when_owed * self.stretch());
+        let owed = |since: Moment| since.max(start) + when_owed * self.stretch();
         self.owed_since.map_or(idle, |since| owed(since).min(idle))
     }
 }

@@ -74,12 +74,11 @@ fn a_client_does_not_blame_the_node_for_its_own_pause() {
 #[test]
 fn patience_grows_while_every_node_seems_slow_and_shrinks_when_pongs_are_quick() {
     let mut stage = Stage::dialling(Config::new(["a", "b", "c"]));
-    let waits = [(); 3].map(|()| patience(&mut stage));
-    assert_eq!(waits, [200, 200, 200]);
-    assert_eq!(patience(&mut stage), 400);
+    let waits = [(); 7].map(|()| patience(&mut stage));
+    assert_eq!(waits, [200, 1460, 1460, 1460, 1460, 1460, 2420]);
 
     stage.welcome(10);
-    for _ in 0..2000 {
+    for _ in 0..3000 {
         stage.wait(1);
         if stage.sent.pop() == Some(ClientMessage::Ping) {
             stage.hear(ServerMessage::Pong);
@@ -87,6 +86,24 @@ fn patience_grows_while_every_node_seems_slow_and_shrinks_when_pongs_are_quick()
     }
     stage.hear(ServerMessage::Pong);
     stage.call();
+    assert_eq!(patience(&mut stage), 200);
+}
+
+#[test]
+fn one_silent_node_of_many_makes_the_client_patient_with_the_others_but_not_with_that_one() {
+    let mut stage = Stage::dialling(Config::new(["a", "b", "c", "d", "e", "f"]));
+    assert_eq!(patience(&mut stage), 200);
+
+    (0..1400).for_each(|_| stage.wait(1));
+    assert_eq!(stage.dialled.len(), 2);
+
+    while stage.dialled.last() != stage.dialled.first() {
+        stage.open();
+        stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+        while stage.link.is_none() {
+            stage.wait(1);
+        }
+    }
     assert_eq!(patience(&mut stage), 200);
 }
 

@@ -15,6 +15,7 @@ namespace Reprise
         /// <summary>It is not tried before this.</summary>
         public double RestsUntil = double.NegativeInfinity;
         public double FailedAt = double.NegativeInfinity;
+        public double WentSilentAt = double.NegativeInfinity;
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
         public bool HasWelcomed;
@@ -108,9 +109,18 @@ namespace Reprise
         {
             var backoff = Math.Min(Limits.FirstBackoff * Math.Pow(2, node.Failures++), Limits.MaxBackoff);
             node.FailedAt = now;
+            node.WentSilentAt = wasSilent ? now : double.NegativeInfinity;
             node.RestsUntil = now + asked + backoff * (1 + random.NextDouble()) / 2;
             node.Turn = node.RestsUntil + (wasSilent ? Limits.SilentNodeShunned : 0);
         }
+
+        /// <summary>
+        /// Nodes seldom die together. So if another has just been silent, one that is known to be within reach is more
+        /// likely slow than dead, and giving up on it too would only add to the load.
+        /// </summary>
+        public bool MayBeCrowded(Node node, double now) =>
+            (node.HasWelcomed || given.Contains(node.Url))
+            && known.Any(it => it != node && now - it.WentSilentAt < Limits.SilenceRemembered);
 
         /// <summary>Whether every node has failed of late, when time-outs are stretched this much.</summary>
         public bool HaveAllFailed(int stretch, double now) =>

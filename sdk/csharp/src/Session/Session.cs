@@ -310,7 +310,7 @@ namespace Reprise
         {
             links++;
             link = new Link { Node = node, Socket = options.OpenSocket(node.SocketUrl(options.World)) };
-            watch.Restart(Now);
+            watch.Restart(nodes.MayBeCrowded(node, Now), Now);
         }
 
         private void Leave(RepriseException reason, bool wasSilent = false)

@@ -28,12 +28,17 @@ namespace Reprise
 
         public Watch(Options patience) { this.patience = patience; }
 
+        private int stretch = 1;
+        /// <summary>The least that it is on this link.</summary>
+        private int leastStretch = 1;
+
         /// <summary>What patience is multiplied by.</summary>
-        public int Stretch { get; private set; } = 1;
+        public int Stretch => Math.Max(stretch, leastStretch);
 
         /// <summary>Starts on a new link.</summary>
-        public void Restart(double now)
+        public void Restart(bool mayBeCrowded, double now)
         {
+            leastStretch = mayBeCrowded ? Limits.CrowdedStretch : 1;
             Heard(now);
             owedSince = double.PositiveInfinity;
             timingSince = null;
@@ -70,10 +75,12 @@ namespace Reprise
             roundTrip = Math.Min(now - timingSince.Value, patience.IdleMs);
             timingSince = null;
             var isQuick = roundTrip * 4 < patience.LeaveAfterMs * Stretch;
-            if (isQuick && !isCatchingUp) Stretch = Math.Max(Stretch / 2, 1);
+            if (!isQuick || isCatchingUp) return;
+            stretch = Math.Max(stretch / 2, 1);
+            leastStretch = Math.Max(leastStretch / 2, 1);
         }
 
-        public void BeMorePatient() => Stretch = Math.Min(Stretch * 2, Limits.MaxStretch);
+        public void BeMorePatient() => stretch = Math.Min(stretch * 2, Limits.MaxStretch);
 
         /// <summary>What the silence calls for.</summary>
         public Alarm Poll(bool isOwed, double now)

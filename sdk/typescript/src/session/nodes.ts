@@ -7,6 +7,7 @@ import {
   FRONT_DOOR_TRIES,
   MAX_BACKOFF_MS,
   MAX_DECLINE_MS,
+  SILENCE_REMEMBERED_MS,
   SILENT_NODE_SHUNNED_MS,
 } from "../limits.js";
 
@@ -14,6 +15,7 @@ export class Node {
   readonly url: string;
   /** Of all the nodes, the one whose turn comes first is tried. Chance spreads clients out. */
   turn = -Math.random();
+  wentSilentAt = -Infinity;
   /** It is not tried before this. */
   restsUntil = -Infinity;
   failedAt = -Infinity;
@@ -46,6 +48,7 @@ export class Node {
   failed(wasSilent: boolean, asked: number, now: number): void {
     const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.failures++, MAX_BACKOFF_MS);
     this.failedAt = now;
+    this.wentSilentAt = wasSilent ? now : -Infinity;
     this.restsUntil = now + asked + (backoff * (1 + Math.random())) / 2;
     this.turn = this.restsUntil + (wasSilent ? SILENT_NODE_SHUNNED_MS : 0);
   }
@@ -113,6 +116,15 @@ export class Nodes {
   get next(): Node {
     const open = this.#known.filter((node) => !this.#isHidden(node));
     return open.reduce((best, node) => (node.turn < best.turn ? node : best));
+  }
+
+  /**
+   * Nodes seldom die together. So if another has just been silent, one that is known to be within reach is more
+   * likely slow than dead, and giving up on it too would only add to the load.
+   */
+  mayBeCrowded(node: Node, now: number): boolean {
+    const wasSilent = (it: Node) => it !== node && now - it.wentSilentAt < SILENCE_REMEMBERED_MS;
+    return (node.hasWelcomed || this.#given.includes(node.url)) && this.#known.some(wasSilent);
   }
 
   /** Whether every node has failed of late, when time-outs are `stretch` times as long as usual. */

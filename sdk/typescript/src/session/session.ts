@@ -182,7 +182,7 @@ export class Session {
       broke: () => this.#leave(unavailable(link.describeFailure())),
     });
     this.#link = link;
-    this.#watch.restart(now);
+    this.#watch.restart(this.#nodes.mayBeCrowded(node, now), now);
   }
 
   /** The ping finds out how far away the node is. */

@@ -4,6 +4,7 @@
 // a node that answers pings will see its calls through, or say that it cannot.
 
 import {
+  CROWDED_STRETCH,
   KEEPALIVE_MS,
   MAX_EXCUSES,
   MAX_STALL_MS,
@@ -25,8 +26,9 @@ export interface Patience {
 const USUAL_PATIENCE: Patience = { pingAfterMs: 80, leaveAfterMs: 120, idleMs: 1000 };
 
 export class Watch {
-  /** What patience is multiplied by. */
-  stretch = 1;
+  #stretch = 1;
+  /** The least that it is on this link. */
+  #leastStretch = 1;
   readonly #patience: Patience;
   #heardAt = 0;
   /** When the first part came of a frame that is not yet whole. */
@@ -46,8 +48,14 @@ export class Watch {
     this.#patience = { ...USUAL_PATIENCE, ...patience };
   }
 
+  /** What patience is multiplied by. */
+  get stretch(): number {
+    return Math.max(this.#stretch, this.#leastStretch);
+  }
+
   /** Starts on a new link. */
-  restart(now: number): void {
+  restart(mayBeCrowded: boolean, now: number): void {
+    this.#leastStretch = mayBeCrowded ? CROWDED_STRETCH : 1;
     this.heard(now);
     this.#owedSince = Infinity;
     this.#timingSince = undefined;
@@ -80,7 +88,8 @@ export class Watch {
     this.#roundTrip = Math.min(now - this.#timingSince, this.#patience.idleMs);
     this.#timingSince = undefined;
     if (!isCatchingUp && this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
-      this.stretch = Math.max(this.stretch / 2, 1);
+      this.#stretch = Math.max(this.#stretch / 2, 1);
+      this.#leastStretch = Math.max(this.#leastStretch / 2, 1);
     }
   }
 
@@ -89,7 +98,7 @@ export class Watch {
   }
 
   beMorePatient(): void {
-    this.stretch = Math.min(this.stretch * 2, MAX_STRETCH);
+    this.#stretch = Math.min(this.#stretch * 2, MAX_STRETCH);
   }
 
   get deadline(): number {

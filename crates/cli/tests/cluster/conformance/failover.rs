@@ -1,8 +1,14 @@
 //! Calls and views across the loss of the node that the players are on, which is the primary.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
 use super::player::Player;
 use super::views::place;
-use crate::rig::Stage;
+use crate::rig::{NarrowLink, Stage, wait_until};
 
 /// More than may be on the wire at once, so that some are always unsent when the node goes.
 const CALLS: usize = 5000;
@@ -63,7 +69,7 @@ fn each_ran_once(player: &mut Player, verdicts: &[String]) {
     let ticks = player.reported("tick");
     let was_reloaded = !player.reported("reloaded").is_empty();
     let next = format!("committed {0} {0}", counts.len() + 1);
-    crate::rig::wait_until("one more call", || {
+    wait_until("one more call", || {
         player.reports.clear();
         player.ask("bump 1");
         !player.wait_for(1, "settled")[0].starts_with("refused")
@@ -86,4 +92,28 @@ fn every_call_runs_once_when_the_primary_is_killed() {
 #[test]
 fn every_call_runs_once_when_the_primary_freezes_with_its_sockets_open() {
     play_through(|stage, primary| stage.pause(primary).unwrap());
+}
+
+/// A client that gave each of them its usual time would try all six, and some twice.
+#[test]
+fn nodes_that_are_all_slow_are_not_each_tried_and_given_up_on() {
+    let stage = Stage::of_size(1, "gamut", &["gamut"], &[]);
+    for start in [Player::in_rust, Player::in_typescript, Player::in_csharp] {
+        // A busy machine may make even the longer wait too short.
+        wait_until("a player to get in with few attempts", || {
+            let attempts = Arc::new(AtomicUsize::new(0));
+            let counted = attempts.clone();
+            let delay = move |bytes: &[u8]| {
+                if bytes.starts_with(b"GET ") {
+                    counted.fetch_add(1, Relaxed);
+                    thread::sleep(Duration::from_millis(600));
+                }
+            };
+            let urls = [(); 6].map(|()| NarrowLink::SLOWEST.tapped(&stage.urls[0], delay.clone()));
+            let mut player = start();
+            player.join(&stage, &urls.join(","), "tally");
+            player.wait_for(1, "connected");
+            attempts.load(Relaxed) <= 3
+        });
+    }
 }
