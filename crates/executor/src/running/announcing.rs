@@ -18,6 +18,18 @@ impl Running {
         self.rested_at = Some(now);
     }
 
+    fn count_effort(&mut self) {
+        self.effort.work_us += (self.output.runs.iter())
+            .map(|run| u64::from(run.work_us))
+            .sum::<u64>();
+        self.effort.replay_us += self
+            .output
+            .costs
+            .iter()
+            .map(|it| u64::from(it.work_us))
+            .sum::<u64>();
+    }
+
     /// Tells the view actors and the replicator what the latest entries did. The replicator hears
     /// only of whole ones.
     pub(crate) fn announce(&mut self, effects: &mut Vec<Effect>) {
@@ -36,15 +48,7 @@ impl Running {
             (self.meter).on_work(self.world.tables().schema(), &self.output, since);
         }
 
-        self.effort.work_us += (self.output.runs.iter())
-            .map(|run| u64::from(run.work_us))
-            .sum::<u64>();
-        self.effort.replay_us += self
-            .output
-            .costs
-            .iter()
-            .map(|it| u64::from(it.work_us))
-            .sum::<u64>();
+        self.count_effort();
         self.keep_logs();
         self.output.clear();
         self.output_bytes = 0;

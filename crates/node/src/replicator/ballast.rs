@@ -59,7 +59,7 @@ impl Replicator {
 
         // Beside two disks with room, a third would spend it on calls.
         let is_needed = || {
-            is_any_full && (self.copies.values()).any(|it| host.is_out_of_room(&it.configuration()))
+            is_any_full && (self.copies.values()).any(|it| host.is_out_of_room(it.configuration()))
         };
         let is_open = ballast.wanted_until.is_some() && (ballast.is_open || is_needed());
         if std::mem::replace(&mut ballast.is_open, is_open) != is_open {

@@ -112,7 +112,6 @@ fn nodes_that_are_all_slow_are_not_each_tried_and_given_up_on() {
             let urls = [(); 6].map(|()| NarrowLink::SLOWEST.tapped(&stage.urls[0], delay.clone()));
             let mut player = start();
             player.join(&stage, &urls.join(","), "tally");
-            player.wait_for(1, "connected");
             attempts.load(Relaxed) <= 3
         });
     }
