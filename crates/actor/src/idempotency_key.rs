@@ -5,6 +5,12 @@ use reprise_types::Timestamp;
 use uuid::fmt::Hyphenated;
 use uuid::{Builder, Variant, Version};
 
+/// A key as the log has it.
+pub fn hash_of_key(key: &str) -> u128 {
+    let hash = blake3::hash(key.as_bytes());
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
+}
+
 /// When a key was made, if it says. The header's draft standard puts a key in double quotes.
 pub fn date_of_key(key: &str) -> Option<Timestamp> {
     let uuid = key

@@ -54,7 +54,7 @@ pub use directory_snapshot::{
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use frozen_views::FrozenViews;
-pub use idempotency_key::{date_of_key, dated_key};
+pub use idempotency_key::{date_of_key, dated_key, hash_of_key};
 pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};

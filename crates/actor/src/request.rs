@@ -207,6 +207,8 @@ pub enum FleetRequest {
         is_forced: bool,
         /// Only if it ends at this position, and is paused or has no module. It is then never abandoned.
         idle_at: Option<Position>,
+        /// The final receipts of a world that cannot give them itself, as a rewind has found them.
+        receipts: Option<Bytes>,
     },
     /// `{"nonce", "departed", "closed", "testers", "copies": [{"node", "url", "votes", "ready"}]}`.
     Copies,

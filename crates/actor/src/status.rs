@@ -93,6 +93,8 @@ pub enum Ending {
     InUse(Position),
     /// As `Complete`, with its final receipts for the directory. From revision 7.
     CompleteWith(reprise_types::Bytes),
+    /// The same for `Unarchived`.
+    UnarchivedWith(String, reprise_types::Bytes),
 }
 
 /// Why a copy that knows of its world's end turns clients away.

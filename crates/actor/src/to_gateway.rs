@@ -154,6 +154,8 @@ pub enum Done {
     Abandoning(crate::Ending),
     /// The world has committed an entry.
     Started,
+    /// It is a match, and has no room for its template's rows.
+    Unfillable,
 }
 
 /// Feeds that are open, with the operations that bring each to `position`.

@@ -143,6 +143,8 @@ pub struct Progress {
     pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
     pub service_marks: u64,
+    /// The inputs after this position have only aged or dropped receipts.
+    pub last_use: Position,
     /// By those marks, the world has served for a receipt's lifetime since then.
     pub served_since: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,

@@ -7,6 +7,7 @@ use reprise_actor::{Publication, RequestKind, Ticket};
 use reprise_types::input::{Action, Invocation, Packing, Staging};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Type, WorldId, json};
+use reprise_world::edit::empty_replacement;
 use reprise_world::limits::{EXPIRY_STEP, MAX_REFUSAL_BYTES};
 
 use crate::Api;
@@ -25,7 +26,7 @@ impl Api<'_> {
         pending: &PendingRequest,
     ) -> Stepped {
         let packed = self.pack_call(world, pending);
-        let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
+        let packed = packed.or_else(|error| self.pack_refusal(world, pending, error))?;
 
         // All HTTP calls count as one sender's, since a sender can make them on any gateway.
         let (route, tuning) = (self.host.route(world), &self.process.config.tuning);
@@ -42,8 +43,10 @@ impl Api<'_> {
         (mut packing, returns): (Packing, Type),
     ) -> Stepped {
         let mut reserved = None;
-        if let (RequestKind::Call { key: Some(_), .. }, Packing::Call(_)) =
-            (&pending.kind, &packing)
+        if let (
+            RequestKind::Call { key: Some(_), .. },
+            Packing::Call(_) | Packing::NoLongerFit(_),
+        ) = (&pending.kind, &packing)
         {
             let caller = pending.awaited.recipient().principal();
             let is_large = may_be_large(&returns);
@@ -115,6 +118,39 @@ impl Api<'_> {
         Ok((Packing::Call(call), reducer.returns.clone()))
     }
 
+    /// A request that the newest schema refuses may be the retry of one that fitted another. Only the world can tell
+    /// whether that has run, and make sure that it never does otherwise.
+    pub(crate) fn pack_refusal(
+        &mut self,
+        world: WorldId,
+        pending: &PendingRequest,
+        error: Error,
+    ) -> Packed {
+        let has_key = matches!(
+            pending.kind,
+            RequestKind::Call { key: Some(_), .. }
+                | RequestKind::Import { key: Some(_), .. }
+                | RequestKind::Write { key: Some(_), .. }
+                | RequestKind::Publish(Publication { key: Some(_), .. })
+        );
+        let is_unfit = !matches!(error.code, ErrorCode::UnknownWorld | ErrorCode::Overloaded);
+        if !has_key || pending.synced != Some(world) || !is_unfit {
+            return Err(error);
+        }
+        // What puts these right is no part of the request's digest.
+        let wants_consent = error.code == ErrorCode::NonceRequired || error == empty_replacement();
+        let is_final = self.features_of(world).misfits_leave_receipts
+            && !error.code.is_transient()
+            && !wants_consent;
+        let error = brief(error);
+        let packing = match &pending.kind {
+            RequestKind::Publish(it) if is_final => Packing::UnfitModule(error, it.destroy.clone()),
+            _ if is_final => Packing::NoLongerFit(error),
+            _ => Packing::Unfit(error),
+        };
+        Ok((packing, Type::UNIT))
+    }
+
     pub(crate) fn propose_packed(
         &mut self,
         world: WorldId,
@@ -173,23 +209,6 @@ impl PendingRequest {
                 Some(digest((&format!("{verb}{step}"), table), rows))
             }
             _ => None,
-        }
-    }
-
-    /// A request that the newest schema refuses may be the retry of one that ran under another. Only
-    /// the world can tell.
-    pub(crate) fn look_for_receipt(&self, world: WorldId, error: Error) -> Packed {
-        let has_key = matches!(
-            self.kind,
-            RequestKind::Call { key: Some(_), .. }
-                | RequestKind::Import { key: Some(_), .. }
-                | RequestKind::Write { key: Some(_), .. }
-                | RequestKind::Publish(Publication { key: Some(_), .. })
-        );
-        let is_unfit = !matches!(error.code, ErrorCode::UnknownWorld | ErrorCode::Overloaded);
-        match has_key && self.synced == Some(world) && is_unfit {
-            true => Ok((Packing::Unfit(brief(error)), Type::UNIT)),
-            false => Err(error),
         }
     }
 }

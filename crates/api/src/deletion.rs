@@ -7,6 +7,7 @@ use reprise_directory as directory;
 use reprise_types::input::Action;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, Error, ErrorCode, Features, Position, Type, WorldId};
+use reprise_world::limits::MAX_FINAL_RECEIPTS_BYTES;
 use serde_json::json;
 
 use crate::Api;
@@ -38,7 +39,14 @@ impl Api<'_> {
         pending: &mut PendingRequest,
         is_forced: bool,
         idle_at: Option<Position>,
+        receipts: Option<Bytes>,
     ) -> Stepped {
+        if receipts
+            .as_ref()
+            .is_some_and(|it| it.len() > 2 * MAX_FINAL_RECEIPTS_BYTES)
+        {
+            return Err(ErrorCode::TooLarge.because("`receipts` is longer than any world's"));
+        }
         if !self.knows_the_fleet(pending) {
             return Ok(self.await_fleet(ticket, pending));
         }
@@ -72,10 +80,12 @@ impl Api<'_> {
         let seen = self.host.known_route(world).map(|it| it.position());
         let reach = deletion.reach.max(seen.unwrap_or_default());
         if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
+            let receipts =
+                receipts.filter(|_| Features::at(self.directory.revision()).keeps_final_receipts);
             let delete = Action::Invoke(directory::delete_world_with(
                 world,
                 reach,
-                deletion.receipts.as_deref(),
+                deletion.receipts.or(receipts).as_deref(),
             ));
             return self.propose(WorldId::DIRECTORY, ticket, pending, delete, Type::UNIT);
         }
@@ -126,6 +136,10 @@ impl Api<'_> {
                 Ending::CompleteWith(receipts) => {
                     deletion.receipts = Some(receipts);
                     Ending::Complete
+                }
+                Ending::UnarchivedWith(reason, receipts) => {
+                    deletion.receipts = Some(receipts);
+                    Ending::Unarchived(reason)
                 }
                 ending => ending,
             };

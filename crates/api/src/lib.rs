@@ -402,6 +402,9 @@ impl Api<'_> {
                 self.respond(pending.requester, answer);
             }
             (Done::Started, _) => self.on_started(&pending),
+            (Done::Unfillable, _) => {
+                self.fail(pending.requester, matches::unfillable(&pending.name))
+            }
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
             (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
             (Done::Synced | Done::Watching(_) | Done::Spoilt(..), _) => {
@@ -535,6 +538,16 @@ impl Api<'_> {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))
             }
             &mut Wait::Sync(world) => {
+                // While its world waits, a copy that this request has woken can reach no quorum, and needs none.
+                if let Some(status) = self.host.route(world).status()
+                    && status.serves_local_reads
+                    && steps::serves(status, &pending.kind)
+                {
+                    if !status.is_asleep {
+                        self.proceed_with(ticket);
+                    }
+                    return Ok(());
+                }
                 let refusal = self.host.route(world).refusal();
                 let is_impatient =
                     now.since(pending.ready_at) >= timeout / UNSERVED_TIMEOUT_DIVISOR;

@@ -23,7 +23,7 @@ impl Api<'_> {
         pending: &PendingRequest,
     ) -> Stepped {
         let packed = self.pack_import(world, pending);
-        let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
+        let packed = packed.or_else(|error| self.pack_refusal(world, pending, error))?;
         self.propose_packed(world, ticket, pending, packed)
     }
 

@@ -12,6 +12,13 @@ use serde_json::{Value as Json, json};
 use crate::steps::Stepped;
 use crate::{Api, PendingRequest, Step, Wait};
 
+pub(crate) fn unfillable(template: &str) -> Error {
+    ErrorCode::TooLarge.because(format!(
+        "the rows of `{template}` do not fit the match, whose quota is the lesser of its template's and its \
+         token's, or else its nodes are nearly full"
+    ))
+}
+
 impl PendingRequest {
     /// The key of the match that it asks for, if it asks for one.
     pub(crate) fn match_key(&self) -> Option<&str> {

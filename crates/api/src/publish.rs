@@ -95,7 +95,7 @@ impl Api<'_> {
                     .or_else(|_| self.require_nonce(pending, "destroy its data"))
             });
         if let Err(error) = consent {
-            let (packing, returns) = pending.look_for_receipt(world, error)?;
+            let (packing, returns) = self.pack_refusal(world, pending, error)?;
             let digest = Some(reprise_world::hash_of_action(&publish));
             let inquiry = Action::Sent { digest, packing };
             return self.propose(world, ticket, pending, inquiry, returns);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rand::Rng;
 use reprise_actor::{
     Admit, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
-    ToReplicator, Until, date_of_key, unknown_world,
+    ToReplicator, Until, date_of_key, hash_of_key, unknown_world,
 };
 use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
@@ -71,8 +71,13 @@ impl Api<'_> {
                 None => return Ok(self.compile(ticket, pending, module.clone())),
                 Some(_) => self.check_compiled(pending, Some(*ceiling_us))?,
             },
-            &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced, idle_at }) => {
-                return self.delete(ticket, pending, is_forced, idle_at);
+            &RequestKind::Fleet(FleetRequest::DeleteWorld {
+                is_forced,
+                idle_at,
+                ref receipts,
+            }) => {
+                let receipts = receipts.clone();
+                return self.delete(ticket, pending, is_forced, idle_at, receipts);
             }
             RequestKind::Fleet(_) if self.must_ask_template(pending) => {}
             RequestKind::Fleet(request) => return self.manage(ticket, pending, request),
@@ -175,7 +180,7 @@ impl Api<'_> {
         let is_unfilled = self.visit_match(world, &pending.kind);
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
-        let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
+        let must_wake = status.is_some_and(|it| it.is_asleep && serves(it, &pending.kind));
         let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
         let is_synced = pending.synced == Some(world) && is_running;
 
@@ -373,10 +378,8 @@ impl Api<'_> {
             }
             _ => None,
         };
-        let key = match given.map(|it| blake3::hash(it.as_bytes())) {
-            Some(hash) => {
-                u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
-            }
+        let key = match given {
+            Some(key) => hash_of_key(key),
             None => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
         };
         let caller = match pending.kind {
@@ -493,7 +496,7 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
     }
 }
 
-fn serves(status: &reprise_actor::Status, kind: &RequestKind) -> bool {
-    let is_read = matches!(kind, RequestKind::Sql { .. });
+pub(crate) fn serves(status: &reprise_actor::Status, kind: &RequestKind) -> bool {
+    let is_read = matches!(kind, RequestKind::Sql { .. }) && !reads_the_latest(kind);
     status.refusal.is_none() || is_read && status.serves_local_reads
 }

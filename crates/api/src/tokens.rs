@@ -111,7 +111,8 @@ impl Api<'_> {
             return Ok(self.list_tokens());
         };
         if !matches!(pending.wait, Wait::Answer { .. }) {
-            let change = Action::Invoke(directory::issue_token(self.random.random(), grant));
+            let number = token_number(&grant.name, self.random.random());
+            let change = Action::Invoke(directory::issue_token(number, grant));
             return self.propose(WorldId::DIRECTORY, ticket, pending, change, Type::UNIT);
         }
         let holder = self.grantee(&grant.name)?;
@@ -149,6 +150,13 @@ impl Api<'_> {
     fn grantee(&self, name: &str) -> Result<Identity, Error> {
         directory::grantee(self.directory.tables(), name).ok_or_else(|| unknown_token(name))
     }
+}
+
+/// Worlds know a token only by its number, which must therefore show whose receipts it takes over.
+fn token_number(name: &str, random: u64) -> u64 {
+    let hash = blake3::hash(name.as_bytes());
+    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"));
+    hash & Identity::TOKEN_NAME_BITS | random & !Identity::TOKEN_NAME_BITS
 }
 
 fn unknown_token(name: &str) -> Error {

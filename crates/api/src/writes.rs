@@ -26,7 +26,7 @@ impl Api<'_> {
             )));
         }
         let packed = self.pack_write(world, pending, sql, arguments);
-        let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
+        let packed = packed.or_else(|error| self.pack_refusal(world, pending, error))?;
         self.propose_packed(world, ticket, pending, packed)
     }
 

@@ -48,3 +48,5 @@ pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
 pub(crate) const MAX_FINAL_RECEIPTS: u64 = 1024;
 /// The most that the rows and indexes of a template may come to. It crosses to each match in one message.
 pub const MAX_TEMPLATE_BYTES: u64 = 16 << 20;
+/// With those that are overdue, a template or a player may have this many times their limit on matches.
+pub(crate) const OVERDUE_MATCH_FACTOR: usize = 10;

@@ -7,9 +7,10 @@ use reprise_store::{Direction, KeyRange, Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::{Data, DiskId, Error, ErrorCode, Features, Identity, Revision, WorldId};
 
+use super::limits::OVERDUE_MATCH_FACTOR;
 use super::rules::{Refusal, check_name, create_for};
-use super::schema::{BY_TEMPLATE, MATCHES, Rule, TEMPLATES};
-use super::{Match, Template, closed, get, key, tokens};
+use super::schema::{BY_TEMPLATE, MATCHES, OVERDUE_MATCHES, Rule, TEMPLATES};
+use super::{Match, Template, closed, get, key, tokens, unpack};
 
 /// The terms on which matches are made from a world, if it is a template.
 pub fn template(tables: &Tables, world: WorldId) -> Option<Template> {
@@ -55,6 +56,16 @@ pub fn create_match(
 /// Makes a world that has taken a match's place, by a restore or a rewind, that match.
 pub fn adopt_match(row: &Match) -> Invocation {
     Rule::AdoptMatch.call(row)
+}
+
+/// Whether a match has been empty for its whole time, and only waits to be deleted, as when its archive is down.
+pub fn is_overdue(tables: &Tables, world: WorldId) -> bool {
+    tables.get(OVERDUE_MATCHES, &key(&world.0)).is_some()
+}
+
+/// Notes that it has come to be so, or has been entered again.
+pub fn set_overdue(world: WorldId, is_overdue: bool) -> Invocation {
+    Rule::SetOverdue.call(&(world, is_overdue))
 }
 
 /// The match that a caller is asking for, if it exists. It fails if it does not, and they may not make it now.
@@ -143,24 +154,34 @@ pub(super) fn adopt(store: &mut Store, row: &Match) -> Result<(), Refusal> {
     Ok(())
 }
 
+pub(super) fn mark_overdue(
+    store: &mut Store,
+    (world, is_overdue): (WorldId, bool),
+) -> Result<(), Refusal> {
+    store.delete(OVERDUE_MATCHES, &key(&world.0));
+    if is_overdue && match_of(store.tables(), world).is_some() {
+        store.insert(OVERDUE_MATCHES, &world.to_packed())?;
+    }
+    Ok(())
+}
+
 fn check_room(tables: &Tables, terms: &Template, creator: Identity) -> Result<(), Error> {
-    let count = |prefix: &[u8]| {
-        tables
-            .scan(
-                MATCHES,
-                BY_TEMPLATE,
-                &KeyRange::prefix(prefix),
-                Direction::Forward,
-            )
-            .count()
+    let is_full = |prefix: &[u8], limit: u32| {
+        let (range, limit) = (KeyRange::prefix(prefix), limit as usize);
+        let rows = || tables.scan(MATCHES, BY_TEMPLATE, &range, Direction::Forward);
+        let (listed, live) = (
+            rows().count(),
+            rows().filter(|it| !is_overdue(tables, unpack::<Match>(it).world)),
+        );
+        listed >= limit && (listed / OVERDUE_MATCH_FACTOR >= limit || live.count() >= limit)
     };
     let (all, own) = (
         key(&terms.world.0),
         [key(&terms.world.0), key(&creator)].concat(),
     );
-    let (whose, limit) = if count(&all) >= terms.max_matches as usize {
+    let (whose, limit) = if is_full(&all, terms.max_matches) {
         ("this template's", terms.max_matches)
-    } else if !creator.is_owner() && count(&own) >= terms.per_player as usize {
+    } else if !creator.is_owner() && is_full(&own, terms.per_player) {
         ("a player's", terms.per_player)
     } else {
         return Ok(());
@@ -173,4 +194,5 @@ fn check_room(tables: &Tables, terms: &Template, creator: Identity) -> Result<()
 pub(super) fn forget(store: &mut Store, world: WorldId) {
     store.delete(TEMPLATES, &key(&world.0));
     store.delete(MATCHES, &key(&world.0));
+    store.delete(OVERDUE_MATCHES, &key(&world.0));
 }

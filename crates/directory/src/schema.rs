@@ -33,6 +33,7 @@ pub(super) const CLOSED_WORLDS: TableId = TableId(13);
 pub(super) const TEMPLATES: TableId = TableId(14);
 pub(super) const MATCHES: TableId = TableId(15);
 pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
+pub(super) const OVERDUE_MATCHES: TableId = TableId(17);
 /// Of final receipts.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
@@ -77,10 +78,11 @@ pub(super) enum Rule {
     CreateMatch,
     AdoptMatch,
     DeleteWorldWith,
+    SetOverdue,
 }
 
 impl Rule {
-    const ALL: [Self; 32] = [
+    const ALL: [Self; 33] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -113,6 +115,7 @@ impl Rule {
         Self::CreateMatch,
         Self::AdoptMatch,
         Self::DeleteWorldWith,
+        Self::SetOverdue,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -209,6 +212,7 @@ impl Rule {
             }
             Self::SetTemplate => ("set_template", vec![world, terms]),
             Self::AdoptMatch => ("adopt_match", fields::<Match>()),
+            Self::SetOverdue => ("set_overdue", vec![world, field::<bool>("is_overdue")]),
             Self::CreateMatch => {
                 let (key, creator) = (field::<String>("key"), field::<Identity>("creator"));
                 let (nonce, lost) = (field::<u64>("nonce"), field::<Vec<u64>>("lost_disks"));
@@ -254,6 +258,10 @@ pub fn schema() -> Arc<Schema> {
                     "final_receipts",
                     vec![unique("world", &[0]), unique("number", &[1])],
                 ),
+                Table {
+                    columns: vec![field::<u64>("world")],
+                    ..table::<()>("overdue_match", vec![unique("world", &[0])])
+                },
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

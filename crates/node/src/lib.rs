@@ -44,7 +44,7 @@ pub use reprise_actor::{
     GatewayId, ImportOptions, Job, Member, Now, OutsideRequest, Publication, Reach,
     RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Rope, Severity,
     Shortfall, Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
-    ViewEvent, WaitingWrites, date_of_key, dated_key, metrics, survey,
+    ViewEvent, WaitingWrites, date_of_key, dated_key, hash_of_key, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};

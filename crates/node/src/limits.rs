@@ -298,3 +298,6 @@ pub(crate) const MOST_KNOCK_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) const MOST_LOADED_PERCENT: u64 = 90;
 /// Rows that a copy has dropped count for this long, in which a job frees them and the heap gives their pages back.
 pub(crate) const FREEING_TIME: Duration = Duration::from_secs(2);
+
+/// How long a deletion waits for a restarted copy to replay the ended world, so that its senders learn what it took.
+pub(crate) const FINAL_REPLAY_TIMEOUT: Duration = Duration::from_secs(30);

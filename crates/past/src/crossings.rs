@@ -91,7 +91,7 @@ fn arrivals(
         note("(webhook)", reducer, Some(text.into()));
     }
     if let Input::Outside(input) = input
-        && let OutsideInput::Parcel(parcel) = &**input
+        && let Some(parcel) = input.parcel()
     {
         for it in &parcel.messages {
             let outcome = |state: &Outside| state.inboxes.outcomes(parcel.stream)?.of(it.number);

@@ -12,7 +12,7 @@ use reprise_node::{
 };
 use reprise_types::outside::{Order, Response};
 use reprise_types::probe::reached;
-use reprise_types::{Data, NodeId, Position, RequestId, Revision};
+use reprise_types::{Data, NodeId, Position, RequestId, Revision, WorldNonce};
 use reprise_world::World;
 use serde_json::json;
 
@@ -20,6 +20,7 @@ use crate::checks::{Checked, Promise, Realm, require};
 use crate::cluster::{Internal, Mail};
 use crate::settings::ADMIN_TOKEN;
 use crate::simulation::{Event, Simulation};
+use crate::upheavals::{STALLS, Upheavals};
 use crate::workloads::modules;
 
 pub(crate) const NAMES: [&str; 3] = ["caravan-1", "caravan-2", "caravan-3"];
@@ -48,6 +49,8 @@ pub(crate) struct Caravans {
     pub(crate) has_lost_one: bool,
     /// Whether the shop fails every attempt.
     pub(crate) is_closed: bool,
+    /// If any are to happen.
+    pub(crate) upheavals: Option<Upheavals>,
 }
 
 impl Caravans {
@@ -67,6 +70,13 @@ pub(crate) fn order(order: Order) -> RequestKind {
     }
 }
 
+pub(crate) fn publication() -> RequestKind {
+    RequestKind::Publish(Publication {
+        module: modules::named("caravan"),
+        ..Publication::default()
+    })
+}
+
 pub(crate) fn call(reducer: &str, arguments: &serde_json::Value) -> RequestKind {
     RequestKind::Call {
         reducer: reducer.into(),
@@ -82,6 +92,11 @@ fn rows<T: Data>(world: &World, table: &str) -> Vec<T> {
         .collect()
 }
 
+/// A match of a caravan is none, since it has copies of that world's crates.
+fn is_trader(name: &str) -> bool {
+    NAMES.contains(&name) || STALLS.contains(&name)
+}
+
 fn is_stocked(world: &World) -> bool {
     rows::<(String, u64, u64)>(world, "route")
         .iter()
@@ -93,9 +108,12 @@ pub(crate) fn is_busy(world: &World) -> bool {
 }
 
 impl Simulation {
-    pub(crate) fn begin_trade(&mut self, delay: Duration) {
+    pub(crate) fn begin_trade(&mut self, delay: Duration, upheavals: Option<Upheavals>) {
         self.settings.make_room_for(modules::named("caravan").len());
-        self.caravans = Some(Caravans::default());
+        self.caravans = Some(Caravans {
+            upheavals,
+            ..Caravans::default()
+        });
         self.agenda.after(delay, Event::Trade);
     }
 
@@ -110,7 +128,9 @@ impl Simulation {
 
     /// A deleted world is as it was at its end, and its crates still count.
     fn caravan_histories(&self) -> impl Iterator<Item = (Realm, &World)> {
-        NAMES.iter().filter_map(|it| self.caravan(it))
+        let histories = self.checker.histories.iter().enumerate();
+        let traders = histories.filter(|it| is_trader(&it.1.name) && it.1.sequel.is_none());
+        traders.map(|(realm, history)| (realm, history.world()))
     }
 
     fn caravan_worlds(&self) -> impl Iterator<Item = (Realm, &World)> {
@@ -122,7 +142,7 @@ impl Simulation {
         let mut worlds = self
             .checker
             .worlds()
-            .filter(|it| it.1 == 0 || NAMES.contains(&&*self.checker.histories[it.1].name));
+            .filter(|it| it.1 == 0 || is_trader(&self.checker.histories[it.1].name));
         worlds.any(|it| self.checker.ledger.is_forfeit(it.0))
     }
 
@@ -134,14 +154,19 @@ impl Simulation {
         {
             return Ok(());
         }
-        let has_deleted_one = self.caravan_histories().any(|it| self.is_deleted(it.0));
+        let caravans = NAMES.map(|it| self.caravan(it));
+        let has_deleted_one = caravans.iter().flatten().any(|it| self.is_deleted(it.0));
+        let has_begun = caravans
+            .iter()
+            .all(|it| it.is_some_and(|it| it.1.outside().accepted().next().is_some()));
         let caravans = self.caravans.as_mut().expect("trade has begun");
-        if caravans.has_lost_one || has_deleted_one {
-            return self.count_crates().map(drop);
-        }
         let may_publish = caravans.turns.is_multiple_of(TURNS_PER_PUBLISH);
         caravans.turns += 1;
-        for (place, name) in NAMES.into_iter().enumerate() {
+        let is_over = caravans.has_lost_one || has_deleted_one;
+        if caravans.upheavals.is_some() && has_begun && !self.is_calm() {
+            self.upset_trade(may_publish);
+        }
+        for (place, name) in NAMES.into_iter().enumerate().filter(|_| !is_over) {
             if let Some(kind) = self
                 .next_request(place, may_publish)
                 .filter(|_| !self.is_calm())
@@ -173,9 +198,19 @@ impl Simulation {
     }
 
     pub(crate) fn ask_caravan_at(&mut self, node: NodeId, name: &str, kind: RequestKind) {
+        self.ask_as_trader(node, name, None, kind);
+    }
+
+    pub(crate) fn ask_as_trader(
+        &mut self,
+        node: NodeId,
+        name: &str,
+        nonce: Option<WorldNonce>,
+        kind: RequestKind,
+    ) {
         let (world, token) = (name.into(), Some(ADMIN_TOKEN.into()));
         let request = Box::new(Request {
-            nonce: None,
+            nonce,
             address: None,
             world,
             token,
@@ -195,13 +230,7 @@ impl Simulation {
 
     fn next_request(&self, place: usize, may_publish: bool) -> Option<RequestKind> {
         let Some((_, world)) = self.caravan(NAMES[place]).filter(|it| it.1.is_published()) else {
-            let module = modules::named("caravan");
-            return may_publish.then(|| {
-                RequestKind::Publish(Publication {
-                    module,
-                    ..Publication::default()
-                })
-            });
+            return may_publish.then(publication);
         };
         let outside = world.outside();
         if outside.secret_names().next().is_none() {
@@ -214,7 +243,10 @@ impl Simulation {
             ));
         }
         if outside.outbox.last_number() == 0 && !is_busy(world) {
-            let peers = [&NAMES[..], &NAMES, &["nowhere", SHOP, "https://other.test"]].concat();
+            let mut peers = [&NAMES[..], &NAMES, &["nowhere", SHOP, "https://other.test"]].concat();
+            if self.caravans.iter().any(|it| it.upheavals.is_some()) {
+                peers.extend(STALLS);
+            }
             let are_all_ready =
                 self.caravan_worlds().filter(|it| is_stocked(it.1)).count() == NAMES.len();
             return are_all_ready.then(|| {
@@ -327,6 +359,12 @@ impl Simulation {
         let (mut found, mut stocked, mut is_whole) =
             (self.count_crates()?, 0, !caravans.has_lost_one);
         for (realm, world) in self.caravan_histories() {
+            if self.is_deleted(realm) && !rows::<u64>(world, "cargo").is_empty() {
+                reached(match is_stocked(world) {
+                    true => "sim: a deleted world's crates are counted",
+                    false => "sim: an expired match's crates are counted",
+                });
+            }
             stocked += CRATES * u64::from(is_stocked(world));
             // After an accepted loss, even of nothing, a world cannot be sure what it had sent.
             found.extend(

@@ -12,6 +12,7 @@
 //! | `settings`, `faults` | What a seed draws |
 //! | `backups` | The archive, its outages, and what must be restored from it |
 //! | `caravans` | Worlds that send to each other and to an HTTP service, and the count of what they hold |
+//! | `upheavals` | Deleting and forking those worlds, and matches that trade with them until they expire |
 //! | `checks`, `model` | What must hold, and the independent answer |
 //! | `workloads` | The games |
 //! | `scale` | One large fleet, measured |
@@ -39,6 +40,7 @@ mod settings;
 mod simulation;
 pub mod sources;
 mod trace;
+mod upheavals;
 pub mod workloads;
 
 pub use batch::{Failure, Run, Simulator, Summary};

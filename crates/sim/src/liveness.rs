@@ -75,7 +75,9 @@ impl Simulation {
         for (world, realm) in self.checker.worlds() {
             let history = &self.checker.histories[realm];
             // A restore brings the old world's time, which other calendars may have set.
-            let restored = self.restored_from(&history.name);
+            let restored = self
+                .restored_from(&history.name)
+                .or(self.forked_from(&history.name));
             let source = (restored.and_then(|it| self.checker.world(it).ok()))
                 .or_else(|| self.rewound_from(&history.name));
             let bound = self

@@ -120,6 +120,10 @@ impl Network {
         link.cuts.push((cut, span));
     }
 
+    pub(crate) fn heal(&mut self, from: NodeId, to: NodeId) {
+        self.links.entry((from, to)).or_default().cuts.clear();
+    }
+
     pub(crate) fn set_severed(&mut self, one: NodeId, other: NodeId, is_severed: bool) {
         for link in [(one, other), (other, one)] {
             match is_severed {

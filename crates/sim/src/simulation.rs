@@ -252,7 +252,8 @@ impl Simulation {
             (self.agenda).after(self.dice.millis(1000..=10_000), Event::Restore);
         }
         if self.may_trade && self.dice.one_in(4) {
-            self.begin_trade(delay);
+            let upheavals = self.dice.one_in(2).then(Default::default);
+            self.begin_trade(delay, upheavals);
         }
         self.begin_resizing_now_and_then();
         self.agenda.at(self.storm.ends, Event::Review);

@@ -230,6 +230,12 @@ features! {
     tokens_name_reducers: 6,
     /// A world may be a template, and matches be made from it.
     matches: 6,
+    /// A match that is due, and cannot yet be deleted, does not count towards its template's limits.
+    overdue_matches_make_way: 7,
+    /// A match's primary tells whoever waits for it that the template's rows do not fit.
+    matches_tell_of_no_room: 7,
+    /// A reader of every world gets its copies back when its drain is called off.
+    resumed_readers_get_copies: 7,
 
     // The archive.
 

@@ -78,6 +78,8 @@ impl Identity {
     pub const WORLD: Self = Self(0);
     /// Whoever holds the cluster's own admin token.
     pub const OWNER: Self = Self(1);
+    /// The bits of an administrator's number that are a hash of their token's name. The others are random.
+    pub const TOKEN_NAME_BITS: u64 = (1 << 24) - 1;
 
     /// A player whom no one vouches for, from a random number.
     pub const fn guest(random: u128) -> Self {
@@ -107,6 +109,14 @@ impl Identity {
     /// What [`administrator`](Self::administrator) was given, if that made it.
     pub fn administrator_number(self) -> Option<u64> {
         (self.0 >> 64 == 1).then_some(self.0 as u64)
+    }
+
+    /// Whether both hold issued tokens, and those have had the same name.
+    pub fn is_namesake_of(self, other: Self) -> bool {
+        let numbers = self
+            .administrator_number()
+            .zip(other.administrator_number());
+        numbers.is_some_and(|(one, other)| (one ^ other) & Self::TOKEN_NAME_BITS == 0)
     }
 
     /// Reads the form that `Display` writes.

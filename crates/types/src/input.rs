@@ -379,7 +379,7 @@ pub enum Packing {
     Import(Import),
     /// Nothing. It gets this refusal unless its key has a receipt, and leaves none.
     Unfit(Error),
-    /// As `Unfit`, after an attempt that did fit. It leaves a receipt, so that no repeat of that runs.
+    /// As `Unfit`, after an attempt that did fit, or from revision 7 may have. It leaves a receipt, so that no repeat of that runs.
     NoLongerFit(Error),
     /// A step of an import that comes in parts.
     Staged {
@@ -394,6 +394,8 @@ pub enum Packing {
     },
     /// An administrator's SQL. From revision 6.
     Write(Write),
+    /// As `NoLongerFit`, for a publish, with what it was allowed to destroy. From revision 7.
+    UnfitModule(Error, Vec<String>),
 }
 
 /// A step of an import that comes in parts. A number says how many parts came before it.

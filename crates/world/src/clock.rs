@@ -26,6 +26,8 @@ pub(crate) struct Clock {
     pub(crate) era: u64,
     /// What is added to a position to make a session's id, or 0 if none has been drawn.
     pub(crate) session_offset: u64,
+    /// See [`World::last_use`](crate::World::last_use). It is no part of the state.
+    pub(crate) last_use: Position,
     /// Whether no transaction has run at `position` yet.
     is_vacant: bool,
     /// Where a replay is to stop, even in the middle of a tick.
@@ -79,6 +81,11 @@ impl Clock {
     fn step(&mut self) {
         self.position.0 += 1;
         whereabouts::move_to(Some(self.position));
+    }
+
+    /// Whether the present input has.
+    pub(crate) fn has_run_reducer(&self) -> bool {
+        !self.is_vacant
     }
 
     pub(crate) fn has_halted(&self) -> bool {

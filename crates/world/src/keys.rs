@@ -3,6 +3,7 @@
 //! There may be millions, so they are rows in a store of their own, which gives them a hash, a
 //! frozen view and an incremental snapshot for nothing.
 
+mod administrators;
 mod retention;
 
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::administrators::Holders;
 use self::retention::{Retained, is_current};
 use crate::limits::{MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS};
 use crate::receipt_room::Ledger;
@@ -88,7 +90,12 @@ impl KeyedReceipt {
         }
     }
 
-    /// What it keeps, if it is such a one.
+    /// Whether its request was refused for not fitting the module, and so was never packed.
+    pub(crate) fn is_misfit(&self) -> bool {
+        self.action == 0 && self.sent.is_some()
+    }
+
+    /// What it keeps, if it was made by [`holding`](Self::holding).
     fn held(&self) -> Option<&Bytes> {
         match (self.action, &self.answer, &self.sent) {
             (0, Answer::Ran(it), None) if it.position == Position(0) => it.result.as_ref().ok(),
@@ -137,6 +144,7 @@ pub(crate) struct Keys {
     /// It counts only the receipts that are within their lifetime.
     ledger: Ledger,
     retained: Retained,
+    holders: Holders,
 }
 
 impl Keys {
@@ -156,6 +164,7 @@ impl Keys {
             changes: Vec::new(),
             ledger: Ledger::default(),
             retained: Retained::default(),
+            holders: Holders::default(),
         };
         tables.rows(RECEIPTS).for_each(|row| keys.count(row, 1));
         keys
@@ -301,18 +310,18 @@ impl Keys {
         self.store.commit(&mut self.changes);
         let mut changes = std::mem::take(&mut self.changes);
         for Change { before, after, .. } in changes.drain(..) {
-            after.inspect(|row| self.count(row, 1));
             before.inspect(|row| self.count(row, -1));
+            after.inspect(|row| self.count(row, 1));
         }
         self.changes = changes;
     }
 
     fn count(&mut self, row: &[u8], sign: i64) {
-        match unpack::<(Key, Timestamp)>(row) {
-            ((caller, _), expires) if is_current(expires) => {
-                self.ledger.count(caller, row.len(), sign)
-            }
-            _ => self.retained.count(row, sign),
+        let ((caller, key), expires) = unpack::<(Key, Timestamp)>(row);
+        self.holders.set(caller, key.0, sign > 0);
+        match is_current(expires) {
+            true => self.ledger.count(caller, row.len(), sign),
+            false => self.retained.count(row, sign),
         }
     }
 }

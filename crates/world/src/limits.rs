@@ -59,6 +59,10 @@ pub(crate) const LEAST_RETAINED_BYTES: u64 = 4 << 20;
 pub(crate) const RETAINED_RECEIPT_BYTES: u64 = 128;
 /// The horizon that follows a day behind the newest keys moves in steps of this, so that few calls write it.
 pub const HORIZON_STEP: Duration = Duration::from_secs(3600);
+/// No more than this of a gap between ticks counts towards a retained receipt's day, which is this much longer.
+pub const MAX_COUNTED_GAP: Duration = Duration::from_secs(3600);
+/// A tick's time is noted for that purpose only once this has passed, so that few ticks write it.
+pub const TICK_NOTE_INTERVAL: Duration = Duration::from_secs(60);
 /// How often a world warns that it is dropping an administrator's undated keys early.
 pub(crate) const RETENTION_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// A loan is only for results and messages of up to this size, whose receipts are as a rule no larger than the next.

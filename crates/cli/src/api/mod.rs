@@ -297,7 +297,17 @@ impl Target {
         self.delete_by(Request::delete(if is_forced { "?force=true" } else { "" }))
     }
 
-    /// The same, unless it runs reducers or has left this position. Its archive need not be complete.
+    /// The same, for a world that cannot itself leave its senders these final receipts.
+    pub(crate) fn delete_leaving(&self, receipts: &[u8], is_forced: bool) -> Result<(), Refusal> {
+        let query = format!("?force={is_forced}&receipts={}", hex::encode(receipts));
+        match self.delete_by(Request::delete(query)) {
+            // A node of an earlier release refuses the parameter, and a proxy may refuse so long a URL.
+            Err(refusal) if matches!(refusal.status, 400 | 414) => self.delete(is_forced),
+            outcome => outcome,
+        }
+    }
+
+    /// As `delete`, unless it runs reducers or has left this position. Its archive need not be complete.
     pub(crate) fn delete_if_idle(&self, position: u64) -> Result<(), Refusal> {
         self.delete_by(Request::delete(format!("?force=true&idle_at={position}")))
     }

@@ -22,7 +22,7 @@ use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
 use reprise_types::limits::{LEAST_CAP_BYTES, UNCAPPED_QUOTA_BYTES};
 use reprise_types::settings::WorldSettings;
-use reprise_types::{Digest, Position, WorldId, wire};
+use reprise_types::{Bytes, Digest, Position, WorldId, wire};
 use reprise_world::World;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -79,6 +79,9 @@ struct Saved {
     /// It comes last, and is for what the fields above leave out.
     #[serde(skip)]
     settings: WorldSettings,
+    /// What the state has taken of other worlds' messages. It is only for the deletion, and is not in the file.
+    #[serde(skip)]
+    final_receipts: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,7 +163,7 @@ impl Rewind {
         }
         prepared.context("nothing has been deleted")?;
         (saved.write(file)).with_context(|| format!("cannot write {}", file.display()))?;
-        (self.delete_stopped(rewind)).with_context(|| saved.advice(file))?;
+        (self.delete_stopped(rewind, &saved.final_receipts)).with_context(|| saved.advice(file))?;
         Ok(saved)
     }
 
@@ -240,6 +243,7 @@ impl Rewind {
             steps: steps.collect(),
             access: Access::with(settings.testers.as_deref()),
             settings,
+            final_receipts: world.outside().final_receipts(),
             outside: (world.can_reach_outside() || world.outside().bytes() > 0).then(|| {
                 SavedOutside {
                     tables_hash: world.hashes().state,
@@ -294,7 +298,7 @@ impl Rewind {
 
     /// Someone may have installed a fixed binary during the replay, or may yet. So the copies are asked
     /// again, once the world is fenced and their answers can no longer go out of date.
-    fn delete_stopped(&self, rewind: &reprise_past::Rewind) -> Result<()> {
+    fn delete_stopped(&self, rewind: &reprise_past::Rewind, receipts: &[u8]) -> Result<()> {
         let place = |it: &reprise_past::Rewind| (it.stop.world, it.position());
         let timeout = if self.accept_loss {
             BRIEF_TIMEOUT
@@ -302,7 +306,7 @@ impl Rewind {
             TIMEOUT
         };
         let deadline = Instant::now() + timeout;
-        loop {
+        let is_lossless = loop {
             let now = self
                 .survey()?
                 .rewind
@@ -311,7 +315,7 @@ impl Rewind {
                 "the world is no longer stopped where it was, so it has not been deleted",
             )?;
             if now.is_fenced {
-                break;
+                break now.risks.is_empty();
             }
             if Instant::now() > deadline {
                 ensure!(
@@ -319,13 +323,17 @@ impl Rewind {
                     "the world cannot be fenced, so it might yet run further. To rewind it all the \
                      same, add --accept-loss"
                 );
-                break;
+                break false;
             }
             self.tell_copies(|| Request::put("fence", ""))?;
             thread::sleep(POLL);
-        }
-        (self.target.delete(self.accept_loss))
-            .context("the stopped world cannot be deleted, which --accept-loss would force")
+        };
+        // A message that is undone here may have had effects in other worlds, so it must not count as refused.
+        let deleted = match is_lossless {
+            true => self.target.delete_leaving(receipts, self.accept_loss),
+            false => self.target.delete(self.accept_loss),
+        };
+        deleted.context("the stopped world cannot be deleted, which --accept-loss would force")
     }
 
     fn unfence(&self, output: Output) -> Result<()> {
@@ -634,6 +642,7 @@ mod tests {
             access: Access::Closed(vec!["tester".into()]),
             outside: None,
             settings: WorldSettings::default(),
+            final_receipts: Bytes::new(),
         };
 
         saved.write(&path).unwrap();

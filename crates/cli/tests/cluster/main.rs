@@ -74,6 +74,7 @@ mod restore_seeds;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;
+mod retries;
 mod revisions;
 #[cfg(debug_assertions)]
 mod rewinds;

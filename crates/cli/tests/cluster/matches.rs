@@ -4,9 +4,10 @@ use std::process::Command;
 use std::time::Instant;
 
 use reprise_client::{Config, Match};
+use reprise_types::input::Claim;
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::protocol::{ServerMessage, VERSION};
-use reprise_types::{ErrorCode, wire};
+use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
+use reprise_types::{ErrorCode, SessionId, wire};
 use serde_json::json;
 
 use crate::outside::{crates, set_secret, ship};
@@ -71,6 +72,44 @@ fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
     );
 }
 
+/// Every client ends on `forbidden`. On `session_expired` it would give its waiting calls to a new session.
+#[test]
+fn a_client_of_one_match_is_turned_away_from_the_next_with_its_key() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena --expire-after 600");
+    let hello = |token: &Option<String>, claim| {
+        find("an answer", || {
+            let mut socket = Socket::over(connect_from(1, &stage.urls[0]), "arena--one");
+            socket.send(wire::encode(&ClientMessage::Hello {
+                version: VERSION,
+                token: token.clone(),
+                claim,
+                attachment: 1,
+            }));
+            match socket.receive().remove(0) {
+                ServerMessage::Welcome(welcome) => Some(Ok(welcome)),
+                ServerMessage::Closing(error) if !error.code.is_transient() => {
+                    Some(Err(error.code))
+                }
+                _ => None,
+            }
+        })
+    };
+    stage.order("world match arena one");
+    let first = hello(&None, Claim::Open { nonce: 1 }).unwrap();
+
+    stage.order("world delete arena--one --yes");
+    stage.order("world match arena one");
+
+    let second = hello(&None, Claim::Open { nonce: 1 }).unwrap();
+    let refusal = |session| hello(&first.token, Claim::Resume(session)).unwrap_err();
+    assert_eq!(refusal(first.session), ErrorCode::Forbidden);
+    assert_eq!(
+        refusal(SessionId(second.session.0 + (1 << 20))),
+        ErrorCode::SessionExpired
+    );
+}
+
 #[test]
 fn a_node_is_ready_while_a_match_is_being_deleted() {
     let stage = Stage::start("mischief", &["arena"], &[]);
@@ -101,8 +140,8 @@ fn a_match_is_filled_once_its_templates_quota_is_lifted() {
         stage.insist([0], ask).success().unwrap();
     };
     set_quota("PUT", "?bytes=1000");
-    let refused = stage.http(0, "PUT", "worlds/arena/matches/one", &stage.token, b"");
-    assert_ne!(refused.unwrap().status, 200);
+    let ask = |it| stage.http(it, "PUT", "worlds/arena/matches/one", &stage.token, b"");
+    assert_says(stage.insist([0], ask).body, "do not fit the match");
 
     set_quota("DELETE", "");
 
@@ -209,10 +248,8 @@ fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before
     assert_eq!(crates(&stage, "east"), [2]);
 }
 
-/// B309. A match that cannot complete its archive stays, and counts.
 #[test]
 #[cfg(unix)]
-#[should_panic = "the empty match is in the way"]
 fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     let folder = tempfile::TempDir::new().unwrap();
     let store = folder.path().join("store");
@@ -225,12 +262,18 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     std::fs::rename(&store, folder.path().join("away")).unwrap();
     stage.order("world match arena one");
 
-    let is_made = (0..50).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        create(&stage, &stage.token, "two").is_ok()
-    });
+    stage.order("world template arena --expire-after 600 --max-matches 1");
 
-    assert!(is_made, "the empty match is in the way");
+    find("another match", || create(&stage, &stage.token, "two").ok());
+    assert_eq!(
+        stage.listed_worlds().len(),
+        3,
+        "the first is kept for its archive"
+    );
+    assert_eq!(
+        create(&stage, &stage.token, "three"),
+        Err(ErrorCode::Throttled)
+    );
 }
 
 #[test]

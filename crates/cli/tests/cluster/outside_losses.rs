@@ -6,6 +6,14 @@ use serde_json::{Value as Json, json};
 use crate::outside::{crates, deliver, open_webhook, ship, trading_pair, wait_for_outbox};
 use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
 
+fn restart_with(stage: &mut Stage, sabotage: &str) {
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.set_variable(node, "REPRISE_SABOTAGE", sabotage);
+    }
+    stage.restart_all(&NODES);
+}
+
 fn column<'a>(rows: &'a Json, name: &str) -> Vec<&'a str> {
     rows.as_array()
         .unwrap()
@@ -96,11 +104,7 @@ fn a_rewind_names_the_worlds_that_remember_what_it_undoes() {
     stage.attempt("ship_and_fail", json!({"to": "{panic}"}));
     (0..2).for_each(|_| ship(&stage, "east"));
     wait_for_outbox(&stage);
-    stage.kill_together(&NODES);
-    NODES
-        .iter()
-        .for_each(|&it| stage.set_variable(it, "REPRISE_SABOTAGE", "panic"));
-    stage.restart_all(&NODES);
+    restart_with(&mut stage, "panic");
     for node in NODES {
         find("the copy to stop", || {
             stage.status(node, "west").ok()?["stopped_at"].as_u64()
@@ -117,4 +121,51 @@ fn a_rewind_names_the_worlds_that_remember_what_it_undoes() {
         json!({"held": true, "waiting": 0, "peers": peers})
     );
     assert_eq!(stage.listed_worlds().len(), 2, "its spare is deleted");
+}
+
+#[test]
+fn a_message_that_is_poison_comes_back_once_its_receiver_is_rewound() {
+    let (mut stage, _folder, _) = trading_pair();
+    restart_with(&mut stage, "panic");
+    stage.order("messages accept east --world west");
+    let in_the_east = |reducer, arguments: Json, key| {
+        let call = |node| stage.call(node, "east", reducer, &arguments, Some(key));
+        stage.insist(NODES, call).success().unwrap();
+    };
+    let poison = u64::from_be_bytes(*b"\0{panic}");
+    in_the_east("stock", json!({"first": poison - 1, "count": 2}), "stock");
+    for key in ["sound", "poison"] {
+        in_the_east("ship", json!({"to": "west"}), key);
+    }
+    for node in NODES {
+        find("the copy to stop", || {
+            stage.status(node, "west").ok()?["stopped_at"].as_u64()
+        });
+    }
+    stage.order("outbox hold --world east");
+
+    json_lines(
+        stage
+            .command()
+            .args(["rewind", "--world", "west", "--data"])
+            .arg(stage.data(0)),
+    );
+
+    // The outcome has the same crate in it, which would stop the sender too.
+    restart_with(&mut stage, "");
+    stage.order("outbox release --world east");
+    wait_until("the outcomes", || {
+        stage.order("outbox show --world east")["outbox"]["waiting"] == 0
+    });
+    let count = |world, table| {
+        stage.rows_from(NODES, world, &format!("SELECT COUNT(*) AS n FROM {table}"))[0]["n"].take()
+    };
+    assert_eq!(
+        [
+            count("west", "cargo"),
+            count("east", "cargo"),
+            count("east", "doubt")
+        ],
+        [7, 1, 0]
+    );
 }

@@ -162,7 +162,7 @@ fn the_file_of_a_cancelled_rewind_brings_back_no_old_state() {
     held_request(
         &mut poisoning.rewind_command(0),
         &stage.urls[0],
-        "DELETE /v1/worlds/poisoned/ ",
+        "DELETE /v1/worlds/poisoned/?",
     );
     stage.order("rewind --cancel --world poisoned");
     stage.order("world delete poisoned --yes --force");

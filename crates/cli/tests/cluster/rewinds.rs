@@ -14,7 +14,7 @@ fn the_delete_of_a_rewind_that_was_cut_short_spares_the_rewound_world() {
     let poisoning = Poisoning::by("panic");
     let url = &poisoning.stage.urls[0];
     let mut rewind = poisoning.rewind_command(0);
-    let held = held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/ ");
+    let held = held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?");
     poisoning.rewind(0, &[]).unwrap();
 
     let status = || read_status(&send_raw(url, &held)).ok();
@@ -147,7 +147,7 @@ fn names(stage: &Stage) -> Vec<Json> {
 
 fn cut_short_before_the_deletion(poisoning: &Poisoning) {
     let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
-    held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/ ");
+    held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?");
 }
 
 #[test]
@@ -348,7 +348,7 @@ fn a_rewind_that_is_cut_short_at_each_step_finishes_and_leaves_no_other_world() 
         "-trial/quota",
         "-trial/restore",
         "-trial/?force=true",
-        "DELETE /v1/worlds/poisoned/ ",
+        "DELETE /v1/worlds/poisoned/?",
         "PUT /v1/worlds/poisoned/?",
         "poisoned/restore",
         "DELETE /v1/worlds/poisoned/quota",

@@ -228,3 +228,22 @@ fn a_node_is_not_ready_until_each_sleeping_copy_has_its_state() {
     let lacking = Vec::from_iter(worlds.filter(|&it| packs(&stage, it).is_empty()));
     assert!(lacking.is_empty(), "it has no state of {lacking:?}");
 }
+
+#[test]
+fn a_sleeping_copy_answers_a_local_read_while_its_world_waits() {
+    let mut stage = start();
+    stage.run("write", json!({"text": "kept"}));
+    wait_for_sleep(&stage);
+
+    stage.kill_together(&[1, 2]);
+    stage.erase_mark(1).unwrap();
+    stage.restart(1).unwrap();
+
+    let read = |freshness| {
+        let path = format!("worlds/vale/sql?freshness={freshness}");
+        stage.http(0, "POST", &path, &stage.token, b"SELECT text FROM note")
+    };
+    let local = stage.insist([0], |_| read("local")).body;
+    assert_eq!(local["rows"], json!([{"text": "kept"}]));
+    assert_eq!(read("latest").unwrap().status, 503);
+}

@@ -78,6 +78,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
             return Ok(matches::create(store, unpack(arguments), revision)?.to_packed());
         }
         Rule::AdoptMatch => matches::adopt(store, &unpack(arguments))?,
+        Rule::SetOverdue => matches::mark_overdue(store, unpack(arguments))?,
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
         Rule::Order => worlds::order(store, unpack(arguments), revision)?,
         Rule::Seat => worlds::seat(store, unpack(arguments))?,

@@ -68,11 +68,16 @@ pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
     };
     list(store, unseen, newcomer)?;
     if duty == Duty::ReadsEveryWorld {
-        for world in crate::worlds(store.tables()).collect::<Vec<_>>() {
-            copies::add(store, (world.id, id))?;
-        }
+        copy_every_world(store, id)?;
     }
     Ok(())
+}
+
+fn copy_every_world(store: &mut Store, node: NodeId) -> Ruled {
+    let worlds = Vec::from_iter(crate::worlds(store.tables()));
+    worlds
+        .iter()
+        .try_for_each(|it| copies::add(store, (it.id, node)))
 }
 
 fn list(store: &mut Store, life: NodeLife, newcomer: Newcomer) -> Ruled {
@@ -131,7 +136,11 @@ pub(super) fn drain(
         }
         remove_read_copies(store, node)?;
     }
+    let is_reader_resumed = row.is_draining && !is_draining && row.duty == Duty::ReadsEveryWorld;
     store.update(NODES, &NodeRow { is_draining, ..row }.to_packed())?;
+    if is_reader_resumed && Features::at(revision).resumed_readers_get_copies {
+        copy_every_world(store, node)?;
+    }
     Ok(())
 }
 

@@ -71,6 +71,7 @@ impl Running {
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),
             service_marks: self.world.service_marks(),
+            last_use: self.world.last_use(),
             served_since: self.world.served_since(),
             default_quota_bytes: self.world.default_quota_bytes(),
             cap_bytes: self.world.cap_bytes(),

@@ -57,17 +57,19 @@ impl WorldCopy {
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
         let progress = self.delivery.progress();
-        if self.fence.has_ended()
+        let lacks_receipts = self.fence.has_ended()
             && !self.fence.is_up()
             && self.finisher.receipts.is_none()
-            && self.delivery.is_running()
-            && progress.index >= limit
-            && progress.are_inboxes_agreed()
-            && Features::at(context.host.directory.revision()).keeps_final_receipts
-        {
-            self.finisher.receipts = Some(progress.outside.final_receipts());
+            && Features::at(context.host.directory.revision()).keeps_final_receipts;
+        let has_last_inboxes =
+            || self.delivery.is_running() && (progress.index >= limit || self.is_self_contained());
+        let mut debt = self.debt();
+        if lacks_receipts && has_last_inboxes() {
+            self.finisher.receipts =
+                (progress.are_inboxes_agreed()).then(|| progress.outside.final_receipts());
+        } else if lacks_receipts && stop.is_none() {
+            debt = Debt::FinalReceipts;
         }
-        let debt = self.debt();
         (self.finisher).advance(&mut self.group, debt, last, reach, &self.archiver, context);
     }
 
@@ -109,7 +111,8 @@ impl WorldCopy {
         let Some(progress) = self.delivery.inherited(&self.group) else {
             return Debt::Unknown;
         };
-        let is_given_up = progress.is_paused || progress.outside.is_held;
+        let is_given_up =
+            progress.is_paused || progress.outside.is_held || self.finisher.is_forced();
         if !is_given_up && !progress.outside.outbox.is_settled() {
             Debt::Outbox
         } else if !is_given_up && self.courier.owes_receipts() && !self.finisher.is_closing() {

@@ -12,8 +12,8 @@
 //!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
 //!    the directory, so in time the other voters do so too.
 //!
-//! A forced end waits for no executor, since that may have stopped or be stuck. Nor does that of a fenced world, whose
-//! outbox a rewind carries over, or that of a world whose module cannot send.
+//! A forced end waits only briefly for the executor, since that may have stopped or be stuck. There is no wait for a
+//! fenced world, whose outbox a rewind carries over, or for a world whose module cannot send.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +28,7 @@ use reprise_types::{Bytes, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use crate::backup::Archiver;
 use crate::host::context::Context;
+use crate::limits::FINAL_REPLAY_TIMEOUT;
 use crate::peers::message::Message;
 
 /// A question stands for this many of `Tuning::input_retry`, and is repeated much more often.
@@ -74,6 +75,8 @@ pub(crate) enum Debt {
     Outbox,
     /// Only other worlds have yet to be told what became of their messages.
     Receipts,
+    /// It has ended, and this copy has yet to reach the state that says what it has taken of other worlds' messages.
+    FinalReceipts,
     /// There is nothing so far, but some entries have yet to run, or to be borne out by a second copy.
     NoneYet,
     /// There is nothing after the log's last entry.
@@ -89,7 +92,7 @@ impl Debt {
             Self::Outbox | Self::Receipts => Some(
                 "it has messages, calls or failed outcomes to deliver, unless `reprise outbox hold` gives them up",
             ),
-            Self::NoneYet | Self::None => None,
+            Self::FinalReceipts | Self::NoneYet | Self::None => None,
         }
     }
 }
@@ -109,6 +112,10 @@ pub(crate) struct Finisher {
     step_in_at: Option<Moment>,
     /// Whether an order waits for the whole log to be run.
     is_closing: bool,
+    /// If the end is forced, when it stops waiting for the executor.
+    forced_by: Option<Moment>,
+    /// When this copy first lacked the state that gives the receipts, after the end.
+    replaying_since: Option<Moment>,
     /// What the world had taken of its senders' messages at its end, once this copy knows.
     pub(crate) receipts: Option<Bytes>,
 }
@@ -130,9 +137,20 @@ impl Finisher {
         self.is_closing |= is_order;
     }
 
-    pub(crate) fn on_forced(&mut self, from: NodeId, group: &mut Group, context: &Context<'_>) {
-        self.on_asked(from, false, group, context);
-        self.end(group);
+    pub(crate) fn on_forced(&mut self, from: NodeId, group: &Group, context: &Context<'_>) {
+        self.on_asked(from, true, group, context);
+        let later = context.now() + context.tuning().request_timeout / 8;
+        self.forced_by = self.forced_by.or(self.is_asked().then_some(later));
+    }
+
+    pub(crate) fn is_forced(&self) -> bool {
+        self.forced_by.is_some()
+    }
+
+    /// Whether a copy that has yet to run its log up to the end should still wait for that.
+    fn awaits_replay(&mut self, context: &mut Context<'_>) -> bool {
+        let since = *self.replaying_since.get_or_insert(context.now());
+        !context.has_come(self.forced_by.unwrap_or(since + FINAL_REPLAY_TIMEOUT))
     }
 
     /// Logs the end, whatever the world owes, if it has been asked for.
@@ -196,12 +214,18 @@ impl Finisher {
         context: &mut Context<'_>,
     ) {
         (self.askers).retain(|_, until| group.is_primary() && !context.has_come(*until));
-        if self.is_closing && (debt != Debt::NoneYet || !self.is_asked()) {
+        self.forced_by = self.forced_by.filter(|_| self.is_asked());
+        let is_overdue = self.forced_by.is_some_and(|it| context.has_come(it));
+        self.is_closing &= last.is_none();
+        if self.is_closing && (debt != Debt::NoneYet || is_overdue || !self.is_asked()) {
             self.is_closing = false;
-            if debt == Debt::None {
+            if debt == Debt::None || self.is_forced() {
                 self.end(group);
             }
             context.again();
+        }
+        if debt == Debt::FinalReceipts && self.awaits_replay(context) {
+            return reached("node: a deletion waits for its world's last state");
         }
         if !self.is_asked() {
             self.owed = None;
@@ -234,7 +258,10 @@ impl Finisher {
                 .receipts
                 .clone()
                 .map_or(Ending::Complete, Ending::CompleteWith),
-            (Some(_), _, Err(reason)) => Ending::Unarchived(reason),
+            (Some(_), _, Err(reason)) => match self.receipts.clone() {
+                Some(receipts) => Ending::UnarchivedWith(reason, receipts),
+                None => Ending::Unarchived(reason),
+            },
             (None, Some(obstacle), _) => Ending::Unready(obstacle.to_owned()),
             (None, None, Ok(())) => Ending::Ready,
             (None, None, Err(reason)) => Ending::Unready(reason),

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use reprise_actor::{Pending, Report, ToExecutor};
-use reprise_directory::{Match, match_quota};
+use reprise_directory::{Match, is_overdue, match_quota, set_overdue};
 use reprise_limits::Retry;
 use reprise_types::input::{Action, Input};
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId};
+use reprise_types::{Epoch, Features, LogIndex, Moment, NodeId, WorldId};
 
 use super::WorldCopy;
 use crate::commit::intake::stamp;
@@ -35,6 +35,9 @@ pub(super) struct Matches {
     attempts: u32,
     /// Since when no copy has had a player or a request, as far as this primary knows.
     empty_since: Option<Moment>,
+    /// When its time ran out, if it has, and has not been used since.
+    due_at: Option<Moment>,
+    telling_directory: Retry,
     /// Whether this copy has had a request that the primary has not been told of.
     has_untold_request: bool,
     telling: Retry,
@@ -51,6 +54,8 @@ enum Filling {
     Logging(VecDeque<Input>),
     /// The last step is in this entry.
     Logged(LogIndex),
+    /// The world had no room for the rows. It tries again then.
+    Refused(Moment),
 }
 
 impl Matches {
@@ -75,6 +80,24 @@ impl Matches {
             self.has_untold_request = false;
             let (inputs, checks) = Default::default();
             context.send(primary, Message::Forward { inputs, checks });
+        }
+    }
+
+    /// Only an archive that fails keeps a due match for long, and play must not wait for the archive.
+    fn tell_if_overdue(&mut self, context: &mut Context<'_>) {
+        let is_now = self
+            .due_at
+            .is_some_and(|it| context.has_come(it + context.tuning().node_lost));
+        let directory = &context.host.directory;
+        if Features::at(directory.revision()).overdue_matches_make_way
+            && is_overdue(directory.tables(), context.world) != is_now
+            && self
+                .telling_directory
+                .fire(context.tuning().node_lost, context)
+        {
+            context
+                .host
+                .call_directory(set_overdue(context.world, is_now));
         }
     }
 
@@ -141,6 +164,11 @@ impl WorldCopy {
         !is_open && (self.matches.is_match() || !self.matches.is_listed)
     }
 
+    /// Whether it leads a match that has just had no room for its template's rows.
+    pub(crate) fn is_unfillable(&self) -> bool {
+        matches!(self.matches.filling.1, Filling::Refused(_))
+    }
+
     /// Someone has asked for this world and will soon enter it. A match must be awake to say that it is filled.
     pub(crate) fn on_awaited(&mut self, context: &mut Context<'_>) {
         if self.sleep.is_asleep() || self.delivery.progress().is_published {
@@ -196,6 +224,10 @@ impl WorldCopy {
         if is_first && matches!(self.matches.filling.1, Filling::NotBegun) {
             self.matches.ask(template, context);
         }
+        self.matches.due_at = self
+            .fence
+            .has_ended()
+            .then(|| self.matches.due_at.unwrap_or(context.now()));
         if self.group.is_primary() && self.service.takes_clients() {
             if self.is_serving()
                 && !self.delivery.progress().is_published
@@ -207,12 +239,17 @@ impl WorldCopy {
         } else {
             self.matches.empty_since = None;
         }
+        if self.group.is_primary() {
+            self.matches.tell_if_overdue(context);
+        }
     }
 
     fn fill(&mut self, template: WorldId, context: &mut Context<'_>) {
         match &mut self.matches.filling.1 {
-            Filling::Asked(_, until) if !context.has_come(*until) => {}
-            Filling::NotBegun | Filling::Asked(..) => self.matches.ask(template, context),
+            Filling::Asked(_, until) | Filling::Refused(until) if !context.has_come(*until) => {}
+            Filling::NotBegun | Filling::Asked(..) | Filling::Refused(_) => {
+                self.matches.ask(template, context)
+            }
             Filling::Logging(steps) => {
                 while let Some(step) = steps.front()
                     && self
@@ -234,7 +271,7 @@ impl WorldCopy {
                     context,
                 );
                 let until = context.wake_after(context.tuning().request_timeout);
-                self.matches.filling.1 = Filling::Asked(context.config().node, until);
+                self.matches.filling.1 = Filling::Refused(until);
             }
         }
     }
@@ -270,6 +307,7 @@ impl WorldCopy {
         if !self.is_serving() || self.has_work_pending() {
             return;
         }
+        self.matches.due_at = Some(since + after + grace);
         // An entry that has yet to run may bring a player.
         let has_run_all =
             self.delivery.progress().index == self.group.last_index() && !self.intake.has_inputs();

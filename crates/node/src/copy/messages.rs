@@ -63,7 +63,7 @@ impl WorldCopy {
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &self.group, context)
             }
-            Message::ForceEnd => self.finisher.on_forced(from, &mut self.group, context),
+            Message::ForceEnd => self.finisher.on_forced(from, &self.group, context),
             Message::EndIfIdle(position) => {
                 let progress = self.delivery.progress();
                 (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)

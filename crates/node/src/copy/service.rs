@@ -50,7 +50,7 @@ pub(crate) struct Service {
     is_incomplete: bool,
     /// Whether that has been reported.
     has_raised_alarm: bool,
-    /// Whether it has served, and nothing but the want of a quorum has troubled it since.
+    /// Whether it has served, and nothing but sleep and the want of a quorum has troubled it since.
     is_sound: bool,
     /// Whether the whole world waits, for an absent voter or for room, and not only this copy.
     is_world_waiting: bool,
@@ -131,7 +131,7 @@ impl Service {
         self.is_sound = (self.is_sound || self.is_serving())
             && trouble == cut_off
             && matches!(role, Role::Primary | Role::Replica)
-            && delivery.is_running();
+            && (delivery.is_running() || sleep.is_resting());
         let is_lagging = role == Role::Replica && apply_lag.is_straggling(delivery, context);
         if trouble.is_some() || is_lagging {
             reads.doubt();
@@ -205,6 +205,10 @@ impl Service {
 
     pub(crate) fn is_serving(&self) -> bool {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none() && !status.is_asleep)
+    }
+
+    pub(super) fn serves_local_reads(&self) -> bool {
+        (self.status.as_ref()).is_some_and(|status| status.serves_local_reads)
     }
 
     /// Whether it serves, or would as soon as a client had woken it.

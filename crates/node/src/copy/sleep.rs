@@ -29,7 +29,7 @@ use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTE
 #[derive(Default)]
 pub(crate) struct Sleep {
     phase: Phase,
-    /// When a client was last here, or the world last moved. It is `None` if neither has happened in this process.
+    /// When a client was last here, or the world last did more than age its receipts. It is `None` if neither has happened in this process.
     used_at: Option<Moment>,
     /// The world's position when the copy last served.
     position: Option<Position>,
@@ -297,7 +297,10 @@ impl WorldCopy {
         self.sleep.unused_from = None;
         if let Phase::Waking(_, until) = self.sleep.phase {
             let has_failed = !self.delivery.is_running() && !self.state_manager.is_loading();
-            if !self.is_serving() && !has_failed && !context.has_come(until) {
+            let can_be_read = self.service.serves_local_reads()
+                && self.delivery.is_running()
+                && !self.is_stateless();
+            if !self.is_serving() && !can_be_read && !has_failed && !context.has_come(until) {
                 return;
             }
             context.again();
@@ -343,7 +346,7 @@ impl WorldCopy {
             && sleep
                 .position
                 .replace(progress.position)
-                .is_some_and(|it| it != progress.position);
+                .is_some_and(|it| it < progress.last_use);
         if has_moved || !progress.processes.is_empty() {
             sleep.used_at = Some(now);
         }

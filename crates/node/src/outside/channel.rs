@@ -1,5 +1,8 @@
 //! Delivering the messages for one world: binding them to its history, finding its primary, and
 //! repeating them until their receipt has been logged.
+//!
+//! A bound message is in doubt if its receiver ends without saying what it has taken, and an unbound one is not. So
+//! messages are bound only just after the receiver's primary has been heard from. A quiet channel first *greets* it.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -9,13 +12,13 @@ use reprise_directory as directory;
 use reprise_limits::Retry;
 use reprise_store::Tables;
 use reprise_types::input::Input;
-use reprise_types::outside::{Address, OutsideInput, Receipt, StreamId};
+use reprise_types::outside::{Address, OutsideInput, Parcel, Receipt, StreamId};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Moment, NodeId, Timestamp, WorldId};
+use reprise_types::{Features, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::limits::ROUTE_LIFETIME;
 use reprise_world::outside::{Outgoing, final_receipt};
 
-use super::{Pass, Repeated, mail_of, post};
+use super::{Pass, Repeated, kind_of_parcel, mail_of, post};
 use crate::commit::beginning::address_of;
 use crate::host::context::Context;
 use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT, UNLISTED_RECEIVER_TIMEOUT};
@@ -30,13 +33,19 @@ pub(super) struct Channel {
     is_relayed: bool,
     /// What that node has said of the primary, if it is not that itself.
     redirect: Option<Redirect>,
-    /// The last number of each parcel that has been sent and not settled.
+    /// The last number of each parcel that has been sent and not settled, or 0 for a greeting.
     in_flight: VecDeque<u64>,
     repeats: Retry,
     /// Whether the last attempt has had no answer, so that only one parcel is sent.
     is_probing: bool,
     /// The latest receipt, and the last message that it covers.
     receipt: Option<(u64, Proposal)>,
+    /// Whether a receipt has come since the last pass.
+    has_answered: bool,
+    /// The receiver that last answered, and when a pass found that.
+    heard: Option<(WorldId, Moment)>,
+    /// The history that had the name when the unbound messages up to this number were last looked at.
+    sought: Option<(Address, u64)>,
     settling: Repeated,
     binding: Repeated,
     /// The number and the time of the newest message that has been seen.
@@ -73,9 +82,9 @@ impl Channel {
 
     pub(super) fn on_receipt(&mut self, receipt: &Receipt, proposal: &Proposal) {
         let last = receipt.outcomes.last;
-        if self.subject == Some((receipt.from.id, receipt.stream))
-            && self.receipt.as_ref().is_none_or(|it| it.0 < last)
-        {
+        let is_awaited = self.subject == Some((receipt.from.id, receipt.stream));
+        self.has_answered |= is_awaited;
+        if is_awaited && self.receipt.as_ref().map_or(0, |it| it.0) < last {
             self.receipt = Some((last, proposal.clone()));
         }
     }
@@ -88,41 +97,102 @@ impl Channel {
         pass: &mut Pass<'_, '_>,
     ) -> bool {
         self.close_dead_route(pass);
+        if std::mem::take(&mut self.has_answered) {
+            self.heard = self.subject.map(|it| (it.0, pass.context.now()));
+            if self.in_flight == [0] {
+                self.on_answered(0, pass.context.now());
+            }
+        }
         let Some(head) = pass.latest.outbox.after(name, 0).next() else {
             self.nameless_since = None;
             let since = *self.empty_since.get_or_insert(pass.context.now());
             return may_linger && !pass.context.has_come(since + CHANNEL_LINGER);
         };
         self.empty_since = None;
-        self.bind(name, pass);
+        let silent = self.bind(name, pass);
         self.keep_route(name, pass);
-        if let Some(to) = &head.bound_to {
+        if let Some(to) = head.bound_to.as_ref().or(silent.as_ref()) {
             if self.subject.replace((to.id, head.stream)) != Some((to.id, head.stream)) {
                 (self.node, self.receipt, self.in_flight) = Default::default();
             }
-            self.deliver(name, head, to, pass);
+            match head.bound_to {
+                Some(_) => self.deliver(name, head, to, pass),
+                None => self.greet(head, to, pass),
+            }
         }
         true
     }
 
-    fn bind(&mut self, name: &str, pass: &mut Pass<'_, '_>) {
-        let Some(first) = pass.latest.outbox.unbound(name, u64::MAX).next() else {
-            return;
-        };
+    /// Before deleted worlds left receipts, no primary answered a greeting.
+    fn has_just_heard(&self, from: WorldId, context: &Context<'_>) -> bool {
+        let is_recent = |at| context.now() <= at + context.tuning().input_retry;
+        from == context.world
+            || !Features::at(context.host.directory.revision()).keeps_final_receipts
+            || self.heard.is_some_and(|it| it.0 == from && is_recent(it.1))
+    }
+
+    fn greet(&mut self, head: &Outgoing, to: &Address, pass: &mut Pass<'_, '_>) {
+        if let Some(node) = self.choose_node(to.id, pass.context)
+            && self.in_flight.is_empty()
+        {
+            let greeting = Parcel {
+                from: pass.latest.address.clone(),
+                position: pass.position,
+                to: to.nonce,
+                stream: head.stream,
+                acknowledged: 0,
+                after: 0,
+                messages: Vec::new(),
+            };
+            self.send(node, to, greeting, pass);
+        }
+    }
+
+    fn send(&mut self, node: NodeId, to: &Address, parcel: Parcel, pass: &mut Pass<'_, '_>) {
+        if self.in_flight.is_empty() {
+            self.repeats.on_attempt(pass.context.now());
+            pass.context.wake_after(pass.context.tuning().peer_retry);
+        }
+        self.in_flight
+            .push_back(parcel.messages.last().map_or(0, |it| it.number));
+        let is_routine = !parcel.messages.is_empty() && pass.latest.is_routine(&to.name, &parcel);
+        let kind = kind_of_parcel(is_routine, pass.context.host.directory.revision());
+        post((node, to.id), mail_of(kind(parcel)), pass.context);
+    }
+
+    fn on_answered(&mut self, through: u64, now: Moment) {
+        if self.in_flight.front().is_some_and(|&it| it <= through) {
+            self.in_flight.retain(|&it| it > through);
+            self.repeats.restart(now);
+            (self.is_probing, self.redirect) = (false, None);
+        }
+    }
+
+    /// Returns the receiver, if some messages are not bound because it has yet to be heard from.
+    fn bind(&mut self, name: &str, pass: &mut Pass<'_, '_>) -> Option<Address> {
+        let first = pass.latest.outbox.unbound(name, u64::MAX).next()?;
         let (context, last) = (&mut *pass.context, pass.latest.outbox.last_number());
-        let to = directory::find(context.host.agreed_directory.tables(), name).map(address_of);
-        let through = match to {
-            Some(_) => {
+        let tables = context.host.agreed_directory.tables();
+        self.sought.take_if(|it| it.1 < first.number);
+        let (to, through) = match (&self.sought, directory::find(tables, name).map(address_of)) {
+            // They were not meant for a later world of the name.
+            (Some((sought, through)), _) if !is_listed(tables, sought) => (None, Some(*through)),
+            (_, Some(to)) => {
                 (self.nameless_since, self.unfound) = (None, None);
-                Some(last)
+                self.sought = Some((to.clone(), last));
+                if !self.has_just_heard(to.id, context) {
+                    return Some(to);
+                }
+                (Some(to), Some(last))
             }
-            None => self.refusable(first.number..=last, context),
+            (_, None) => (None, self.refusable(first.number..=last, context)),
         };
         if let Some(through) = through
             && self.binding.is_due(first.number, context)
         {
             pass.bind(first, through, to);
         }
+        None
     }
 
     /// The last of the unbound messages whose receiver is known not to have existed when they were made.
@@ -170,6 +240,7 @@ impl Channel {
         if is_busy
             && self.routing.is_due(renewal, now)
             && let Some(to) = directory::find(pass.context.host.agreed_directory.tables(), name)
+            && self.has_just_heard(to.id, pass.context)
         {
             reached("node: a busy channel gets a route");
             self.routing.restart(now);
@@ -197,11 +268,7 @@ impl Channel {
         }
 
         let answered = self.receipt.as_ref().map_or(head.number - 1, |it| it.0);
-        if self.in_flight.front().is_some_and(|&it| it <= answered) {
-            self.in_flight.retain(|&it| it > answered);
-            self.repeats.restart(pass.context.now());
-            (self.is_probing, self.redirect) = (false, None);
-        }
+        self.on_answered(answered, pass.context.now());
         let Some(node) = self.choose_node(to.id, pass.context) else {
             return;
         };
@@ -223,17 +290,7 @@ impl Channel {
             let Some(parcel) = pass.latest.parcel(name, range, pass.position) else {
                 break;
             };
-            if self.in_flight.is_empty() {
-                self.repeats.on_attempt(pass.context.now());
-                pass.context.wake_after(pass.context.tuning().peer_retry);
-            }
-            self.in_flight
-                .extend(parcel.messages.last().map(|it| it.number));
-            post(
-                (node, to.id),
-                mail_of(OutsideInput::Parcel(parcel)),
-                pass.context,
-            );
+            self.send(node, to, parcel, pass);
         }
     }
 

@@ -18,9 +18,9 @@ use reprise_auth::Seal;
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
-use reprise_types::outside::{Address, OutsideInput, Parcel, StreamId};
+use reprise_types::outside::{Address, Outcomes, OutsideInput, Parcel, Receipt, StreamId};
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, Features, Moment, NodeId, Position, Schema, WorldId, wire};
+use reprise_types::{Epoch, Features, Moment, NodeId, Position, Revision, Schema, WorldId, wire};
 use reprise_world::outside::{Outgoing, Outside};
 
 use self::calls::Calls;
@@ -151,7 +151,7 @@ pub fn parcel_posted(effect: &Effect) -> Option<Parcel> {
     let parcel_in = |mail: &Mail| {
         if let Mail::Input(proposal) = mail
             && let Input::Outside(input) = proposal.decoded()?
-            && let OutsideInput::Parcel(parcel) = &**input
+            && let Some(parcel) = input.parcel()
         {
             return Some(parcel.clone());
         }
@@ -179,8 +179,37 @@ fn mail_of(input: OutsideInput) -> Mail {
     Mail::Input(Box::new(Input::from(input).into()))
 }
 
+fn kind_of_parcel(is_routine: bool, revision: Revision) -> fn(Parcel) -> OutsideInput {
+    match is_routine && Features::at(revision).routine_parcels {
+        true => OutsideInput::Routine,
+        false => OutsideInput::Parcel,
+    }
+}
+
+/// An empty parcel gets a receipt that settles nothing, and so needs no second copy's word.
+fn answer_greeting(
+    node: NodeId,
+    greeting: &Parcel,
+    progress: &Progress,
+    context: &mut Context<'_>,
+) {
+    let receipt = Receipt {
+        from: progress.outside.address.clone(),
+        position: Position(0),
+        stream: greeting.stream,
+        outcomes: Outcomes::default(),
+    };
+    if context.reaches_majority() {
+        post(
+            (node, greeting.from.id),
+            mail_of(OutsideInput::Receipt(receipt)),
+            context,
+        );
+    }
+}
+
 impl Courier {
-    /// Returns whether it has brought messages from another world that this one accepts.
+    /// Returns whether it has brought messages from another world that this one accepts, which are not just routine.
     pub(crate) fn on_mail(
         &mut self,
         from: NodeId,
@@ -204,7 +233,7 @@ impl Courier {
             return false;
         };
         match &**input {
-            OutsideInput::Parcel(parcel) if !group.is_primary() => {
+            OutsideInput::Parcel(parcel) | OutsideInput::Routine(parcel) if !group.is_primary() => {
                 reached("node: a parcel comes to a replica");
                 post(
                     (from, parcel.from.id),
@@ -213,8 +242,12 @@ impl Courier {
                 );
             }
             // Its sender repeats it.
-            OutsideInput::Parcel(_) if delivery.inherited(group).is_none() => {}
-            OutsideInput::Parcel(parcel) => {
+            OutsideInput::Parcel(_) | OutsideInput::Routine(_)
+                if delivery.inherited(group).is_none() => {}
+            OutsideInput::Parcel(parcel) if parcel.messages.is_empty() => {
+                answer_greeting(from, parcel, delivery.progress(), context);
+            }
+            OutsideInput::Parcel(parcel) | OutsideInput::Routine(parcel) => {
                 let (progress, now) = (delivery.progress(), context.now());
                 let is_stranger = !progress.outside.accepts(&parcel.from);
                 // Any tenant may send to any world, so refusing must take little of its time or its log.
@@ -225,15 +258,17 @@ impl Courier {
                 let Some(taken) = traffic.on_parcel(from, parcel, progress, now) else {
                     return false;
                 };
+                let is_routine = matches!(**input, OutsideInput::Routine(_));
+                let kind = kind_of_parcel(is_routine, progress.revision);
                 let inputs = match progress.schema.as_ref().filter(|_| !is_stranger) {
-                    Some(schema) => shares::singly(parcel, taken, schema),
+                    Some(schema) => shares::singly(parcel, kind, taken, schema),
                     None if Features::at(progress.revision).world_judges_strangers => {
                         vec![Input::from(OutsideInput::Unaccepted(parcel.emptied())).into()]
                     }
                     None => vec![Input::from(OutsideInput::Parcel(parcel.emptied())).into()],
                 };
                 intake.add(inputs, Vec::new());
-                return !is_stranger && parcel.from.id != context.world;
+                return !is_stranger && !is_routine && parcel.from.id != context.world;
             }
             OutsideInput::Receipt(receipt) => {
                 if let Some(traffic) = &mut self.traffic

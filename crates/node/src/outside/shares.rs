@@ -9,7 +9,12 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// One input for each message after those that have been `taken`. None runs unless the one before it has,
 /// so the scheduler may drop any, and the sender then repeats the rest.
-pub(super) fn singly(parcel: &Parcel, taken: u64, schema: &Schema) -> Vec<Proposal> {
+pub(super) fn singly(
+    parcel: &Parcel,
+    kind: fn(Parcel) -> OutsideInput,
+    taken: u64,
+    schema: &Schema,
+) -> Vec<Proposal> {
     let sender = Payer::new(
         Identity::account(xxh3_128(parcel.from.name.as_bytes())),
         None,
@@ -27,7 +32,7 @@ pub(super) fn singly(parcel: &Parcel, taken: u64, schema: &Schema) -> Vec<Propos
             };
             let reducer = schema.triggered(&message.reducer, Trigger::Message);
             let payer = reducer.map_or(sender, |it| sender.running(it, schema));
-            payer.propose(OutsideInput::Parcel(single).into())
+            payer.propose(kind(single).into())
         })
     });
     inputs.collect()
@@ -90,6 +95,7 @@ mod tests {
                 value: TypedValue::of(&0u8),
             };
             let outgoing = Outgoing {
+                is_routine: false,
                 stream: StreamId([0; 16]),
                 number: 1,
                 sent_at: Timestamp(0),
@@ -111,7 +117,14 @@ mod tests {
 
     #[test]
     fn each_new_message_follows_the_one_before_and_is_charged_to_its_sender() {
-        let split = |name| singly(&parcel(name, 0, &[2, 5, 9]), 2, &Schema::default());
+        let split = |name| {
+            singly(
+                &parcel(name, 0, &[2, 5, 9]),
+                OutsideInput::Parcel,
+                2,
+                &Schema::default(),
+            )
+        };
         let input = |after, number| {
             Proposal::from(Input::from(OutsideInput::Parcel(parcel(
                 "west",

@@ -58,6 +58,8 @@ pub(crate) enum Body {
     Closed(Closure),
     /// The sender has been asked to delete a world, and some disk is full. From revision 7.
     Deleting,
+    /// The answer to `AwaitStart` for a match that has no room for its template's rows. From revision 7.
+    Unfillable(WorldId),
 }
 
 /// A world that is closed to players.

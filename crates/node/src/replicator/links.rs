@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Effect, Now, Report};
+use reprise_actor::{Done, Effect, Now, Report};
 use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
@@ -226,7 +226,8 @@ impl Replicator {
             Some(Body::AwaitStart(world)) => self.on_start_awaited(world, from, now, effects),
             Some(Body::Closed(closure)) => self.on_closure(closure),
             Some(Body::Deleting) => self.ballast.on_told(now.steady),
-            Some(Body::Started(world)) => self.on_started(world, effects),
+            Some(Body::Started(world)) => self.end_wait_for(world, || Done::Started, effects),
+            Some(Body::Unfillable(world)) => self.end_wait_for(world, || Done::Unfillable, effects),
             Some(Body::NodeReport(node_report)) => {
                 self.controller
                     .on_node_report(from, node_report, &self.host, now.steady)

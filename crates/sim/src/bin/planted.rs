@@ -55,6 +55,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("send-on-any-hashes", "sender_goes_astray"),
     ("send-on-own-word", "crates_cross_failovers_and_moves"),
     ("keep-a-dead-route", "busy_senders_receiver_is_deleted"),
+    ("fork-keeps-its-messages", "crates_outlast_every_upheaval"),
     ("grow-past-a-cap", "voter_out_of_memory"),
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),

@@ -143,6 +143,11 @@ impl History {
         &self.replay
     }
 
+    pub(crate) fn copy_of_world(&mut self, runtime: Arc<Runtime>) -> World {
+        World::restore(runtime, self.replay.freeze())
+            .expect("no fault strikes the checker's replay")
+    }
+
     pub(crate) fn is_open(&self) -> bool {
         self.replay.is_published()
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reprise_types::input::Input;
-use reprise_types::outside::{Message, OutsideInput, Parcel, StreamId, Target};
+use reprise_types::outside::{Message, Parcel, StreamId, Target};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, NodeId, Position};
 use reprise_world::World;
@@ -63,7 +63,7 @@ impl SentMessages {
 /// A world has taken messages from this input. Only those of a sender that it does not accept may have come empty.
 pub(super) fn check_arrival(input: &Input, receiver: &World) -> Checked {
     if let Input::Outside(input) = input
-        && let OutsideInput::Parcel(parcel) = &**input
+        && let Some(parcel) = input.parcel()
     {
         let name = &parcel.from.name;
         require!(

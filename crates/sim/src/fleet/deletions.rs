@@ -55,6 +55,7 @@ impl Simulation {
         let order = RequestKind::Fleet(FleetRequest::DeleteWorld {
             is_forced: true,
             idle_at: None,
+            receipts: None,
         });
         self.ask_of_world(node, order, row.name, Some(WorldNonce(row.nonce)));
     }
@@ -78,6 +79,7 @@ impl Simulation {
         let order = FleetRequest::DeleteWorld {
             is_forced,
             idle_at: None,
+            receipts: None,
         };
         if let Some(node) = self.choose_node_for(&order, &row.name) {
             self.fleet.deletions.bare_requests += usize::from(nonce.is_none());

@@ -28,7 +28,7 @@ pub(crate) struct Matches {
 enum Stage {
     Unfilled,
     Empty,
-    /// It has players, or something to deliver.
+    /// It has players. What it sends is no use of it, and is checked with every world's end.
     InUse,
 }
 
@@ -39,9 +39,7 @@ impl Simulation {
             return Ok(());
         }
         let (now, state) = (self.now(), self.checker.history(world)?.world());
-        let is_in_use = state.attached_processes().next().is_some()
-            || state.has_departures()
-            || state.outside().outbox.waiting() > 0;
+        let is_in_use = state.attached_processes().next().is_some() || state.has_departures();
         let stage = match (is_in_use, state.is_published()) {
             (true, _) => Stage::InUse,
             (false, true) => Stage::Empty,

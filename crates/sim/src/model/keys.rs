@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_types::input::{Action, Attempt, Keyed, Packing, Throttled};
 use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
 use reprise_types::write::{Statement, Write};
 use reprise_types::{ErrorCode, Features, Identity, Schema, Signature, Timestamp, probe};
-use reprise_world::limits::HORIZON_STEP;
+use reprise_world::limits::{HORIZON_STEP, MAX_COUNTED_GAP, TICK_NOTE_INTERVAL};
 use reprise_world::{attempt_of, hash_of_action};
 
 use super::{Fate, Model, Source, Told};
@@ -18,11 +19,13 @@ pub(super) struct Receipt {
     /// That of its key, unless it was refused for being too far ahead.
     date: Option<Timestamp>,
     stage: Stage,
+    /// Whether its request did not fit the module.
+    is_misfit: bool,
 }
 
 enum Stage {
     Expiring(Timestamp),
-    /// An administrator's, since its lifetime ended at this time. No run has enough of them to fill their room.
+    /// An administrator's, since its lifetime ended at this steady time. No run has enough of them to fill their room.
     Retained(Timestamp),
 }
 
@@ -35,12 +38,42 @@ pub(super) struct Horizons {
     used: BTreeSet<(Identity, u128)>,
     /// The first of those to have been taken for new again.
     reused: Option<(Identity, u128)>,
+    /// The time of a recent tick, and how much of the gaps between ticks is not steady time.
+    last_tick: Timestamp,
+    skipped: Duration,
 }
 
 impl Model {
+    /// A misfit's receipt gives way to any other request.
+    fn receipt_of(&self, keyed: &Keyed) -> Option<&Receipt> {
+        let receipt = self.receipts.get(&(keyed.caller, keyed.key));
+        receipt.filter(|it| !self.gives_way(it) || is_retry(&it.action, &keyed.action))
+    }
+
+    fn gives_way(&self, receipt: &Receipt) -> bool {
+        receipt.is_misfit && Features::at(self.revision).misfits_leave_receipts
+    }
+
+    fn skip_gap(&mut self) {
+        let stamps = self.receipts.values().filter_map(|it| match it.stage {
+            Stage::Retained(since) => Some(since),
+            Stage::Expiring(_) => None,
+        });
+        let Horizons {
+            last_tick, skipped, ..
+        } = &mut self.horizons;
+        if let Some(newest) = stamps
+            .max()
+            .filter(|_| *last_tick + TICK_NOTE_INTERVAL <= self.time)
+        {
+            let gap = self.time.since((newest + *skipped).max(*last_tick));
+            (*last_tick, *skipped) = (self.time, *skipped + gap.saturating_sub(MAX_COUNTED_GAP));
+        }
+    }
+
     pub(super) fn dated(&mut self, keyed: &Keyed, date: Timestamp, schema: Option<Arc<Schema>>) {
         let id = (keyed.caller, keyed.key);
-        if !Features::at(self.revision).guards_late_retries || self.receipts.contains_key(&id) {
+        if !Features::at(self.revision).guards_late_retries || self.receipt_of(keyed).is_some() {
             return self.keyed(keyed, schema);
         }
         let horizons = &mut self.horizons;
@@ -63,7 +96,11 @@ impl Model {
             horizons.everyone = Some(day_before);
         }
         if lead > KEY_RETENTION * u32::from(keyed.caller.is_owner()) {
-            return self.keyed(&refused(keyed), schema);
+            self.keyed(&refused(keyed), schema);
+            if let Some(receipt) = self.receipts.get_mut(&id) {
+                receipt.is_misfit = is_misfit(&keyed.action);
+            }
+            return;
         }
         self.keyed(keyed, schema);
         let expiry = self.expiry() + lead;
@@ -80,17 +117,26 @@ impl Model {
 
     pub(super) fn expire_receipts(&mut self, cutoff: Timestamp) {
         self.imports.retain(|_, it| it.expires > cutoff);
-        let retains = Features::at(self.revision).guards_late_retries;
+        let features = Features::at(self.revision);
+        let mut retention = KEY_RETENTION;
+        if features.retention_ignores_leaps {
+            self.skip_gap();
+            retention += MAX_COUNTED_GAP;
+        }
+        let skipped = self.horizons.skipped;
         self.receipts.retain(|&(caller, _), receipt| {
             let is_gateways = matches!(receipt.action, Action::Sent { digest: None, .. });
+            let is_brief =
+                features.misfits_leave_receipts && receipt.is_misfit && receipt.date.is_none();
+            let retains = features.guards_late_retries && !is_brief;
             let horizon = match receipt.stage {
                 Stage::Expiring(at) if at > cutoff => return true,
                 Stage::Expiring(_) if retains && caller.is_owner() && !is_gateways => {
                     probe::reached("sim: an administrator's receipt is retained");
-                    receipt.stage = Stage::Retained(self.time);
+                    receipt.stage = Stage::Retained(self.time - skipped);
                     return true;
                 }
-                Stage::Retained(since) if since >= cutoff - KEY_RETENTION => return true,
+                Stage::Retained(since) if since >= cutoff - skipped - retention => return true,
                 Stage::Expiring(_) => &mut self.horizons.players,
                 Stage::Retained(_) => {
                     probe::reached("sim: a retained receipt is dropped");
@@ -103,7 +149,7 @@ impl Model {
     }
 
     pub(super) fn keyed(&mut self, keyed: &Keyed, schema: Option<Arc<Schema>>) {
-        let fate = match self.receipts.get(&(keyed.caller, keyed.key)) {
+        let fate = match self.receipt_of(keyed) {
             Some(receipt) if is_retry(&receipt.action, &keyed.action) => receipt.fate.clone(),
             Some(_) => Fate::NotRun(ErrorCode::KeyReused),
             None if self.settled.contains(&keyed.key) => {
@@ -139,7 +185,7 @@ impl Model {
                         return self.step.told.push((keyed.origin, told));
                     }
                     Action::Sent {
-                        packing: Packing::NoLongerFit(error),
+                        packing: Packing::NoLongerFit(error) | Packing::UnfitModule(error, _),
                         ..
                     } => Fate::NotRun(error.code),
                     Action::Sent {
@@ -165,6 +211,7 @@ impl Model {
                     action: keyed.action.clone(),
                     fate: fate.clone(),
                     date: None,
+                    is_misfit: is_misfit(&keyed.action),
                     stage: Stage::Expiring(self.expiry()),
                 };
                 self.receipts.insert((keyed.caller, keyed.key), receipt);
@@ -229,6 +276,7 @@ impl Model {
                 let fate = self
                     .receipts
                     .get(&(caller, key))
+                    .filter(|it| !self.gives_way(it))
                     .map_or(Fate::NotRun(code), |it| {
                         let action = it.action.clone();
                         let first = Keyed {
@@ -255,6 +303,7 @@ impl Model {
                         fate,
                         ..
                     }) if *digest == hashes.digest => fate.clone(),
+                    Some(it) if self.gives_way(it) => Fate::NotRun(code),
                     Some(_) => Fate::NotRun(ErrorCode::KeyReused),
                     None if self.settled.contains(&key) => Fate::NotRun(ErrorCode::Unknown),
                     None => Fate::NotRun(code),
@@ -266,9 +315,34 @@ impl Model {
     }
 }
 
+fn is_misfit(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::Sent {
+            packing: Packing::NoLongerFit(_) | Packing::UnfitModule(..),
+            ..
+        }
+    )
+}
+
 /// No caller here spells one request in two ways.
 fn is_retry(first: &Action, later: &Action) -> bool {
+    let publish = |action: &Action| match action {
+        Action::Publish { destroy, .. } => Some((Some(hash_of_action(action)), destroy.clone())),
+        Action::Sent {
+            digest,
+            packing: Packing::UnfitModule(_, destroy),
+        } => Some((*digest, destroy.clone())),
+        _ => None,
+    };
     match (first, later) {
+        (
+            Action::Sent {
+                packing: Packing::UnfitModule(..),
+                ..
+            },
+            _,
+        ) => publish(first) == publish(later),
         (Action::Sent { digest, .. }, Action::Sent { digest: other, .. }) => digest == other,
         (Action::Publish { .. }, Action::Sent { digest, .. }) => {
             *digest == Some(hash_of_action(first))

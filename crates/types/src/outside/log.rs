@@ -74,6 +74,18 @@ pub enum OutsideInput {
         /// It may have forgotten taking the messages that were sent up to then.
         doubtful_through: Option<Timestamp>,
     },
+    /// As `Parcel`, for messages that timers alone have caused, however many worlds lie between. From revision 7.
+    Routine(Parcel),
+}
+
+impl OutsideInput {
+    /// The messages that it brings to be run, if any.
+    pub fn parcel(&self) -> Option<&Parcel> {
+        match self {
+            Self::Parcel(parcel) | Self::Routine(parcel) => Some(parcel),
+            _ => None,
+        }
+    }
 }
 
 impl From<OutsideInput> for crate::input::Input {
@@ -97,7 +109,7 @@ pub struct Parcel {
     pub acknowledged: u64,
     /// The message that must have been taken before these, or 0.
     pub after: u64,
-    /// In order.
+    /// In order. A parcel with none is never logged, and only asks the receiver's primary for a sign of life.
     pub messages: Vec<Message>,
 }
 

@@ -66,6 +66,7 @@ impl Game {
     pub(super) fn collect_requests(&mut self, has_committed: bool, clock: &Clock) {
         let call = self.outside_call().map(std::mem::take);
         let requests = call.filter(|_| has_committed);
+        let is_routine = self.is_routine || self.firing.is_some();
         for request in requests.into_iter().flat_map(|it| it.requests) {
             let destination = request.target.destination();
             if self.outside.is_held && self.outside.outbox.queue(destination).is_none() {
@@ -85,6 +86,7 @@ impl Game {
                 sent_at: clock.time,
                 bound_to,
                 request: Arc::new(request),
+                is_routine,
             });
         }
     }
@@ -134,6 +136,9 @@ impl Game {
             OutsideInput::Parcel(parcel) | OutsideInput::Unaccepted(parcel) => {
                 self.take_parcel(parcel, clock, out)?
             }
+            OutsideInput::Routine(parcel) => {
+                self.with_cause(true, |game| game.take_parcel(parcel, clock, out))?
+            }
             OutsideInput::Receipt(Receipt {
                 from,
                 position,
@@ -155,6 +160,14 @@ impl Game {
             }
         }
         Ok(())
+    }
+
+    /// What is sent meanwhile is [routine](Outgoing::is_routine) if its cause is.
+    fn with_cause<T>(&mut self, is_routine: bool, act: impl FnOnce(&mut Self) -> T) -> T {
+        self.is_routine = is_routine;
+        let result = act(self);
+        self.is_routine = false;
+        result
     }
 
     /// Settles the messages for a history that will never say what became of them.
@@ -406,8 +419,10 @@ impl Game {
         let sender = Some(outgoing.request.target.destination());
         let (error, work_us) = match self.outcome_call(&outgoing, &outcome) {
             Ok((id, arguments)) => {
-                let Finished { result, work_us } =
-                    self.run_for(sender, (id, &arguments), clock, out)?;
+                let Finished { result, work_us } = self
+                    .with_cause(outgoing.is_routine, |game| {
+                        game.run_for(sender, (id, &arguments), clock, out)
+                    })?;
                 match result {
                     Ok(_) => return Ok(work_us),
                     Err(failure) => (failure.message, work_us),

@@ -89,6 +89,12 @@ impl World {
             if probe::planted("rerun-expired-session") {
                 return self.open(id, id.0, attach, out);
             }
+            // A client whose session has merely expired would open another, and give it the calls that wait.
+            if self.keys.match_opening().is_some_and(|it| id.0 < it.0) {
+                let problem =
+                    "the match that this session was in has ended, and another has its name";
+                return Ok(Err(ErrorCode::Forbidden.because(problem)));
+            }
             probe::reached("world: an ended session was claimed");
             let problem = "the session has ended; open a new one";
             return Ok(Err(ErrorCode::SessionExpired.because(problem)));

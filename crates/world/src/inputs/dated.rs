@@ -21,10 +21,13 @@ impl World {
         date: Timestamp,
         out: &mut Output,
     ) -> Result<(), HostFault> {
-        if !self.retains_keys() || self.keys.has(keyed.caller, keyed.key) {
+        if !self.retains_keys() || self.receipt_of(keyed).is_some() {
             return self.keyed(keyed, None, out);
         }
-        if self.keys.may_have_dropped(keyed.caller, date) {
+        if self
+            .keys
+            .may_have_dropped(keyed.caller, date, Features::at(self.revision()))
+        {
             probe::reached("world: a key is older than the receipts");
             let error = ErrorCode::KeyExpired.because(
                 "this key is older than the world's receipts, so the request was not run now, though it may \

@@ -6,13 +6,18 @@ use reprise_types::outside::Order;
 use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::{dated, sent};
+use super::{dated, republish, sent};
 use crate::keys::KeyedReceipt;
 use crate::limits::{EXPIRY_STEP, SMALL_RESULT_BYTES};
 use crate::receipt_room::RoomFor;
 use crate::{NoticeBody, Output, World};
 
 impl World {
+    /// Whether a caller's own key has a receipt.
+    pub fn has_receipt(&self, caller: Identity, key: u128) -> bool {
+        self.keys.has(caller, key)
+    }
+
     /// Any receipt that this leaves has the key's `date`.
     pub(super) fn keyed(
         &mut self,
@@ -25,7 +30,8 @@ impl World {
             return Ok(());
         }
         if let Action::Sent { digest, packing } = &keyed.action {
-            let body = self.answer_sent(keyed, (*digest, packing), date, out)?;
+            let digest = republish::digest_with_consents(&keyed.action).or(*digest);
+            let body = self.answer_sent(keyed, (digest, packing), date, out)?;
             out.tell(keyed.origin, body);
             return Ok(());
         }
@@ -61,9 +67,37 @@ impl World {
             && matches!(action, Action::Invoke(it) if reprise_directory::is_safe_to_repeat(it))
     }
 
+    /// The receipt that answers a caller's key. That of a request which did not fit is only for one with its
+    /// `digest`, so that the caller can put the request right.
+    pub(super) fn receipt_for(
+        &self,
+        caller: Identity,
+        key: u128,
+        digest: Option<u128>,
+    ) -> Option<KeyedReceipt> {
+        let features = Features::at(self.revision());
+        let is_for_another = |it: &KeyedReceipt| {
+            features.misfits_leave_receipts
+                && it.is_misfit()
+                && it.sent.as_ref().is_some_and(|it| it.digest != digest)
+        };
+        let holder = self.keys.holder(caller, key, features);
+        self.keys.get(holder, key).filter(|it| !is_for_another(it))
+    }
+
+    /// The same for a whole request.
+    pub(super) fn receipt_of(&self, keyed: &Keyed) -> Option<KeyedReceipt> {
+        let digest = match keyed.action {
+            Action::Sent { digest, .. } => digest,
+            _ => None,
+        };
+        let digest = republish::digest_with_consents(&keyed.action).or(digest);
+        self.receipt_for(keyed.caller, keyed.key, digest)
+    }
+
     /// What a request is told if its key has been used before.
     pub(super) fn first_answer(&self, caller: Identity, key: u128, action: u128) -> Option<Answer> {
-        let receipt = self.keys.get(caller, key)?;
+        let receipt = self.receipt_for(caller, key, None)?;
         if receipt.action != action {
             return Some(key_reused());
         }
@@ -135,7 +169,10 @@ impl World {
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
             Action::Sent {
-                packing: Packing::Unfit(ref error) | Packing::NoLongerFit(ref error),
+                packing:
+                    Packing::Unfit(ref error)
+                    | Packing::NoLongerFit(ref error)
+                    | Packing::UnfitModule(ref error, _),
                 ..
             } => Ok(Answer::NeverRuns(error.clone())),
             // A webhook comes with a signature, and with no token.

@@ -18,8 +18,8 @@ mod unkeyed;
 pub use self::keyed::{attempt_of, hash as hash_of_action};
 
 use reprise_sandbox::HostFault;
-use reprise_types::Trigger;
 use reprise_types::input::Input;
+use reprise_types::{Position, Trigger};
 
 use self::look_ahead::LookAhead;
 pub(crate) use self::restore::CarriedAccounts;
@@ -29,6 +29,11 @@ use crate::game::timers::ALL_TIMERS;
 use crate::{Output, World};
 
 impl World {
+    /// The position of the last input since it was loaded, but for those that only aged or dropped receipts.
+    pub fn last_use(&self) -> Position {
+        self.clock.last_use
+    }
+
     /// While each input runs, what the next will read is on its way from memory. Returns how many
     /// have ended, which is all of them unless the output is full.
     pub(crate) fn apply_inputs(
@@ -71,6 +76,11 @@ impl World {
             self.clock.begin_input();
         }
         self.carry_out(input, out)?;
+        if !matches!(input, Input::Served(_) | Input::TickExpiring(_))
+            || self.clock.has_run_reducer()
+        {
+            self.clock.last_use = self.clock.position;
+        }
         if self.clock.unfinished_tick.is_some() {
             return Ok(());
         }

@@ -4,8 +4,9 @@
 use reprise_types::input::{Action, Keyed, Packing};
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
-    Answer, Bytes, ErrorCode, Features, Identity, Outcome, Position, Timestamp, probe,
+    Answer, Bytes, ErrorCode, Features, Identity, Outcome, Position, Timestamp, probe, wire,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::keyed::hash;
 use crate::keys::{KeyedReceipt, Keys};
@@ -39,17 +40,22 @@ impl World {
     /// What a request is told if it repeats a publish. One whose module cannot follow the live one is
     /// logged without it.
     pub(super) fn recall_publish(&self, keyed: &Keyed) -> Option<NoticeBody> {
-        let receipt = || self.keys.get(keyed.caller, keyed.key);
+        let receipt = || self.receipt_of(keyed);
         let first = match keyed.action {
-            Action::Publish { .. } => receipt().filter(|it| it.action == hash(&keyed.action)),
+            Action::Publish { .. } => {
+                receipt().filter(|it| it.is_misfit() || it.action == hash(&keyed.action))
+            }
             Action::Sent {
                 digest,
-                packing: Packing::Unfit(_),
+                packing: Packing::Unfit(_) | Packing::UnfitModule(..),
             } => receipt().filter(|it| Some(it.action) == digest),
             _ => None,
         };
         let first = first?;
         probe::reached("world: a keyed retry got its receipt");
+        let holder = self
+            .keys
+            .holder(keyed.caller, keyed.key, Features::at(self.revision()));
         Some(match first.answer {
             Answer::Ran(Outcome { position, .. })
                 if self.is_followed(position)
@@ -59,7 +65,7 @@ impl World {
                 let end = self.keys.get(Identity::WORLD, position.0.into());
                 let end = match end {
                     Some(end) => end.answer,
-                    None if self.keys.is_retained(keyed.caller, keyed.key) => forgotten_end(),
+                    None if self.keys.is_retained(holder, keyed.key) => forgotten_end(),
                     None => live_since(position),
                 };
                 NoticeBody::Concluded {
@@ -75,6 +81,19 @@ impl World {
         Features::at(self.revision()).keeps_followed_upgrades
             && self.upgrade().is_some_and(|latest| latest.began > began)
     }
+}
+
+/// What tells one refused publish from another, which may differ only in what it is allowed to destroy.
+pub(super) fn digest_with_consents(action: &Action) -> Option<u128> {
+    let parts = match action {
+        Action::Publish { destroy, .. } => (hash(action), destroy),
+        Action::Sent {
+            digest,
+            packing: Packing::UnfitModule(_, destroy),
+        } => ((*digest)?, destroy),
+        _ => return None,
+    };
+    Some(xxh3_128(&wire::encode(&parts)))
 }
 
 fn keep_end(keys: &mut Keys, upgrade: &Standing, unfinished: &str, expires: Timestamp) {

@@ -277,6 +277,9 @@ impl World {
         // Only a match opens with an outbox that is not held.
         let is_match =
             Features::at(self.revision()).template_players_leave && !self.game.outside.is_held;
+        if is_match && Features::at(self.revision()).matches_refuse_earlier_sessions {
+            self.keys.note_match_opening(self.clock.position);
+        }
         let presence = match is_match {
             true => INHERITED,
             false => Presence::Ended {

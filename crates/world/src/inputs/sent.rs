@@ -79,7 +79,7 @@ impl World {
         hashes: RequestHashes,
         reducer: &str,
     ) -> Option<NoticeBody> {
-        let Some(receipt) = self.keys.get(caller, key) else {
+        let Some(receipt) = self.receipt_for(caller, key, hashes.digest) else {
             let repeat = hashes.digest.is_none().then(|| self.recall_unkeyed(key));
             return repeat.flatten().map(NoticeBody::Answered);
         };
@@ -136,7 +136,7 @@ pub(super) fn hashes(digest: Option<u128>, packing: &Packing) -> RequestHashes {
         Packing::Staged { .. } | Packing::Write(_) => {
             (Some(xxh3_128(&wire::encode(packing))), None)
         }
-        Packing::Unfit(_) | Packing::NoLongerFit(_) => (None, None),
+        Packing::Unfit(_) | Packing::NoLongerFit(_) | Packing::UnfitModule(..) => (None, None),
     };
     RequestHashes {
         digest,

@@ -2,6 +2,7 @@
 //!
 //! A player's is dropped. An administrator's is *retained* for a day more, in a room of its own. No call is refused
 //! for lack of that room: when it is full, the caller who holds the most of it loses their oldest receipts.
+//! The world's time may leap, so that day is counted in *steady time*, which leaves out most of any long gap between ticks.
 //!
 //! A key may say when it was made, which is its *date*. Dropping such a key's receipt raises a *horizon* to that date,
 //! and a key that has no receipt is refused unless its date is beyond the horizon. So a dated key never runs twice.
@@ -9,17 +10,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::time::Duration;
 
 use reprise_store::{Direction, KeyRange};
 use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
-use reprise_types::{Blob, Data, Features, Identity, Timestamp, probe};
+use reprise_types::{Blob, Data, Features, Identity, Position, Timestamp, probe};
 
 use super::{BY_EXPIRY, Key, KeyedReceipt, Keys, RECEIPTS, unpack};
 use crate::limits::{
-    HORIZON_STEP, MAX_TICK_EXPIRED_KEYS, RETAINED_RECEIPT_BYTES, RETENTION_WARNING_INTERVAL,
+    HORIZON_STEP, MAX_COUNTED_GAP, MAX_TICK_EXPIRED_KEYS, RETAINED_RECEIPT_BYTES,
+    RETENTION_WARNING_INTERVAL, TICK_NOTE_INTERVAL,
 };
 
-/// In place of an expiry, a retained receipt has this plus the time when its lifetime ended. So the index of
+/// In place of an expiry, a retained receipt has this plus the steady time when its lifetime ended. So the index of
 /// expiries has those in order, after all the others.
 const RETAINED: i64 = 1 << 62;
 /// The expiry of a row that holds a time, such as a horizon.
@@ -32,6 +35,11 @@ const HORIZON: u128 = 1 << 100;
 const PLAYERS_HORIZON: u128 = HORIZON + 1;
 /// When an administrator was last warned that their undated keys are being dropped early.
 const WARNED: u128 = HORIZON + 2;
+/// The time of a recent tick, and how far steady time is behind the world's.
+const LAST_TICK: (Identity, u128) = (Identity::WORLD, HORIZON + 3);
+const SKIPPED: (Identity, u128) = (Identity::WORLD, HORIZON + 4);
+/// The horizon of a match's sessions: the position at which it opened, which is about the time in microseconds.
+const SESSIONS_HORIZON: u128 = HORIZON + 5;
 
 /// Whether a row with this expiry is a receipt within its lifetime.
 pub(super) fn is_current(expires: Timestamp) -> bool {
@@ -112,12 +120,40 @@ impl Keys {
     }
 
     /// Whether a key of this date may have had a receipt that has been dropped.
-    pub(crate) fn may_have_dropped(&self, caller: Identity, date: Timestamp) -> bool {
+    pub(crate) fn may_have_dropped(
+        &self,
+        caller: Identity,
+        date: Timestamp,
+        features: Features,
+    ) -> bool {
         let horizons = [(Identity::WORLD, HORIZON), own_horizon(caller)];
+        let is_namesake =
+            |it: &Identity| features.receipts_outlive_tokens && it.is_namesake_of(caller);
         let is_behind = horizons
             .into_iter()
+            .chain(
+                self.holders
+                    .of(HORIZON)
+                    .filter(is_namesake)
+                    .map(own_horizon),
+            )
             .any(|it| self.time_in(it) >= Some(date));
         is_behind && !probe::planted("keys-without-a-horizon")
+    }
+
+    /// Notes where a match opens. A restore carries that on, like the other horizons.
+    pub(crate) fn note_match_opening(&mut self, position: Position) {
+        self.raise(
+            (Identity::WORLD, SESSIONS_HORIZON),
+            Timestamp(position.0.cast_signed()),
+        );
+        self.commit();
+    }
+
+    /// Where the world opened, if it did so as a match, or has been restored from one that did.
+    pub(crate) fn match_opening(&self) -> Option<Position> {
+        let horizon = self.time_in((Identity::WORLD, SESSIONS_HORIZON))?;
+        horizon.0.try_into().ok().map(Position)
     }
 
     /// Refuses keys from a day before an administrator's newest, so that an old key is refused in a new world as
@@ -143,6 +179,10 @@ impl Keys {
         features: Features,
     ) -> Vec<Identity> {
         let mut warned = Vec::new();
+        let (skipped, retention) = match features.retention_ignores_leaps {
+            true => (self.skip_gap(now), KEY_RETENTION + MAX_COUNTED_GAP),
+            false => (Duration::ZERO, KEY_RETENTION),
+        };
         for _ in 0..MAX_TICK_EXPIRED_KEYS {
             if let Some((caller, key)) = self.retained.excess(room_bytes) {
                 let is_safe = self.drop_receipt((caller, key), own_horizon(caller));
@@ -154,8 +194,8 @@ impl Keys {
                     warned.push(caller);
                 }
             } else if let Some(((caller, key), _)) = self.oldest().filter(|it| it.1 <= cutoff) {
-                self.end_lifetime(caller, key.0, now, features);
-            } else if let Some((caller, key)) = self.retained_before(cutoff - KEY_RETENTION) {
+                self.end_lifetime(caller, key.0, now - skipped, features);
+            } else if let Some((caller, key)) = self.retained_before(cutoff - skipped - retention) {
                 self.drop_receipt((caller, key.0), (Identity::WORLD, HORIZON));
             } else {
                 break;
@@ -163,6 +203,26 @@ impl Keys {
             self.commit();
         }
         warned
+    }
+
+    /// Notes a tick, and returns how far steady time is behind.
+    fn skip_gap(&mut self, now: Timestamp) -> Duration {
+        let mut skipped = self
+            .time_in(SKIPPED)
+            .unwrap_or_default()
+            .since(Timestamp(0));
+        let noted = self.time_in(LAST_TICK);
+        if noted <= Some(now - TICK_NOTE_INTERVAL)
+            && let Some((_, newest)) = self.first_retained(NEVER, Direction::Backward)
+        {
+            // No tick is noted while nothing is retained.
+            let last = (Timestamp(newest.0 - RETAINED) + skipped).max(noted.unwrap_or_default());
+            skipped += now.since(last + MAX_COUNTED_GAP);
+            self.raise(SKIPPED, Timestamp(0) + skipped);
+            self.raise(LAST_TICK, now);
+            self.commit();
+        }
+        skipped
     }
 
     /// The expiry for a receipt that has come from another world, where it had this one. If the row is a horizon
@@ -184,7 +244,9 @@ impl Keys {
             });
         }
         // Each caller's own is merged into everyone's, so that a restore cannot bring rows that never expire.
-        if let (HORIZON | PLAYERS_HORIZON, Some(date)) = (key, receipt.held_time()) {
+        if let (HORIZON | PLAYERS_HORIZON | SESSIONS_HORIZON, Some(date)) =
+            (key, receipt.held_time())
+        {
             self.raise((Identity::WORLD, key), date);
         }
         None
@@ -196,14 +258,17 @@ impl Keys {
         let may_be_retried = |it: &KeyedReceipt| {
             it.held().is_none() && it.sent.as_ref().is_none_or(|it| it.digest.is_some())
         };
+        // A plain key often names a payment, and cannot be changed. Its request must be able to run after a publish.
+        let is_brief = |it: &KeyedReceipt| {
+            features.misfits_leave_receipts && it.is_misfit() && it.date.is_none()
+        };
         // The world's own receipt for no action is the end of an upgrade, which a retry of its publish is told.
         let is_upgrade = |it: &KeyedReceipt| {
             features.retains_followed_upgrades && caller == Identity::WORLD && it.action == 0
         };
-        match self
-            .get(caller, key)
-            .filter(|it| (caller.is_owner() || is_upgrade(it)) && may_be_retried(it))
-        {
+        match self.get(caller, key).filter(|it| {
+            (caller.is_owner() || is_upgrade(it)) && may_be_retried(it) && !is_brief(it)
+        }) {
             Some(receipt) => self.write(caller, key, retained_since(now), &receipt),
             None => drop(self.drop_receipt((caller, key), own_horizon(caller))),
         }
@@ -219,14 +284,18 @@ impl Keys {
 
     /// The oldest retained receipt, if its lifetime ended before `time`.
     fn retained_before(&self, time: Timestamp) -> Option<Key> {
+        self.first_retained(retained_since(time), Direction::Forward)
+            .map(|it| it.0)
+    }
+
+    /// The first, from one end, of the retained receipts whose rows have an expiry below `end`.
+    fn first_retained(&self, end: Timestamp, direction: Direction) -> Option<(Key, Timestamp)> {
         if self.retained.weight == 0 {
             return None;
         }
-        let [from, to] = [Timestamp(RETAINED), retained_since(time)].map(|it| it.to_packed());
+        let [from, to] = [Timestamp(RETAINED), end].map(|it| it.to_packed());
         let range = KeyRange::new(Bound::Included(&from), Bound::Excluded(&to));
-        let mut rows = self
-            .tables()
-            .scan(RECEIPTS, BY_EXPIRY, &range, Direction::Forward);
+        let mut rows = self.tables().scan(RECEIPTS, BY_EXPIRY, &range, direction);
         rows.next().map(unpack)
     }
 

@@ -36,6 +36,9 @@ pub struct Outgoing {
     pub bound_to: Option<Address>,
     /// What the reducer asked for.
     pub request: Arc<Request>,
+    /// Whether timers alone are known to have caused it. This is neither stored nor hashed, and no reducer sees it.
+    #[serde(skip)]
+    pub is_routine: bool,
 }
 
 /// What waits for one destination.

@@ -52,6 +52,15 @@ impl Outside {
         })
     }
 
+    /// Whether timers alone have caused all the messages of one of its parcels.
+    pub fn is_routine(&self, name: &str, parcel: &Parcel) -> bool {
+        (parcel.messages.iter()).all(|it| {
+            self.outbox
+                .get(name, it.number)
+                .is_some_and(|it| it.is_routine)
+        })
+    }
+
     /// What this world has done with a stream's messages.
     pub fn receipt(&self, stream: StreamId, position: Position) -> Option<Receipt> {
         let (from, outcomes) = (self.address.clone(), self.inboxes.outcomes(stream)?.clone());

@@ -189,6 +189,29 @@ fn a_node_that_holds_every_world_gets_old_and_new_ones_and_loses_them_when_it_re
 }
 
 #[test]
+fn a_reader_of_every_world_gets_its_copies_back_when_it_is_resumed() {
+    let mut stage = Stage::over(founded().world.at_newest_revision());
+    let drain = |is_draining| Action::Invoke(calls::drain(NodeId(4), is_draining));
+    let mut keys = 100..;
+    let mut order = |stage: &mut Stage, action| {
+        value(stage.answer(keyed(Identity::OWNER, keys.next().unwrap(), action)));
+    };
+    for action in [
+        join("d", Duty::ReadsEveryWorld),
+        create("old", 1),
+        drain(true),
+        create("new", 1),
+    ] {
+        order(&mut stage, action);
+    }
+    assert_eq!(copies(&stage), []);
+
+    order(&mut stage, drain(false));
+
+    assert_eq!(copies(&stage), [(1, 4, false), (2, 4, false)]);
+}
+
+#[test]
 fn bad_names_players_and_modules_are_turned_away() {
     let mut stage = founded();
     let before = stage.world.hashes().state;

@@ -13,6 +13,8 @@ const HOUR: Duration = Duration::from_secs(3600);
 const PLAYER: Identity = Identity::account(2);
 const BACKEND: Identity = Identity::administrator(1);
 const SUPPORT: Identity = Identity::administrator(2);
+/// The backend, after its token has been issued again under the same name.
+const REISSUED: Identity = Identity::administrator(1 << 40 | 1);
 
 fn stage() -> Stage {
     let mut stage = Stage::over(Stage::new().world.at_newest_revision());
@@ -34,8 +36,11 @@ fn is_expired(answer: &Answer) -> bool {
 
 /// Lets time pass in a world that has ticks for other reasons, and then takes it through a snapshot.
 fn wait(stage: &mut Stage, duration: Duration) {
-    stage.wait(duration);
-    stage.apply([Input::Tick]);
+    let end = stage.now + duration;
+    while stage.now < end {
+        stage.wait(end.since(stage.now).min(HOUR));
+        stage.apply([Input::Tick]);
+    }
     stage.world = World::restore(runtime(), stage.world.freeze()).unwrap();
 }
 
@@ -52,7 +57,7 @@ fn an_administrators_key_is_kept_for_a_day_and_a_players_is_not() {
     stage.answer(request(PLAYER, 2));
     assert_eq!(stage.ran(), ["act(1)", "act(2)", "act(2)"]);
 
-    wait(&mut stage, RECEIPT_LIFETIME + SECOND);
+    wait(&mut stage, HOUR + RECEIPT_LIFETIME);
     assert_eq!(stage.world.receipt_bytes(), 0);
 }
 
@@ -65,7 +70,7 @@ fn a_key_with_a_date_is_refused_once_its_receipt_has_gone() {
     wait(&mut stage, HOUR);
     assert!(matches!(stage.answer(requests[0].clone()), Answer::Ran(_)));
     assert!(is_expired(&stage.answer(requests[1].clone())));
-    wait(&mut stage, KEY_RETENTION + HOUR);
+    wait(&mut stage, KEY_RETENTION + HOUR * 2);
     assert!(is_expired(&stage.answer(requests[0].clone())));
 
     value(stage.answer(dated(request(PLAYER, 3), stage.now)));
@@ -243,26 +248,116 @@ fn a_plain_key_runs_once_however_late_it_is_retried() {
     assert_eq!(stage.ran(), ["act(2)"], "it runs twice");
 }
 
-/// KN-20. A refusal for not fitting the module leaves no receipt.
 #[test]
-#[should_panic = "it runs after its refusal"]
-fn an_earlier_attempt_does_not_run_once_its_retry_has_been_refused() {
+fn a_leap_of_the_worlds_time_leaves_an_administrators_key_its_day() {
     let mut stage = stage();
-    let attempt = |packing| {
-        keyed(
-            BACKEND,
-            1,
-            Action::Sent {
-                digest: Some(7),
-                packing,
-            },
+    let first = stage.answer(request(BACKEND, 1));
+    wait(&mut stage, HOUR);
+
+    stage.wait(KEY_RETENTION * 30);
+    stage.apply([Input::Tick]);
+
+    wait(&mut stage, KEY_RETENTION);
+    assert_eq!(stage.answer(request(BACKEND, 1)), first);
+    wait(&mut stage, HOUR);
+    assert_eq!(stage.world.receipt_bytes(), 0);
+}
+
+#[test]
+fn a_receipt_answers_a_token_of_the_same_name_and_a_dated_one_any_administrator() {
+    let mut stage = stage();
+    let plain = stage.answer(request(BACKEND, 1));
+    let unique = stage.answer(dated(request(BACKEND, 2), START));
+
+    for _ in 0..2 {
+        assert_eq!(stage.answer(request(REISSUED, 1)), plain);
+        for caller in [REISSUED, SUPPORT, Identity::OWNER] {
+            assert_eq!(stage.answer(dated(request(caller, 2), START)), unique);
+        }
+        wait(&mut stage, HOUR);
+    }
+
+    assert_ne!(stage.answer(request(SUPPORT, 1)), plain);
+    assert_ne!(stage.answer(dated(request(PLAYER, 2), START)), unique);
+}
+
+#[test]
+fn a_token_of_the_same_name_is_refused_the_keys_that_lack_of_room_has_dropped() {
+    let mut stage = stage();
+    be_busy(&mut stage, |key, now| dated(junk(key), now));
+
+    assert!(is_expired(
+        &stage.answer(dated(request(REISSUED, 10_000), START))
+    ));
+}
+
+fn attempt(digest: u128, packing: Packing) -> Input {
+    let digest = Some(digest);
+    keyed(BACKEND, 1, Action::Sent { digest, packing })
+}
+
+fn misfit() -> Input {
+    attempt(
+        7,
+        Packing::NoLongerFit(ErrorCode::BadArguments.because("it does not fit")),
+    )
+}
+
+fn is_barred(stage: &mut Stage, attempt: Input) -> bool {
+    let reprise_world::NoticeBody::Recalled(answer, _) = stage.notice(attempt) else {
+        return false;
+    };
+    never_runs(answer) == ErrorCode::BadArguments
+}
+
+fn fitting(digest: u128) -> Input {
+    attempt(digest, Packing::Call(invocation("act", digest as u8)))
+}
+
+#[test]
+fn a_request_that_did_not_fit_is_barred_and_may_be_put_right_under_its_key() {
+    let mut stage = stage();
+    stage.answer(dated(misfit(), START));
+    wait(&mut stage, HOUR);
+
+    assert!(is_barred(&mut stage, dated(fitting(7), START)));
+    value(stage.answer(dated(fitting(8), START)));
+    assert_eq!(
+        never_runs(stage.answer(dated(fitting(7), START))),
+        ErrorCode::KeyReused
+    );
+    wait(&mut stage, KEY_RETENTION * 2);
+    assert!(is_expired(&stage.answer(dated(fitting(8), START))));
+}
+
+#[test]
+fn under_a_plain_key_it_is_barred_for_only_a_receipts_lifetime() {
+    let mut stage = stage();
+    stage.answer(misfit());
+    assert!(is_barred(&mut stage, fitting(7)));
+
+    wait(&mut stage, RECEIPT_LIFETIME + SECOND);
+
+    value(stage.answer(fitting(7)));
+}
+
+#[test]
+fn a_refused_publish_is_barred_unless_its_consents_differ() {
+    let action = publish(crate::recorder::failing("roll"), None);
+    let Action::Publish { destroy, .. } = action.clone() else {
+        unreachable!()
+    };
+    let runs_after_refusal_with = |destroy| {
+        let mut stage = stage();
+        let refusal =
+            Packing::UnfitModule(ErrorCode::BadModule.because("it does not fit"), destroy);
+        stage.answer(attempt(reprise_world::hash_of_action(&action), refusal));
+        matches!(
+            stage.answer(keyed(BACKEND, 1, action.clone())),
+            Answer::Ran(_)
         )
     };
 
-    stage.answer(attempt(Packing::Unfit(
-        ErrorCode::BadArguments.because("it does not fit"),
-    )));
-    stage.answer(attempt(Packing::Call(invocation("act", 1u8))));
-
-    assert!(stage.ran().is_empty(), "it runs after its refusal");
+    assert!(!runs_after_refusal_with(destroy));
+    assert!(runs_after_refusal_with(Vec::new()));
 }

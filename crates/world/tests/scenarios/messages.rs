@@ -484,10 +484,10 @@ fn a_sender_that_the_final_receipts_have_no_room_for_is_left_in_doubt() {
     assert_eq!(ids(&west, "doubt"), [1]);
 }
 
-/// KN-8. A world that is rewound leaves no final receipts, so its senders hear only that it is gone.
+/// KN-8. The receiver has lost its majority as the parcel left, and is deleted with no final receipts.
 #[test]
 #[should_panic = "a crate that never arrived is in doubt"]
-fn a_crate_that_waited_for_a_rewound_world_comes_back() {
+fn a_crate_that_was_on_its_way_as_its_receiver_lost_its_disks_comes_back() {
     let (mut west, east) = pair();
     ship(&mut west);
     parcel(&mut west, &east, 0);
@@ -498,4 +498,33 @@ fn a_crate_that_waited_for_a_rewound_world_comes_back() {
         ids(&west, "doubt").is_empty(),
         "a crate that never arrived is in doubt"
     );
+}
+
+#[test]
+fn an_answer_is_routine_just_if_its_message_was() {
+    let is_answer_routine = |kind: fn(Parcel) -> OutsideInput| {
+        let (mut west, mut east) = (pair().0, empty("east", 2));
+        value(east.ask(publish(
+            reprise_builder::bundled_module("echo").unwrap().into(),
+            None,
+        )));
+        value(east.ask(Action::Outside(Order::Accept("west".into(), true))));
+        value(west.ask(invoke(
+            "send_blob",
+            ("east".to_owned(), "answer".to_owned(), 0u32),
+        )));
+
+        let parcel = parcel(&mut west, &east, 0);
+        east.apply([kind(parcel).into()]);
+
+        east.world
+            .outside()
+            .outbox
+            .get("west", 1)
+            .unwrap()
+            .is_routine
+    };
+
+    assert!(is_answer_routine(OutsideInput::Routine));
+    assert!(!is_answer_routine(OutsideInput::Parcel));
 }

@@ -23,3 +23,8 @@ pub fn echoed(tx: &mut Tx, steps: u32, _outcome: Outcome) {
 
 #[reducer]
 pub fn wave(_: &mut Tx) {}
+
+#[reducer(message)]
+pub fn answer(tx: &mut Tx, _question: Blob) -> Result {
+    tx.send(&tx.sent_by().ok_or("it has no sender")?, "hear", &0u32)
+}

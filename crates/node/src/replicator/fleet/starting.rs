@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use reprise_actor::{Done, Effect, Now, Ticket};
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use crate::copy::WorldCopy;
 use crate::peers::message::Body;
@@ -70,16 +70,23 @@ impl Replicator {
         self.announce_start(world, effects);
     }
 
-    /// Answers whoever is waiting, if the world has started by now.
+    /// Answers whoever is waiting, if the world has started by now, or cannot.
     pub(crate) fn announce_start(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
         let askers = (world, NodeId(0))..=(world, NodeId(u64::MAX));
-        if self.creations.nodes.range(askers.clone()).next().is_none() || !self.has_started(world) {
+        if self.creations.nodes.range(askers.clone()).next().is_none() {
+            return;
+        }
+        let is_unfillable = self.copies.get(&world).is_some_and(|it| it.is_unfillable())
+            && Features::at(self.host.directory.revision()).matches_tell_of_no_room;
+        if !is_unfillable && !self.has_started(world) {
             return;
         }
         for ((_, node), _) in Vec::from_iter(self.creations.nodes.extract_if(askers, |_, _| true)) {
-            match node == self.host.process.config.node {
-                true => self.on_started(world, effects),
-                false => self.host.peers.send(node, Body::Started(world), effects),
+            match (node == self.host.process.config.node, is_unfillable) {
+                (true, false) => self.end_wait_for(world, || Done::Started, effects),
+                (true, true) => self.end_wait_for(world, || Done::Unfillable, effects),
+                (false, false) => self.host.peers.send(node, Body::Started(world), effects),
+                (false, true) => self.host.peers.send(node, Body::Unfillable(world), effects),
             }
         }
     }
@@ -88,13 +95,18 @@ impl Replicator {
         (self.copies.get(&world)).is_some_and(|it| it.has_started(&self.host.peers))
     }
 
-    pub(crate) fn on_started(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
+    pub(crate) fn end_wait_for(
+        &mut self,
+        world: WorldId,
+        done: fn() -> Done,
+        effects: &mut Vec<Effect>,
+    ) {
         for ((_, ticket), _) in self
             .creations
             .gateways
             .extract_if(.., |it, _| it.0 == world)
         {
-            effects.push(ticket.done(world, Done::Started));
+            effects.push(ticket.done(world, done()));
             self.host.are_links_stale = true;
         }
     }

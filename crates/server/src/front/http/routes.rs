@@ -299,9 +299,14 @@ fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
 fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {
     let is_forced = flag(http, "force")?;
     let idle_at = parameter(http, "idle_at")?.map(Position);
+    let receipts = parameter::<String>(http, "receipts")?
+        .map(hex::decode)
+        .transpose();
+    let receipts = receipts.map_err(|_| malformed("`receipts` is not hexadecimal"))?;
     Ok(RequestKind::Fleet(FleetRequest::DeleteWorld {
         is_forced,
         idle_at,
+        receipts: receipts.map(Into::into),
     }))
 }
 

@@ -16,6 +16,7 @@ use crate::caravans::{NAMES, call, order};
 use crate::checks::{Checked, Promise, require};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
+use crate::upheavals::STALLS;
 
 const MATCH: &str = "caravan-1--a";
 
@@ -45,6 +46,30 @@ impl Simulation {
         let world = self.open_a_trading_match()?;
         self.keep_using(world, |it| it.send_blob(NAMES[1], MATCH))?;
         self.finish_after_expiry(world)
+    }
+
+    /// Another world's timer sends it crates for longer than the scenario waits. None may be lost as it goes.
+    pub(super) fn match_only_gets_routine_messages(&mut self) -> Checked {
+        self.open_trade()?;
+        let fair = loop {
+            match self.prepare_fair(true) {
+                Some(fair) => break fair,
+                None => self.run_for(ms(1000))?,
+            }
+        };
+        self.until_trade_is_quiet()?;
+        let world = self.open_a_match(fair)?;
+        let sender = NAMES[self.richest_caravan()];
+        let stream = json!({"peers": [STALLS[0]], "every_ms": 500, "left": 20});
+        self.ask_caravan(sender, call("start", &stream));
+        self.until_expired(world)?;
+        require!(
+            Promise::Upkeep,
+            self.caravan(sender)
+                .is_some_and(|it| it.1.next_timer().is_some()),
+            "a match that no one uses stays for as long as a timer sends to it"
+        );
+        self.finish()
     }
 
     /// It stays until an operator has dealt with the outcome.
@@ -113,6 +138,12 @@ impl Simulation {
         (self.backups.iter_mut()).for_each(|it| it.fail(outage.clone(), 1));
         let world = self.open_a_match(game)?;
         self.stays(world, EXPIRY * 3)?;
+        let is_overdue = |it: &Self| directory::is_overdue(it.directory(), world);
+        self.until("it to stop counting", is_overdue)?;
+        let name = self.checker.history(game)?.name.clone();
+        self.give_order(FleetRequest::CreateMatch("a".into()), name);
+        self.until("it to count again", |it| !is_overdue(it))?;
+        self.stays(world, ms(0))?;
         self.finish_after_expiry(world)
     }
 

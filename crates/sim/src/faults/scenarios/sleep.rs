@@ -128,6 +128,18 @@ impl Simulation {
         self.finish()
     }
 
+    /// Marks of service, and ticks that drop receipts, come oftener than the world may sleep.
+    pub(super) fn world_sleeps_while_its_receipts_age(&mut self) -> Checked {
+        self.settings.tuning.sleep_after = Some(ms(10_000));
+        self.settings.tuning.receipt_lifetime = ms(100_000);
+        let [world, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        self.until("every copy to sleep", |it| {
+            (it.voters(world).iter()).all(|&node| it.copy(node, world).is_none())
+        })?;
+        self.finish()
+    }
+
     pub(super) fn put_a_world_to_sleep(&mut self) -> Checked<(WorldId, Position)> {
         self.settings.tuning.sleep_after = Some(ms(1000));
         self.gather()?;

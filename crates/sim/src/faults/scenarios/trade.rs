@@ -8,8 +8,11 @@ use serde_json::json;
 use super::script::ms;
 use crate::caravans::{NAMES, call, is_busy, order};
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
+use crate::faults::Fault;
 use crate::faults::lasting::NEVER;
 use crate::simulation::Simulation;
+use crate::upheavals::{STALLS, Upheavals};
 
 impl Simulation {
     /// Each primary in turn loses its power, and then a node is drained.
@@ -22,6 +25,37 @@ impl Simulation {
             self.until_settled()?;
         }
         self.drain(self.cast(worlds[0])[0])?;
+        self.finish()
+    }
+
+    /// Most nodes share no world, and so have no link. All of them restart now and then. The fork's original holds
+    /// its outbox until the fork has released its own.
+    pub(super) fn crates_outlast_every_upheaval(&mut self) -> Checked {
+        self.open_trade_with(Some(Upheavals::default()))?;
+        self.storm.ends = NEVER;
+        let is_held = |it: &Self| it.outside_of(NAMES[0]).is_held;
+        for turn in 1.. {
+            require!(Promise::Upkeep, turn < 1000, "the upheavals never end");
+            let is_over = self.is_trade_upset();
+            if is_held(self) == is_over {
+                self.ask_caravan(NAMES[0], order(Order::Hold(!is_over)));
+            } else if is_over {
+                break;
+            }
+            if self.dice.one_in(20) || turn == 30 {
+                let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
+                for node in self.settings.node_ids() {
+                    self.inflict(Fault::Stop(ending), node, self.now() + ms(100));
+                }
+                self.run_for(ms(1500))?;
+            }
+            self.run_for(ms(100))?;
+        }
+        self.until("the matches to expire", |it| {
+            STALLS
+                .iter()
+                .all(|name| directory::find(it.directory(), name).is_none())
+        })?;
         self.finish()
     }
 
@@ -38,25 +72,6 @@ impl Simulation {
         self.sever(one, &[other]);
         self.run_for(ms(3000))?;
         self.mend(one, &[other]);
-        self.finish()
-    }
-
-    /// Crates are on their way to it as it ends. Each must be in its last state, or have come back.
-    pub(super) fn receiver_is_deleted_under_a_stream_of_crates(&mut self) -> Checked {
-        // A deletion takes a few flushes, in which several messages must be bound.
-        self.settings.sync = ms(15);
-        let worlds = self.open_trade()?;
-        self.until_trade_is_quiet()?;
-        let sender = (0..NAMES.len()).max_by_key(|&it| self.crates_in(NAMES[it]));
-        let sender = sender.expect("there are worlds");
-        let doomed = (sender + 1) % NAMES.len();
-        let stream = json!({"peers": [NAMES[doomed]], "every_ms": 15, "left": 100});
-        self.ask_caravan(NAMES[doomed], order(Order::Hold(true)));
-        self.run_for(ms(500))?;
-        self.ask_caravan(NAMES[sender], call("start", &stream));
-        let lead = self.dice.millis(0..=100);
-        self.run_for(lead)?;
-        self.until_deleted(worlds[doomed])?;
         self.finish()
     }
 
@@ -181,10 +196,14 @@ impl Simulation {
     }
 
     pub(super) fn open_trade(&mut self) -> Checked<[WorldId; 3]> {
+        self.open_trade_with(None)
+    }
+
+    fn open_trade_with(&mut self, upheavals: Option<Upheavals>) -> Checked<[WorldId; 3]> {
         self.gather()?;
         self.play()?;
         let calm = std::mem::replace(&mut self.storm.ends, NEVER);
-        self.begin_trade(ms(0));
+        self.begin_trade(ms(0), upheavals);
         self.until("trade to begin", |it| {
             NAMES.iter().all(|name| {
                 it.caravan(name)
