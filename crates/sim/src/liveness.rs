@@ -22,6 +22,10 @@ const UPKEEP_BOUND: Duration = Duration::from_secs(60);
 const TIMER_SLACK: Duration = Duration::from_secs(2);
 /// A timer that is due within this much of its world's time must fire, whatever the calendars say.
 const IMMINENT: Duration = Duration::from_secs(2);
+/// How far a world's time may step by calendars that have only just been read for the first time.
+const UNSETTLED_STEP: Duration = Duration::from_secs(60);
+/// A primary that has been slow gathers no players for so many peer time-outs.
+const GATHERING_PAUSE: u32 = 128;
 
 impl Simulation {
     /// Says whether nothing more is owed.
@@ -38,7 +42,12 @@ impl Simulation {
         let debt = debt.or_else(|| Some((Promise::Progress, self.owed_to_caravans()?)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
-        let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
+        let mut pause = Duration::ZERO;
+        let spread = || {
+            let debt;
+            (debt, pause) = self.crowded_node()?;
+            Some((Promise::Spread, debt))
+        };
         let debt = debt.or_else(upkeep).or_else(spread);
         // This comes last, so that the operator's time is added to no other debt's bound.
         let held = || Some((Promise::Progress, self.owed_to_held_publishers()?));
@@ -48,7 +57,8 @@ impl Simulation {
         let bound = match self.has_served && self.settings.is_fleet() {
             true => UPKEEP_BOUND,
             false => RECOVERY_BOUND,
-        };
+        }
+        .max(pause + RECOVERY_BOUND);
         // What waits for an operator cannot be owed from before they may step in.
         let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
         require!(
@@ -102,7 +112,12 @@ impl Simulation {
             .map(|it| it.clock.beyond_any_reading(self.now()))
             .collect();
         bounds.sort_unstable();
-        let shown_by_two = bounds[bounds.len().saturating_sub(2)];
+        let mut shown_by_two = bounds[bounds.len().saturating_sub(2)];
+        // A calendar that was days ahead for a moment has borne out any other, for a step that needs no settling.
+        if let (Some(_), Some(&highest)) = (self.machines[0].clock.glitch_ends_at(), bounds.last())
+        {
+            shown_by_two = highest.min(shown_by_two + UNSETTLED_STEP);
+        }
         let shown_alone = (self.lone_clocks(world)).map(|it| it.beyond_any_reading(self.now()));
         shown_alone.fold(shown_by_two, Timestamp::max)
     }
@@ -236,8 +251,9 @@ impl Simulation {
         })
     }
 
-    /// Counts sockets, and so does not take the world's word for where its players are.
-    fn crowded_node(&self) -> Option<String> {
+    /// Counts sockets, and so does not take the world's word for where its players are. Also returns how long
+    /// the storm may have put that debt off.
+    fn crowded_node(&self) -> Option<(String, Duration)> {
         let mut worlds = (self.checker.worlds()).filter(|&(_, it)| self.owes_service(it));
         worlds.find_map(|(world, realm)| {
             let is_sound =
@@ -252,11 +268,12 @@ impl Simulation {
             let size: usize = self.settings.node_ids().map(|node| self.players_at(node, realm)).sum();
             if let Some(primary) = self.gatherer(world).filter(|_| size <= self.settings.tuning.gathered_players) {
                 return (voters.contains(&primary) && self.players_at(primary, realm) < total)
-                    .then(|| format!("the voters of {name} have {counts:?} players, and node {primary} should have all"));
+                    .then(|| format!("the voters of {name} have {counts:?} players, and node {primary} should have all"))
+                    .map(|debt| (debt, self.settings.tuning.peer_timeout * GATHERING_PAUSE));
             }
             let excess = counts.iter().max()? - counts.iter().min()?;
             (excess > self.settings.tuning.spare_players)
-                .then(|| format!("the voters of {name} have {counts:?} players"))
+                .then(|| (format!("the voters of {name} have {counts:?} players"), Duration::ZERO))
         })
     }
 

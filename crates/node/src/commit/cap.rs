@@ -140,7 +140,8 @@ pub(crate) fn least_of_voters(context: &Context<'_>, bytes: impl Fn(Memory) -> u
     };
     let holders = context.holders().into_iter().filter(may_vote);
     // One whose disk is already full logs nothing, so a cap would spare it nothing.
-    let holders = holders.filter(|&it| !context.host.is_disk_full(it));
+    let holders =
+        holders.filter(|&it| !context.host.is_disk_full(it) || planted("cap-for-a-full-disk"));
     holders.filter_map(memory).map(bytes).min()
 }
 

@@ -16,7 +16,7 @@ use super::prompt_rounds::PromptRounds;
 use super::receipt_limit;
 use super::revisions::Reviser;
 use super::ticks::Ticks;
-use super::time::{LogState, Ticker};
+use super::time::Ticker;
 use super::upgrades::Upgrade;
 use crate::commit::cap::Capper;
 use crate::host::context::Context;
@@ -53,12 +53,7 @@ impl SystemInputs {
             return;
         }
         let progress = delivery.progress();
-        let log = LogState {
-            is_primary: group.is_primary(),
-            last: group.last_index(),
-            commit: group.commit(),
-        };
-        self.ticker.follow(progress, log, context);
+        self.ticker.follow(progress, group, context);
         let is_prompt =
             self.prompt_rounds
                 .is_due(group, progress, intake.has_inputs(), context.now());

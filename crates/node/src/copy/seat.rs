@@ -290,6 +290,7 @@ pub(super) fn is_gone(
     let slot = (context.world.0 % u64::from(ABSENCE_SLOTS)) as u32;
     let latest = since + context.tuning().drop_stopped_after;
     let silent_since = context.host.peers.silent_since(seat.node);
+    let silent_since = silent_since.or(planted("drop-a-stopped-voter").then_some(since));
     let given_up_at = silent_since.unwrap_or(latest).max(since + timeout);
     let due = given_up_at + timeout / 2 * slot / ABSENCE_SLOTS;
     if !context.has_come(due) {

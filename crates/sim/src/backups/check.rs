@@ -40,9 +40,14 @@ impl Backups {
         Ok((snapshots.split_off(floor.unwrap_or(0)), floor.is_some()))
     }
 
-    /// The world can be restored to `finish`. And all that retention keeps is in one piece, unless a gap
-    /// `is_excused`.
-    fn is_complete(&self, history: &History, finish: Position, is_excused: bool) -> Result<()> {
+    /// The world can be restored to `finish`. And all that retention keeps is in one piece, unless the lack of
+    /// the first missing entry `is_excused`.
+    fn is_complete(
+        &self,
+        history: &History,
+        finish: Position,
+        is_excused: impl Fn(u64) -> bool,
+    ) -> Result<()> {
         let archive = self.archive_of(history).context("it is empty")?;
         let life = archive.life();
         ensure!(
@@ -66,7 +71,10 @@ impl Backups {
         let floor = kept.first().filter(|_| has_expired || has_later_start);
         let coverage = archive.coverage(floor.map_or(LogIndex(0), |it| it.index))?;
         let is_whole = history.position_after(coverage.through) >= finish;
-        ensure!(is_whole || is_excused, "it has a gap: {coverage:?}");
+        ensure!(
+            is_whole || is_excused(coverage.through.0 + 1),
+            "it has a gap: {coverage:?}"
+        );
         Ok(())
     }
 }
@@ -90,10 +98,12 @@ impl Simulation {
                     let is_gone = self.storm.is_casualty(voter) || !self.is_in_service(voter);
                     is_gone || backups.forgetful.contains(&(voter, world))
                 };
-                let is_holed = |&voter: &NodeId| backups.holed.contains(&(voter, world));
-                let voters = self.voters(world);
-                let is_excused = voters.iter().any(cannot_help)
-                    && voters.iter().all(|it| cannot_help(it) || is_holed(it));
+                let is_excused = |index| {
+                    let lacks = |it: &NodeId| {
+                        cannot_help(it) || backups.holes.contains(&(*it, world, index))
+                    };
+                    self.voters(world).iter().all(lacks)
+                };
                 let history = &self.checker.histories[realm];
                 let problem = backups
                     .is_complete(history, finish_line[realm], is_excused)

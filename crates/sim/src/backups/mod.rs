@@ -32,8 +32,8 @@ pub(crate) struct Backups {
     forgetful: BTreeSet<(NodeId, WorldId)>,
     /// Those whose disks have dropped unsent entries. That excuses no gap unless the process then ends.
     unstored: BTreeSet<(NodeId, WorldId)>,
-    /// Those that may have lost some, but only ones that the other two still had.
-    holed: BTreeSet<(NodeId, WorldId)>,
+    /// Those that have lost only these entries, which the other two still had.
+    holes: BTreeSet<(NodeId, WorldId, u64)>,
     restorer: Option<Restorer>,
     dice: Dice,
 }
@@ -108,6 +108,10 @@ impl Backups {
         self.outages.push(Outage { during, node, odds });
     }
 
+    pub(crate) fn has_outages(&self) -> bool {
+        !self.outages.is_empty()
+    }
+
     /// Whether a copy's disk has dropped entries that it had not seen archived.
     pub(crate) fn has_freed_room(&self, node: NodeId, world: WorldId) -> bool {
         self.unstored.contains(&(node, world))
@@ -122,7 +126,7 @@ impl Backups {
         Self {
             forgetful: BTreeSet::new(),
             unstored: BTreeSet::new(),
-            holed: BTreeSet::new(),
+            holes: BTreeSet::new(),
             restorer: None,
             store,
             settings,
@@ -162,13 +166,9 @@ impl Simulation {
         Some(hang.during.end + Duration::from_micros(1))
     }
 
-    pub(crate) fn may_have_a_hole(&mut self, node: NodeId, world: WorldId) {
-        let Some(backups) = &mut self.backups else {
-            return;
-        };
-        // A second may take what the others have lost before.
-        if !backups.holed.insert((node, world)) {
-            backups.forgetful.insert((node, world));
+    pub(crate) fn note_hole(&mut self, node: NodeId, entries: &BTreeSet<(WorldId, u64)>) {
+        if let Some(backups) = &mut self.backups {
+            (backups.holes).extend(entries.iter().map(|&(world, index)| (node, world, index)));
         }
     }
 

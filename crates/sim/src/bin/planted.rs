@@ -28,6 +28,13 @@ const DIRECTED: &[(&str, &str)] = &[
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
     ("time-by-calendar", "calendars_fall_behind"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
+    (
+        "start-a-clock-again",
+        "calendars_wrong_after_the_first_input",
+    ),
+    ("scrub-only-frames", "sector_goes_bad_ahead_of_the_log"),
+    ("drop-a-stopped-voter", "only_the_primary_can_lend"),
+    ("cap-for-a-full-disk", "full_primary"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
     ("keep-wrong-listing", "wrong_listing"),
     (

@@ -9,7 +9,7 @@ use serde_json::Value as Json;
 
 use super::stopwatch::Skewed;
 use super::{Address, Internal, Mail};
-use crate::backups::is_restorers;
+use crate::backups::{Backups, is_restorers};
 use crate::checks::{Checked, Promise, require};
 use crate::faults::{Cue, is_rewinders};
 use crate::fleet::{INIT, is_operators};
@@ -337,9 +337,12 @@ impl Simulation {
                 self.trace.note(at, &[node], text);
                 return self.watch_refusal(node, world, shortfall);
             }
-            Report::SnapshotFailed { .. } => {
+            Report::SnapshotFailed { ref problem, .. } => {
                 let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
-                let has_cause = is_spoiled || self.stray.is_some();
+                let is_archives = problem.starts_with("the archive cannot lend")
+                    && problem.contains("timed out")
+                    && self.backups.as_ref().is_some_and(Backups::has_outages);
+                let has_cause = is_spoiled || is_archives || self.stray.is_some();
                 require!(Promise::NoBreakdown, has_cause, "{text}");
             }
             Report::Saved {

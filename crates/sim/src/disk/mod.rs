@@ -104,6 +104,16 @@ impl Disk {
         contents.files[contents.names[name]].spoil_sector(offset as usize, name)
     }
 
+    /// The name and length of a file that ends in much of the log's padding.
+    pub(crate) fn end_of_long_padding(&self) -> Option<(String, u64)> {
+        let contents = &self.device().contents;
+        contents.names.iter().find_map(|(name, &inode)| {
+            let bytes = &contents.files[inode].cached;
+            (bytes.ends_with(&[reprise_wal::PADDING; 10 << 10]))
+                .then(|| (name.clone(), bytes.len() as u64))
+        })
+    }
+
     pub(crate) fn lose_files(&self, prefix: &str) {
         self.device().contents.lose(|name| name.starts_with(prefix));
     }

@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_types::input::Input;
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId, Position, WorldId};
 
 pub(crate) use self::binaries::Binary;
 use self::kinds::FAULTS;
@@ -125,6 +125,8 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
+    /// Where each forfeit world was once all of its voters had committed again.
+    revival_lines: BTreeMap<WorldId, Position>,
     /// Whether a cluster with fewer than three founders has come to have three voters for every world.
     has_grown: bool,
     /// The clock of a node that was a world's only voter, without the errors that it has had since.
@@ -164,6 +166,7 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
+            revival_lines: BTreeMap::new(),
             has_grown: false,
             former_lone_clocks: BTreeMap::new(),
             crowded: BTreeSet::new(),

@@ -142,6 +142,7 @@ impl Simulation {
     }
 
     /// Whether the directory's end has left a world with too few voters, or with one that no one will tell of it.
+    /// So has the loss of all machines but one.
     pub(crate) fn is_stranded(&self, world: WorldId) -> bool {
         let ledger = &self.checker.ledger;
         let has_enough = || {
@@ -149,8 +150,13 @@ impl Simulation {
             informed.retain(|&it| ledger.has_entries(it, world));
             ledger.is_enough(world, &informed)
         };
-        self.storm.stranded.contains(&world) && !has_enough()
+        (self.storm.stranded.contains(&world) || self.has_one_machine_left()) && !has_enough()
             || self.storm.last_world.is_some_and(|last| world > last)
+    }
+
+    /// Every entry needs a second disk, and no operator's word can stand in for that.
+    pub(crate) fn has_one_machine_left(&self) -> bool {
+        !self.fleet.lost.is_empty() && self.sound_machines().len() < 2
     }
 
     /// Whether one of a world's members is gone for good, or has the lasting fault.

@@ -138,18 +138,39 @@ impl Simulation {
         voters
     }
 
-    pub(crate) fn owed_by_forfeit_worlds(&self) -> Option<String> {
-        let ledger = &self.checker.ledger;
-        let mut worlds = self.checker.worlds().filter(|it| ledger.is_forfeit(it.0));
-        worlds.find_map(|(world, _)| {
-            let state = |&node: &NodeId| {
-                let state = self.forfeit_state(node, world);
-                state.filter(|_| ledger.has_revived(node, world))
-            };
-            let states: Vec<_> = self.listed_voters(world).iter().map(state).collect();
-            let agree = states.iter().all(|it| it.is_some() && *it == states[0]);
-            (!agree)
-                .then(|| format!("world {world} has not revived: its copies are at {states:x?}"))
-        })
+    /// Each voter must commit in the new era, and then come as far as the world had when the last of them did.
+    pub(crate) fn owed_by_forfeit_worlds(&mut self) -> Option<String> {
+        let worlds = self
+            .checker
+            .worlds()
+            .filter(|it| self.checker.ledger.is_forfeit(it.0));
+        Vec::from_iter(worlds)
+            .into_iter()
+            .find_map(|(world, realm)| {
+                let state = |&node: &NodeId| {
+                    let state = self.forfeit_state(node, world);
+                    state.filter(|_| self.checker.ledger.has_revived(node, world))
+                };
+                let states: Vec<_> = self.listed_voters(world).iter().map(state).collect();
+                let history = (self.checker.sequels(realm).next())
+                    .filter(|_| states.iter().all(Option::is_some));
+                let line = history.map(|it| {
+                    *self
+                        .storm
+                        .revival_lines
+                        .entry(world)
+                        .or_insert(it.position())
+                });
+                let is_there = |&state: &Option<_>| {
+                    state
+                        .zip(history)
+                        .is_some_and(|((position, hashes), history)| {
+                            Some(position) >= line && history.hashes_at(position) == Some(hashes)
+                        })
+                };
+                (!states.iter().all(is_there)).then(|| {
+                    format!("world {world} has not revived: its copies are at {states:x?}")
+                })
+            })
     }
 }

@@ -17,13 +17,17 @@ type Entries = BTreeSet<(WorldId, u64)>;
 
 impl Simulation {
     /// The node counts as harmed until a scrub has mended its log, since it may stop before that.
+    pub(super) fn await_scrub(&mut self, node: NodeId) {
+        self.checker.ledger.harm(node);
+        self.begin_scrub(node);
+        self.machine(node).is_rotting = true;
+    }
+
     pub(super) fn rot(&mut self, node: NodeId) -> Option<Blow> {
         self.life(node)?;
         (self.is_sound() && self.may_harm(node)).then_some(())?;
         let harm = self.machine(node).disk.rot()?;
-        self.checker.ledger.harm(node);
-        self.begin_scrub(node);
-        self.machine(node).is_rotting = true;
+        self.await_scrub(node);
         Blow::sudden([node], format!("under node {node}, {harm}"))
     }
 
@@ -44,9 +48,6 @@ impl Simulation {
             };
             blow.text += &format!("; on node {node}, {harm}");
             self.storm.holed.insert(node);
-            for world in self.played_worlds() {
-                self.may_have_a_hole(node, world);
-            }
         }
         if self.storm.holed.len() >= 3 {
             probe::reached("sim: three logs lose different entries");
@@ -96,6 +97,7 @@ impl Simulation {
             && without_entries(after) == without_entries(before)
             && taken.is_disjoint(lost))
         .then(|| {
+            self.note_hole(node, &taken);
             lost.extend(taken);
             disk.restore(trial.durable());
             harm

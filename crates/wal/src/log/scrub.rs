@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use reprise_types::probe;
+
 use super::format::{
     self, FRAME_HEADER_BYTES, Frame, Lineage, SEGMENT_HEADER_BYTES, SegmentHeader,
 };
-use super::limits::SCRUB_STEP_BYTES;
+use super::limits::{PADDING_BYTES, SCRUB_STEP_BYTES};
 use crate::{File, Folder, Owner};
 
 /// One pass over what the log held when the pass began. It may run on any thread. Each step reads a
@@ -40,7 +42,7 @@ impl Iterator for Scrub {
             .step(segment, end)
             .ok()
             .flatten()
-            .filter(|_| !is_foreign);
+            .filter(|&it| !is_foreign && (it < end || self.read_padding(segment, end).is_ok()));
         self.at = reached.unwrap_or(end);
         if self.at >= end {
             self.ends.pop_first();
@@ -67,6 +69,20 @@ impl Scrub {
         let first = Frame::read(&read(length.unwrap_or(0).min(file.len()?))?, 0, seed);
         let both = first.zip(self.lineage.get(&segment));
         Ok(both.is_some_and(|(found, own)| found.link.checksum != own.first))
+    }
+
+    /// Later frames are written over what follows the last, so a bad sector there would take them.
+    fn read_padding(&self, segment: u64, end: u64) -> io::Result<()> {
+        if probe::planted("scrub-only-frames") {
+            return Ok(());
+        }
+        let file = self.folder.open(&format::segment_name(segment))?;
+        read_afresh(
+            &*file,
+            end,
+            file.len()?.saturating_sub(end).min(PADDING_BYTES),
+        )
+        .map(drop)
     }
 
     /// Returns how much of the segment is now known to be sound, unless the very next part is not.

@@ -9,7 +9,8 @@ mod receipts;
 use std::time::Duration;
 
 use reprise_actor::Progress;
-use reprise_types::input::Input;
+use reprise_replication::Group;
+use reprise_types::input::{Batch, Input};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
@@ -25,23 +26,20 @@ pub(crate) struct Ticker {
     ages: ReceiptAges,
 }
 
-/// How a copy's log stands.
-#[derive(Clone, Copy)]
-pub(crate) struct LogState {
-    pub is_primary: bool,
-    pub last: LogIndex,
-    pub commit: LogIndex,
-}
-
 impl Ticker {
     /// Takes what the executor has done. It is called only while the world has a primary.
-    pub(crate) fn follow(&mut self, progress: &Progress, log: LogState, context: &mut Context<'_>) {
+    pub(crate) fn follow(&mut self, progress: &Progress, group: &Group, context: &mut Context<'_>) {
         let now = context.now();
-        let is_new_world = progress.position == Position(0) && progress.index >= log.commit;
-        if !log.is_primary {
+        let is_new_world = progress.position == Position(0) && progress.index >= group.commit();
+        if !group.is_primary() {
             context.world_clock().follow(progress.time.get(), now);
         } else if is_new_world {
-            start_clock(context);
+            match time_of_first_input(group, progress.index) {
+                Some(time) if !planted("start-a-clock-again") => {
+                    context.world_clock().raise(time, now);
+                }
+                _ => start_clock(context),
+            }
         } else {
             context.world_clock().raise(progress.time.get(), now);
         }
@@ -49,7 +47,12 @@ impl Ticker {
         if progress.next_expiry.is_some() && context.has_come(self.ages.next_sample_at()) {
             let may_serve = context.reaches_majority() && !progress.checks.is_disputed;
             let lifetime = context.tuning().receipt_lifetime;
-            (self.ages).sample(progress, may_serve.then_some(log.last), lifetime, now);
+            (self.ages).sample(
+                progress,
+                may_serve.then_some(group.last_index()),
+                lifetime,
+                now,
+            );
             context.has_come(self.ages.next_sample_at());
         }
     }
@@ -72,6 +75,14 @@ impl Ticker {
         (is_timer_due || self.ages.want_tick(progress))
             .then(|| Input::TickExpiring(self.ages.cutoff(progress)))
     }
+}
+
+/// A world that has run no input may have one in its log, from before a restart. It then has a time of its own.
+fn time_of_first_input(group: &Group, after: LogIndex) -> Option<Timestamp> {
+    group.log().at(after)?;
+    let entries = group.log().between(after, group.last_index(), usize::MAX);
+    let mut batches = entries.filter_map(|it| Batch::from_entry(&it.data).ok());
+    Some(batches.find(|it| !it.inputs.is_empty())?.time)
 }
 
 /// A new world has no time of its own to go by, and one slow calendar must not decide where it begins.

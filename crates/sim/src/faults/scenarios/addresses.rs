@@ -1,10 +1,10 @@
 //! Scenarios in which nodes change their addresses.
 
 use reprise_directory as directory;
-use reprise_types::WorldId;
+use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise};
 use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::faults::lasting::NEVER;
@@ -24,6 +24,33 @@ impl Simulation {
             self.until_served(world)?;
         }
         self.finish()
+    }
+
+    /// A node starts at another address than it joined with, and the directory passes to a voter that it was not told of.
+    pub(super) fn moved_joiner_has_never_heard_of_the_primary(&mut self) -> Checked {
+        let (heir, joiner) = (NodeId(4), NodeId(5));
+        let others = [1, 2, 3, 4].map(NodeId);
+        self.play()?;
+        self.admit_a_node()?;
+        self.sever(joiner, &others);
+        self.machine(joiner).address = Some("elsewhere".into());
+        self.admit_a_node()?;
+        self.drain(others[0])?;
+        self.until("the move", |it| {
+            it.checker.ledger.votes_in(heir, WorldId::DIRECTORY)
+        })?;
+        self.until_settled()?;
+        for _ in 0..100 {
+            match self.leading_voter(WorldId::DIRECTORY) {
+                primary if primary == heir => {
+                    self.mend(joiner, &others);
+                    return self.finish();
+                }
+                primary => self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(500)),
+            }
+            self.run_for(ms(1500))?;
+        }
+        Err(Promise::Progress.broken("the new voter never leads"))
     }
 
     /// Two voters move while each is cut off from the other's news. The third must tell them where to dial.

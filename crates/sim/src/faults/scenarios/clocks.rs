@@ -36,6 +36,20 @@ impl Simulation {
         self.finish()
     }
 
+    /// The same, before any disk knows the directory's first input to be committed.
+    pub(super) fn calendars_wrong_after_the_first_input(&mut self) -> Checked {
+        self.start_newcomers()?;
+        self.until("the founding", |it| {
+            it.time_of(WorldId::DIRECTORY) > Timestamp(0)
+        })?;
+        let primary = self.leading_voter(WorldId::DIRECTORY);
+        self.inflict(Fault::Blackout, primary, self.now() + ms(100));
+        self.inflict(Fault::EveryClockGlitches, primary, self.now() + ms(2000));
+        self.run_for(SETTLED)?;
+        self.play()?;
+        self.finish()
+    }
+
     /// Every calendar turns out to have been a day behind. The world plays on, and follows on an operator's word.
     pub(super) fn calendars_are_put_right(&mut self) -> Checked {
         let world = self.play()?;

@@ -106,4 +106,22 @@ impl Simulation {
         self.until_served(world)?;
         self.finish()
     }
+
+    /// A sector of the log's padding becomes unreadable. A scrub must have the log leave that file.
+    pub(super) fn sector_goes_bad_ahead_of_the_log(&mut self) -> Checked {
+        self.settings.segment_bytes |= 1;
+        let [node, ..] = self.play().map(|world| self.cast(world))?;
+        let disk = self.machine(node).disk.clone();
+        self.until("fresh padding", |_| disk.end_of_long_padding().is_some())?;
+        let (name, end) = disk.end_of_long_padding().expect("it was waited for");
+        disk.spoil_sector(&name, end - 1);
+        self.await_scrub(node);
+        self.until("a scrub", |it| it.checker.ledger.harmed().is_empty())?;
+        require!(
+            Promise::Survival,
+            disk.open(&name).is_err(),
+            "node {node} keeps {name}, which has a bad sector"
+        );
+        self.finish()
+    }
 }
