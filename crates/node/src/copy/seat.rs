@@ -7,6 +7,7 @@ use reprise_archive::Lull;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
+use reprise_types::probe::planted;
 use reprise_types::settings::WorldSettings;
 use reprise_types::{LogIndex, Moment, NodeId, Position, Timestamp};
 

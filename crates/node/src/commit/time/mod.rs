@@ -79,8 +79,8 @@ impl Ticker {
 
 /// A world that has run no input may have one in its log, from before a restart. It then has a time of its own.
 fn time_of_first_input(group: &Group, after: LogIndex) -> Option<Timestamp> {
-    group.log().at(after)?;
-    let entries = group.log().between(after, group.last_index(), usize::MAX);
+    let (log, last) = (group.log(), group.log().last().index);
+    let entries = log.between(after.clamp(log.base().index, last), last, usize::MAX);
     let mut batches = entries.filter_map(|it| Batch::from_entry(&it.data).ok());
     Some(batches.find(|it| !it.inputs.is_empty())?.time)
 }
