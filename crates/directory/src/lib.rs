@@ -42,6 +42,7 @@ pub use self::matches::{
     set_overdue, set_template, template,
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
+pub use self::placer::world_awaiting;
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::rows::*;
 pub use self::rules::run;

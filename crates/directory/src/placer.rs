@@ -5,11 +5,12 @@
 //! of copies, memory and work. So each is evened out by itself, and no number of idle worlds makes
 //! up for two hot ones on one node.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use reprise_store::Tables;
-use reprise_types::NodeId;
 use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
+use reprise_types::{NodeId, WorldId};
 
 use super::{Burden, Duty, NodeRow, Placement, Sighting, WORLDS_MEMORY_PERCENT, Weight, overheads};
 use crate::limits::{FULL_PERCENT, NEW_WORLD, TOLERATED_IMBALANCE, USUAL_PARTNERS};
@@ -46,6 +47,19 @@ pub(super) struct PlacementScore {
     /// The worlds that it already shares with the others. Equal nodes would otherwise fall into fixed
     /// threes, and all of a dead node's players and repairs would land on the same two.
     familiarity: u64,
+}
+
+/// The oldest world that is short of seats, and that is about to be given one on this node.
+pub fn world_awaiting(tables: &Tables, node: NodeId) -> Option<WorldId> {
+    let placer = LazyCell::new(|| Placer::of(tables));
+    let mut short = super::placements(tables).filter(|it| it.goal.len() < MAX_SEATS);
+    let awaits_node = |Placement { goal, weight, .. }: &Placement| {
+        let mut candidates = Vec::from_iter(placer.candidates(goal, *weight));
+        candidates.sort_unstable();
+        let mut best = candidates.into_iter().take(MAX_SEATS - goal.len());
+        best.any(|(score, it)| it == node && !score.is_draining && !score.is_full)
+    };
+    short.find(awaits_node).map(|it| it.world)
 }
 
 impl Placer {
@@ -134,7 +148,7 @@ impl Placer {
         (strangers.filter(|other| is_crowded(site) || is_crowded(other))).count()
     }
 
-    fn sites(&self, nodes: &[NodeId]) -> impl Iterator<Item = &Site> {
+    pub(super) fn sites(&self, nodes: &[NodeId]) -> impl Iterator<Item = &Site> {
         nodes.iter().filter_map(|node| self.nodes.get(node))
     }
 
@@ -194,12 +208,36 @@ impl Site {
         self.load()[1] + self.load_of(1, weight)[1] + self.load_of(0, overhead)[1] > FULL_PERCENT
     }
 
-    /// Whether one more copy would fit beside those that are awake. A node that has not told its memory takes any.
+    /// The same, without the worlds that sleep.
+    pub(super) fn is_too_full_when_awake(&self, weight: Weight, sleeping_bytes: u64) -> bool {
+        self.awake_percent(weight, sleeping_bytes) > FULL_PERCENT
+    }
+
+    /// Whether one more copy would fit beside those that are awake.
     pub(super) fn can_hold(&self, weight: Weight, sleeping_bytes: u64) -> bool {
-        let memory = self.row.sighting.machine.memory_bytes;
+        self.awake_percent(weight, sleeping_bytes) <= WORLDS_MEMORY_PERCENT as f64
+    }
+
+    /// How much of its memory those and one more would take. A node that has not told its memory takes any.
+    fn awake_percent(&self, weight: Weight, sleeping_bytes: u64) -> f64 {
         let awake = self.burden.weight.bytes.saturating_sub(sleeping_bytes);
         let taken = awake.saturating_add(self.overhead_bytes);
-        memory == 0 || taken.saturating_add(weight.bytes) <= memory / 100 * WORLDS_MEMORY_PERCENT
+        match self.memory_bytes() {
+            0 => 0.0,
+            memory => taken.saturating_add(weight.bytes) as f64 * 100.0 / memory as f64,
+        }
+    }
+
+    /// Whether it is about as large as another node, which has at least as many copies and rows as it would with one
+    /// more. Machines of one size seldom have just the same memory.
+    pub(super) fn would_carry_no_more_than(&self, other: &Self, weight: Weight) -> bool {
+        self.memory_bytes() as f64 * TOLERATED_IMBALANCE >= other.memory_bytes() as f64
+            && self.burden.copies < other.burden.copies
+            && self.burden.weight.bytes.saturating_add(weight.bytes) <= other.burden.weight.bytes
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.row.sighting.machine.memory_bytes
     }
 
     /// Whether its copies are so many that even an empty one is too much. Rows alone are held back by caps.

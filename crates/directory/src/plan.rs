@@ -235,23 +235,34 @@ impl Planner<'_> {
     /// So has a joiner that was given up, and then got further after all. Otherwise a busy node is
     /// waited for, unless an idle one is as safe. A draining node is the last resort.
     ///
-    /// No cap holds back rows that move, so room comes before zones, and a world waits if it fits nowhere.
+    /// No cap holds back rows that move, and two voters in one zone could take a write with them. So a world
+    /// waits until there is room in the zone that it needs.
     fn refuge(&self, placement: &Placement, from: Option<NodeId>) -> Option<NodeId> {
         let others = without(&placement.goal, from);
         let candidates = self.placer.candidates(&others, placement.weight);
         let headway = |node| self.headway(placement.world, node);
         let is_stranded = self.is_stranded(placement);
-        let candidates = candidates.filter(|&(_, node)| {
+        let candidates = Vec::from_iter(candidates.filter(|&(_, node)| {
             let is_moving = headway(node).is_none_or(|it| it == Headway::WasStuck);
+            let is_open = self.is_open(node) || is_stranded && self.is_fit(node);
+            Some(node) != from && is_open && is_moving
+        }));
+        let sound = || (candidates.iter()).filter_map(|it| headway(it.1).is_none().then_some(it.0));
+        let fewest_neighbours = sound().map(|it| it.neighbours).min();
+        let is_full_everywhere = sound().all(|it| it.is_full);
+
+        let candidates = candidates.into_iter().filter(|&(score, node)| {
             let fits = super::copy(self.tables, placement.world, node).is_some()
                 || placement.world == WorldId::DIRECTORY
-                || self.placer.nodes[&node].can_hold(placement.weight, self.sleeping_bytes(node));
-            let is_open = self.is_open(node) || is_stranded && self.is_fit(node);
-            Some(node) != from && is_open && is_moving && (fits || is_stranded)
+                || !self.is_too_full(placement, node)
+                || is_full_everywhere && self.can_hold(placement, &others, node);
+            let keeps_zones = fewest_neighbours.is_none_or(|it| score.neighbours <= it)
+                || placement.seating.voters.contains(&node);
+            fits && keeps_zones || is_stranded
         });
         let best = candidates.min_by_key(|&(score, node)| {
             let is_stranger = !placement.seating.voters.contains(&node);
-            let risk = (score.is_full, score.neighbours);
+            let risk = (score.neighbours, score.is_full);
             let was_stuck = headway(node).is_some();
             let has_recovered =
                 was_stuck && super::copy(self.tables, placement.world, node).is_some();
@@ -267,6 +278,18 @@ impl Planner<'_> {
             )
         });
         best.map(|(_, node)| node)
+    }
+
+    fn is_too_full(&self, placement: &Placement, node: NodeId) -> bool {
+        self.placer.nodes[&node].is_too_full_when_awake(placement.weight, self.sleeping_bytes(node))
+    }
+
+    /// Weights are estimates, and count memory that no cap does. So a node may also carry what one of the
+    /// world's other voters is seen to.
+    fn can_hold(&self, placement: &Placement, others: &[NodeId], node: NodeId) -> bool {
+        let (site, weight) = (&self.placer.nodes[&node], placement.weight);
+        site.can_hold(weight, self.sleeping_bytes(node))
+            || (self.placer.sites(others)).any(|other| site.would_carry_no_more_than(other, weight))
     }
 
     /// Whether all but one of a world's nodes are lost. It cannot serve, so even a draining node is better than none.

@@ -119,10 +119,8 @@ impl Metrics {
         let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
         let here = directory::copies_on(directory.tables(), config.node);
         let last_started = lock(&self.creations).last_started(now);
-        let started = here
-            .iter()
-            .map(|it| it.world)
-            .filter(|&it| last_started.is_none_or(|last| it <= last));
+        let has_started = |&world: &WorldId| last_started.is_none_or(|last| world <= last);
+        let started = here.iter().map(|it| it.world).filter(has_started);
         for world in started.chain([WorldId::DIRECTORY]) {
             let copy = copies.get(&world).ok_or_else(starting)?;
             let placement = || directory::placement(directory.tables(), world);
@@ -141,7 +139,12 @@ impl Metrics {
             };
             return Err(ErrorCode::Unavailable.because(message));
         }
-        Ok(())
+        match directory::world_awaiting(directory.tables(), config.node).filter(has_started) {
+            Some(world) => Err(ErrorCode::Unavailable.because(format!(
+                "world {world} is short of a seat, and has yet to be given one here"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Whether any copy but the directory's is serving.

@@ -280,3 +280,25 @@ fn an_image_from_a_time_of_two_seats_and_an_empty_disk_wait_for_the_third_node()
     stage.restart(C).unwrap();
     acknowledged.assert_kept(&stage);
 }
+
+#[test]
+fn a_replacement_is_not_ready_until_the_worlds_that_were_made_without_it_have_three_seats() {
+    let mut stage = start();
+    stage.kill(C).unwrap();
+    stage.wipe(C).unwrap();
+    wait_until("the node to be declared lost", || {
+        output(stage.command().args(["node", "lost", "c"])).is_ok()
+    });
+    let worlds = Vec::from_iter((0..20).map(|it| format!("w{it}")));
+    for world in &worlds {
+        stage.order(&format!("world create {world}"));
+    }
+
+    stage.restart(C).unwrap();
+    stage.wait_until_ready(C);
+
+    for world in stage.listed_worlds() {
+        let names_c = |column: &str| world[column].as_array().unwrap().contains(&"c".into());
+        assert!(names_c("voters") || names_c("joining"), "{world}");
+    }
+}

@@ -523,17 +523,29 @@ fn fullest_percent(fleet: &Fleet) -> usize {
 }
 
 #[test]
-fn a_repair_leaves_its_zone_rather_than_overfill_a_node_and_the_zones_part_again_later() {
+fn a_repair_neither_overfills_a_node_nor_leaves_its_zone_and_ends_once_that_has_room() {
     let mut fleet = fleet_of_large_worlds(6, 18);
 
     fleet.lose(6);
     fleet.settle();
 
     assert_eq!(fullest_percent(&fleet), 70);
-    assert!(directory::votes_of(fleet.tables(), NodeId(6)).is_empty());
-    (fleet.survey.absent, fleet.survey.lost) = Default::default();
-    fleet.settle();
     fleet.assert_zones_are_distinct();
+    (7..=9).for_each(|node| fleet.add_node(node));
+    fleet.settle();
+    assert!(directory::votes_of(fleet.tables(), NodeId(6)).is_empty());
+    fleet.assert_zones_are_distinct();
+}
+
+#[test]
+fn an_empty_node_of_the_same_size_takes_all_that_a_lost_one_had() {
+    let mut fleet = fleet_of_large_worlds(3, 16);
+
+    fleet.lose(3);
+    fleet.add_node(4);
+    fleet.settle();
+
+    assert!(directory::votes_of(fleet.tables(), NodeId(3)).is_empty());
 }
 
 #[test]
