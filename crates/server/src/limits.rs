@@ -81,6 +81,9 @@ pub(crate) const DIAL_DEFERENCE: Duration = Duration::from_millis(100);
 pub(crate) const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a machine has to accept or refuse a connection. TCP repeats a lost first packet after a second.
 pub(crate) const KNOCK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How often a connection that waits for a paused peer is probed, and how many probes may go unanswered.
+pub(crate) const KNOCK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const KNOCK_PROBES: u32 = 2;
 /// A link with nothing to say sends an empty message this often.
 pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
 /// A link whose window is full says so at each upkeep, for as long as it has heard its peer this lately.

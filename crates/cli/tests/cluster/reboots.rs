@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use reprise_harness::SilentPort;
 use serde_json::json;
 
 use crate::forgetting::{WORLDS, assert_no_service};
@@ -86,14 +85,15 @@ fn the_absent_voter_takes_the_place_of_a_survivor_that_is_declared_lost() {
 /// Both logs say that there are three seats, and neither has what the two survivors acknowledged.
 #[test]
 fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {
-    let mut stage = Stage::start("mischief", &WORLDS, &["--no-mark"]);
+    // A paused node then loses its seat as soon as one that is cut off.
+    let flags = ["--no-mark", "--drop-stopped-after-ms=0"];
+    let mut stage = Stage::start("mischief", &WORLDS, &flags);
     stage.terminate(B).unwrap();
     let with_note = stage.back_up(B).unwrap();
     stage.restart(B).unwrap();
     wait_until("the node to be ready", || probe(&stage, B, "ready"));
     // It may be the note's keeper, and a pause does not make it forget.
     stage.pause(C).unwrap();
-    SilentPort::fill(stage.peer_address(C).parse().unwrap()).unwrap();
     wait_for_two_seats(&stage);
     let acknowledged = Crowd::gather_at(&stage, &WORLDS, &[A, B]).disperse();
 
