@@ -23,6 +23,7 @@ pub(crate) struct Stutter {
     bad_windows: u32,
     stuttered_at: Option<Moment>,
     is_outpaced: bool,
+    outpaced_at: Option<Moment>,
 }
 
 impl Stutter {
@@ -48,11 +49,19 @@ impl Stutter {
             }
         }
         self.is_outpaced = self.has_stuttered_within(UNFIT_FOR, now) && has_steady_peer();
+        self.outpaced_at = self.is_outpaced.then_some(now).or(self.outpaced_at);
     }
 
     /// Whether a peer would make a better primary.
     pub(crate) fn is_outpaced(&self) -> bool {
         self.is_outpaced
+    }
+
+    /// Whether it should be given no more worlds to lead. Hold-ups that every peer shares are no reason, or the leads
+    /// of a busy fleet would never be evened out.
+    pub(crate) fn is_struggling(&self, has_steady_peer: bool, now: Moment) -> bool {
+        self.bad_windows > 0 && has_steady_peer
+            || self.outpaced_at.is_some_and(|it| now < it + SUSPECT_FOR)
     }
 
     pub(crate) fn is_steady(&self, now: Moment) -> bool {
@@ -92,6 +101,18 @@ mod tests {
         assert!(!process.0.is_steady(process.1));
         process.run(6000, 0, true);
         assert!(process.0.is_steady(process.1));
+    }
+
+    #[test]
+    fn only_a_stutter_that_its_peers_do_not_share_keeps_leads_from_a_node() {
+        for has_steady_peer in [false, true] {
+            let mut process = Process::default();
+            for (rounds, late_ms) in [(70, 30), (1000, 0)] {
+                process.run(rounds, late_ms, has_steady_peer);
+                let is_struggling = process.0.is_struggling(has_steady_peer, process.1);
+                assert_eq!(is_struggling, has_steady_peer);
+            }
+        }
     }
 
     #[test]
