@@ -54,7 +54,7 @@ which would hide an effect of a few milliseconds. That still needs a quiet machi
 A world of 2,000,000 rows of 500 bytes, with one more index, had a bit of that index flipped on each of three nodes. They found it after 13.0, 14.6 and 15.4 s,
 and rebuilt. With no other work, each of those nodes used 8% of a core.
 
-A world that has no player and no write, and is read only with `freshness=local`, does not count as played.
+A world that has no player and no write, and is read only with `freshness=local`, did not count as played. Every world that is awake [now does](../bugs/storage/WEAK-6-corrupt-memory-answers-wrongly.md).
 
 ## What checks it
 

@@ -160,9 +160,9 @@ pub struct Tuning {
     pub slice_interval: Duration,
     /// How often a world that is changing has its copies' hashes compared.
     pub check_interval: Duration,
-    /// How often a copy recomputes its hash from its rows.
+    /// How often even the largest copy recomputes its hash from its rows.
     pub audit_interval: Duration,
-    /// The same for a world that is in use, up to half as much again. A world of over a GiB waits this long for
+    /// The same for any world that is awake, up to half as much again. A world of over a GiB waits this long for
     /// each GiB, and none waits longer than `audit_interval`.
     pub played_audit_interval: Duration,
     /// A snapshot is taken when the log since the last would take about this long to replay...

@@ -13,9 +13,10 @@ went back to that founder and acknowledged the snapshot to it. It now does not.
 The answer skips the test for a rival growth too, which does no harm. It names the growth that the snapshot has given the copy, so the primary stops and counts nothing
 (`a_primary_does_not_count_a_snapshot_that_has_given_a_copy_another_history`). That such a snapshot could be fetched at all was [N85](N85-snapshot-of-another-history.md).
 
-**What is left.** A copy must still fetch again if the primary trims while the snapshot is on its way.
+**The rest of it.** A copy also had to fetch again if the primary trimmed while the snapshot was on its way, and it asked the other replica each time. With a slow disk it never caught up.
+It now asks the primary first once that has happened, since a lender keeps the log after its snapshot. The scenario `primary_trims_during_each_transfer` shows it.
 
 **Test.** `a_copy_that_has_fetched_a_snapshot_does_not_wait_to_be_asked_again`, in `replication/tests/scenarios/logs.rs`, the two after it,
 and `a_learner_that_fetches_the_worlds_snapshot_does_not_acknowledge_it_to_the_founder`, in `growth.rs`.
 
-**Cost.** None.
+**Cost.** One transfer can still fall short. The primary then sends the second, and its log grows meanwhile.

@@ -167,10 +167,7 @@ impl WorldCopy {
         }
         match message {
             // A gateway hears of a new copy a moment before it is made.
-            ToReplicator::Sync(ticket) => {
-                self.state_manager.on_use(context.now());
-                self.reads.add(ticket);
-            }
+            ToReplicator::Sync(ticket) => self.reads.add(ticket),
             _ if !self.is_held() || self.has_abandoned() => {}
             ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
@@ -185,9 +182,6 @@ impl WorldCopy {
             ),
             ToReplicator::Failover => self.group.transfer(None, context),
             ToReplicator::Executed(progress) => {
-                if self.is_serving() && progress.position != self.delivery.progress().position {
-                    self.state_manager.on_use(context.now());
-                }
                 self.intake.on_executed(&progress, context);
                 self.system_inputs.on_executed(&progress, context.now());
                 self.delivery.on_executed(*progress);

@@ -3,8 +3,8 @@
 //! The hash that copies compare is kept up to date by each write, so a bit that flips in a row
 //! which no one writes would never change it.
 //!
-//! Such a row is served until a pass finds it. So a world that is in use is audited every few seconds, and
-//! one that no one is reading or writing only every few minutes.
+//! Such a row is served until a pass finds it, so every copy that is awake is audited every few seconds. Whether it
+//! is being read cannot be told from here: a local query, or a look at the directory, never reaches the replicator.
 
 use std::time::Duration;
 
@@ -22,10 +22,8 @@ pub(super) struct Auditor {
     resume_at: Option<Moment>,
     /// When the latest pass began, or else when the state was loaded.
     began_at: Moment,
-    /// How long after that the next begins, if the world is in use. It is drawn so that worlds fall out of step.
+    /// How long after that the next begins. It is drawn so that worlds fall out of step.
     played_interval: Duration,
-    /// When a client last read or wrote.
-    used_at: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -38,10 +36,6 @@ enum Step {
 }
 
 impl Auditor {
-    pub(super) fn on_use(&mut self, now: Moment) {
-        self.used_at = Some(now);
-    }
-
     /// Returns what is wrong with the state, if it finds anything.
     pub(super) fn advance(
         &mut self,
@@ -54,7 +48,7 @@ impl Auditor {
             self.resume_at = Some(context.now() + context.jitter(interval / 2));
             self.restart_interval(context);
         }
-        let due = [self.resume_at, self.next_played_pass(progress, context)];
+        let due = [self.resume_at, self.next_played_pass(progress)];
         if !is_urgent && !context.has_come(due.into_iter().flatten().min()?) {
             return None;
         }
@@ -96,11 +90,9 @@ impl Auditor {
         self.played_interval = context.jitter(context.tuning().played_audit_interval);
     }
 
-    /// When the next pass is due, if none is under way and the world has players or has lately been used.
-    fn next_played_pass(&self, progress: &Progress, context: &Context<'_>) -> Option<Moment> {
-        let is_recent = |at| context.now().since(at) < context.tuning().audit_interval;
-        let is_played = !progress.processes.is_empty() || self.used_at.is_some_and(is_recent);
-        if !is_played || !matches!(self.step, Step::Idle) || planted("audit-played-worlds-seldom") {
+    /// When the next pass is due, if none is under way.
+    fn next_played_pass(&self, progress: &Progress) -> Option<Moment> {
+        if !matches!(self.step, Step::Idle) || planted("audit-played-worlds-seldom") {
             return None;
         }
         let bytes = progress.bytes + progress.receipt_bytes;

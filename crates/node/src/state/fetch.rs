@@ -56,6 +56,8 @@ pub(super) struct Terms {
     pub era: u64,
     /// The peer to spare.
     pub primary: Option<NodeId>,
+    /// Whether to ask the primary first after all. Only the peer that lends a snapshot keeps the log after it.
+    pub is_outrun: bool,
 }
 
 pub(super) enum Stored {
@@ -277,10 +279,13 @@ impl Fetch {
         let peers = BTreeSet::from_iter(context.other_voters().chain(likely));
         let mut peers = Vec::from_iter(peers.into_iter().filter(|&it| it != context.config().node));
 
-        let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
-        let can_stand_in = |&peer: &NodeId| Some(peer) != spared && context.host.peers.is_up(peer);
-        if peers.iter().any(can_stand_in) {
-            peers.retain(|&peer| Some(peer) != spared);
+        let is_preferred = |peer| match self.shunned {
+            Some(shunned) => peer != shunned,
+            None => (Some(peer) == primary) == self.terms.is_outrun,
+        };
+        let can_lend = |&peer: &NodeId| is_preferred(peer) && context.host.peers.is_up(peer);
+        if self.silences < ROUNDS_WITHOUT_PRIMARY && peers.iter().any(can_lend) {
+            peers.retain(|&peer| is_preferred(peer));
         }
         peers
     }

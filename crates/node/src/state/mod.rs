@@ -42,7 +42,7 @@ use reprise_snapshot::{Label, Proof, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, Moment, NodeId};
+use reprise_types::{LogIndex, NodeId};
 
 use self::archive_fetch::ArchiveFetch;
 use self::audit::Auditor;
@@ -81,6 +81,8 @@ pub(crate) struct StateManager {
     /// The world has gone on to a revision that this process cannot run.
     is_outdated: bool,
     suspicion: Option<Divergence>,
+    /// The entry of the last snapshot that came from a peer.
+    fetched: Option<LogIndex>,
     /// The write of the latest entries to be put back in the log, until it is durable.
     fetched_entries: Option<u64>,
     asking_for_entries: Retry,
@@ -153,6 +155,7 @@ impl StateManager {
             stopped_at: None,
             is_outdated: false,
             suspicion: None,
+            fetched: None,
             fetched_entries: None,
             asking_for_entries: Retry::default(),
         }
@@ -261,7 +264,8 @@ impl StateManager {
             self.storing.on_behind(base, context);
         } else if !self.restore.as_mut().is_some_and(|it| it.aim_at(base)) {
             reached("node: a copy is too far behind for the log");
-            self.rebuild(Need::behind(base), delivery, context);
+            let is_outrun = (self.fetched.take()).is_some_and(|it| delivery.delivered() <= it);
+            self.rebuild(Need::behind(base).outrun(is_outrun), delivery, context);
         }
     }
 
@@ -343,11 +347,6 @@ impl StateManager {
         }
     }
 
-    /// A client has read or written the world.
-    pub(crate) fn on_use(&mut self, now: Moment) {
-        self.auditor.on_use(now);
-    }
-
     /// Returns the place of a snapshot that the log must now go on from, if there is a new one.
     pub(crate) fn advance(
         &mut self,
@@ -410,7 +409,10 @@ impl StateManager {
             Restored::Listed(proven) => self
                 .snapshot_store
                 .take_stock(proven, sources.log.base().index),
-            Restored::Fetched(snapshot) => return Some(snapshot),
+            Restored::Fetched(snapshot) => {
+                self.fetched = Some(snapshot.index);
+                return Some(snapshot);
+            }
             Restored::Outdated(revision) => self.refuse(revision, delivery, context),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());

@@ -8,6 +8,8 @@ use reprise_types::{LogIndex, Position};
 #[derive(Clone, Copy)]
 pub(super) struct Need {
     pub goal: Goal,
+    /// The primary trimmed its log past the last snapshot while that was on its way.
+    pub is_outrun: bool,
     /// Of our own that are not proven, any after this position may be wrong.
     doubtful_after: Position,
 }
@@ -26,6 +28,7 @@ pub(super) enum Goal {
 impl Need {
     pub(super) const ANY: Self = Self {
         goal: Goal::Resume,
+        is_outrun: false,
         doubtful_after: Position(u64::MAX),
     };
 
@@ -34,6 +37,10 @@ impl Need {
             goal: Goal::CatchUp(base),
             ..Self::ANY
         }
+    }
+
+    pub(super) fn outrun(self, is_outrun: bool) -> Self {
+        Self { is_outrun, ..self }
     }
 
     pub(super) fn astray_after(agreed: Position) -> Self {

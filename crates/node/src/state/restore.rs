@@ -343,6 +343,7 @@ impl Restore {
             fetch_entries: may_fetch_entries.then(|| log.base()),
             era,
             primary,
+            is_outrun: self.need.is_outrun,
         }
     }
 

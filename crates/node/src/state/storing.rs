@@ -114,5 +114,6 @@ fn terms(sources: Sources<'_>, snapshot_store: &SnapshotStore, behind: Option<Lo
         fetch_entries: None,
         era: sources.era,
         primary: sources.primary,
+        is_outrun: false,
     }
 }

@@ -68,17 +68,34 @@ impl Simulation {
         // Players may write any row, which would give the flip away. The module is audited in the same pass,
         // and nothing writes it.
         (self.flip_part(primary, world, Part::Module)).expect("it has a module");
+        self.until_caught(primary)?;
+        self.finish()
+    }
 
+    /// The same in a directory that no one changes, though every node goes on reading it.
+    pub(super) fn flipped_in_a_quiet_directory(&mut self) -> Checked {
+        self.settings.tuning.audit_interval = Tuning::default().audit_interval;
+        self.gather()?;
+        self.run_for(self.settings.tuning.audit_interval + ms(100_000))?;
+        let [_, node, _] = self.cast(WorldId::DIRECTORY);
+        self.choose_stray(node, WorldId::DIRECTORY);
+        (self.flip(node, WorldId::DIRECTORY, 1 << 40)).expect("it has rows");
+        self.until_caught(node)?;
+        self.play()?;
+        self.finish()
+    }
+
+    fn until_caught(&mut self, node: NodeId) -> Checked {
         let deadline = self.now() + ms(30_000);
         self.until("the audit", |it| {
-            !it.is_tainted(primary) || it.now() >= deadline
+            !it.is_tainted(node) || it.now() >= deadline
         })?;
         require!(
             Promise::SameHash,
-            !self.is_tainted(primary),
+            !self.is_tainted(node),
             "a flipped bit has been served for 30 s"
         );
-        self.finish()
+        Ok(())
     }
 
     /// A copy catches itself while no one can hear it, and then loses its power.

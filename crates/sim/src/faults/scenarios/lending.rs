@@ -3,7 +3,7 @@
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise};
 use crate::cluster::{Ending, proven_snapshots};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
@@ -35,6 +35,26 @@ impl Simulation {
         self.run_for(ms(500))?;
         self.until_served(world)?;
         self.finish()
+    }
+
+    /// A replica's disk is so slow that the primary trims its log while any snapshot is being stored.
+    pub(super) fn primary_trims_during_each_transfer(&mut self) -> Checked {
+        let world = self.play_with_snapshots()?;
+        let [.., behind] = self.cast(world);
+        self.crash_for_long(behind)?;
+        self.switch_on(behind)?;
+
+        let mut earlier = self.checker.history(world)?.position();
+        for _ in 0..100 {
+            let target = self.checker.history(world)?.position();
+            self.machine(behind).disk_stalled_until = self.now() + ms(300);
+            self.run_for(ms(303))?;
+            if (self.copy(behind, world)).is_some_and(|it| it.position() >= earlier) {
+                return self.finish();
+            }
+            earlier = target;
+        }
+        Err(Promise::Progress.broken("the replica fetches one snapshot after another"))
     }
 
     /// Every copy has stopped at a poison input when one loses its snapshots. It then gets a fixed binary,
