@@ -33,16 +33,31 @@ Giving it up after three seconds, whatever the reason, stranded two intact nodes
 - *With two seats, b has every write, so it could go on with a.* But c then cannot trust a rebooted b, which may have done that and been rolled back.
 - *c trusts a rebooted b only for some minutes, and b goes on with a only after longer.* That makes safety rest on clocks, and makes a wait for longer than a reboot takes.
 
-So the choice is when. The table follows from the rules. On real nodes, the first row was run under the first and last rules, and the others under the last.
+So the choice is when. The three rules are settings of one binary, and [a script](absent-voters-compare.py) ran each on three real nodes through the same fifteen pairs of faults, once each.
+The second fault came ten seconds after the first. When c died, a came back. The figures are the seconds until b confirmed a write, which was tried five times a second. "Waits" is none in 25 s. No write was missing in any run that served.
 
-| a is away for over 3 s, and then | Always at 3 s | Never | At 3 s if silent, else 10 min |
-|---|---|---|---|
-| It was killed, stopped or paused. It returns, and c dies | Waits | Serves | Serves |
-| Its machine is dead. b loses power | Serves | Waits | Serves |
-| It was killed. b reboots cleanly | Serves | Serves | Serves |
-| It was killed, stopped or paused. b loses power | Serves | Waits | Waits, until a is started |
-| It was cut off. It returns, and c dies | Waits | Serves | Waits |
+| a is | And then | Always at 3 s | Never | At 3 s if silent, else 10 min |
+|---|---|---|---|---|
+| Killed | c dies | Waits | 0.21 | 0.21 |
+| Killed | b loses power | 0.22 | Waits | Waits |
+| Killed | b is stopped, and later reboots | 0.29 | 0.21 | 0.22 |
+| Stopped | c dies | Waits | 0.23 | 0.21 |
+| Stopped | b loses power | 0.22 | Waits | Waits |
+| Stopped | b is stopped, and later reboots | 0.37 | Waits | Waits |
+| Paused | c dies | Waits | 0.21 | 0.21 |
+| Paused | b loses power | 0.21 | Waits | Waits |
+| Paused | b is stopped, and later reboots | 0.32 | 0.3 | 0.21 |
+| Cut off | c dies | Waits | 0.21 | Waits |
+| Cut off | b loses power | 0.21 | Waits | 0.28 |
+| Cut off | b is stopped, and later reboots | 0.25 | 0.23 | 0.47 |
+| Without power | c dies | Waits | Waits | Waits |
+| Without power | b loses power | 0.43 | Waits | 0.21 |
+| Without power | b is stopped, and later reboots | 0.22 | 0.25 | 0.22 |
+| **Waits in all** | | 5 | 6 | 6 |
+| **Of those, for a machine that is dead or out of reach** | | 5 | 2 | 2 |
+| **Of those, for a machine that had been gone for any length of time** | | 0 | 2 | 0 |
 
+The count of waits hardly differs. What differs is what they are for. Under "never", one dead machine makes every later power cut an outage, until someone declares it lost.
 We chose the last. The wait that it adds is for a process on a machine that is up, which a supervisor or an operator can start. The wait that it removes was for a machine that had died.
 A knock is a TCP connection, after half a second and then ever more seldom. A seat goes only once a knock has gone unanswered for 1.5 s, so a busy machine errs towards keeping it.
 

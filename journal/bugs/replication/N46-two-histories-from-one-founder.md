@@ -9,7 +9,9 @@ out of the reach of b and c, and seated d. When all four could talk, a and d had
 the same ids to other nodes and worlds, so pings carry the directory's growth, and it is the whole node that stops. It passes the word on, erases nothing, and says
 [what to do](../../../docs/operate/recovery.md#two-histories). A confined reader's word for any of this is not taken, and if the directories agree only the one world stops ([N55](N55-reader-forges-two-histories.md)). No quorum rule has changed.
 
-Until they meet, no fix is possible: a is just what a cluster of one is after a reboot, which must be able to grow.
+**What is left has no fix.** Take the run in which a never grew, and only rebooted. Its disk is that image, and no node calls it. It must serve there, or no cluster of one survives a reboot, and it must be able to grow.
+Until b or c reaches it, it has the same state and the same messages in both runs, so it confirms writes in both. Growing cannot change an image that was taken before. No rule can merge the two histories afterwards, since each may have spent the same gold.
+`known_bugs::a_founder_that_is_put_back_does_not_go_on_alone` is expected to fail.
 
 **Test.** `rivals` on real nodes, which follows the advice for either choice. `growth::a_founder_that_is_put_back_and_seats_another_node_stops_once_it_meets_the_voters` in the replication crate, where `no_wipe_or_accepted_loss_stops_a_world_that_has_one_history` looks for false stops.
 The model has `two-histories`, which fails with `growth-ignored`.

@@ -92,3 +92,24 @@ fn an_entry_that_rots_on_all_three_disks_is_written_again_from_memory() {
         assert_says(stage.log(node).unwrap(), "is damaged. Nothing is lost");
     }
 }
+
+/// KN-10. The entry rots on every disk while the machines are off, and there is no archive.
+#[test]
+#[should_panic(expected = "the world waits for an operator")]
+fn a_world_goes_on_after_an_entry_is_damaged_on_every_disk() {
+    let mut stage = Stage::with("mischief");
+    let marker = write_marker(&stage, 0);
+
+    cut_power(&mut stage);
+    for node in NODES {
+        flip_a_bit_in(&stage, node, &marker);
+    }
+    stage.restart_all(&NODES);
+
+    wait_until("the world to serve", || {
+        let copy = stage.copy(0, stage.world());
+        let is_waiting = copy["refusal"].to_string().contains("--accept-loss");
+        assert!(!is_waiting, "the world waits for an operator");
+        copy["serving"] == true
+    });
+}

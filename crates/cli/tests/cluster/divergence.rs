@@ -125,15 +125,19 @@ fn a_view_whose_live_query_has_been_corrupted_is_loaded_again() {
     wait_to_see(&watcher, "missed");
 }
 
-/// A world that is not played is first audited later than a test will wait.
-#[test]
-fn a_flipped_bit_in_a_cold_row_of_a_played_world_is_caught_and_healed() {
+/// The first node has a bit flipped in a row that nothing writes.
+fn with_a_flipped_note() -> Stage {
     // This picks a letter in the text of the only note.
     const FLIP: &str = "flip:24";
     let stage = Stage::sabotaged(&["split"], |node| [FLIP, "", ""][node].to_owned());
     let letter = json!({"recipient": "0".repeat(32), "text": format!("{{{FLIP}}}")});
-
     stage.run("post", letter);
+    stage
+}
+
+#[test]
+fn a_flipped_bit_in_a_cold_row_of_a_played_world_is_caught_and_healed() {
+    let stage = with_a_flipped_note();
     let began = Instant::now();
     let found = "the audit found memory corrupted";
     wait_for_report(&stage, 0, found);
@@ -145,6 +149,30 @@ fn a_flipped_bit_in_a_cold_row_of_a_played_world_is_caught_and_healed() {
     for node in NODES {
         assert_eq!(stage.notes(node), ["before"]);
     }
+}
+
+/// WEAK-6. An audit may happen to come between the flip and the read, so there are several tries.
+#[test]
+#[should_panic(expected = "a flipped bit is served")]
+fn a_row_with_a_flipped_bit_is_never_served() {
+    for _ in 0..5 {
+        let stage = with_a_flipped_note();
+        let notes = |node| stage.rows_from([node], "split", "SELECT * FROM note");
+        assert_eq!(notes(0), notes(1), "a flipped bit is served");
+    }
+}
+
+/// WEAK-7. The only copy that can run the input runs it wrongly.
+#[test]
+#[should_panic(expected = "the wrong row has spread")]
+fn the_mistake_of_the_one_copy_that_can_run_an_input_does_not_spread() {
+    let words = |node: usize| ["split:0", "panic", "panic"][node].to_owned();
+    let (stage, text) = (Stage::sabotaged(&["split"], words), "{split:0}{panic}");
+
+    stage.run("write", json!({"text": text}));
+    stage.settle();
+
+    assert_eq!(stage.notes(1), ["before", text], "the wrong row has spread");
 }
 
 /// The client would put its rows right in the end by itself, so it must also have been made to.

@@ -343,6 +343,18 @@ fn copies_that_once_ran_further_make_a_rewind_need_accept_loss() {
     poisoning.assert_paused_with(&["before"]);
 }
 
+/// WEAK-5. No binary at hand can run the write again.
+#[test]
+#[should_panic(expected = "the write is undone")]
+fn a_rewind_that_accepts_a_loss_keeps_every_acknowledged_write() {
+    let poisoning = stopped_by_a_new_binary(|_, _| {});
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+
+    let notes = poisoning.stage.notes(0);
+    assert_eq!(notes, ["before", "{panic}"], "the write is undone");
+}
+
 #[test]
 fn a_reboot_does_not_make_copies_deny_that_they_ran_further() {
     let poisoning = stopped_by_a_new_binary(|stage, node| {

@@ -51,6 +51,14 @@ pub(crate) fn node(name: char) -> NodeId {
 impl Cluster {
     /// With `a` as the primary.
     pub(crate) fn founded_by(names: &str) -> Self {
+        let mut cluster = Self::placed_on(names);
+        cluster.connect(names);
+        assert_eq!(cluster.primary(), Some('a'));
+        cluster
+    }
+
+    /// The founders have their seats and empty logs, and none has run yet.
+    pub(crate) fn placed_on(names: &str) -> Self {
         let mut cluster = Self {
             listed: names.to_owned(),
             ..Self::default()
@@ -60,8 +68,6 @@ impl Cluster {
         for (name, life) in names.chars().zip(lives) {
             cluster.start(name, life, cluster.empty_disk(EntryId::default()));
         }
-        cluster.connect(names);
-        assert_eq!(cluster.primary(), Some('a'));
         cluster
     }
 
