@@ -12,8 +12,10 @@ impl Api<'_> {
         let Some(refusal) = self.host.route(world).cut_off() else {
             return;
         };
+        let status = self.host.known_route(world).and_then(|it| it.status());
         let pending_requests = self.requests.pending.iter();
         let given_up = pending_requests
+            .filter(|(_, it)| !status.is_some_and(|status| crate::steps::serves(status, &it.kind)))
             .filter_map(|(&ticket, it)| Some((ticket, it.give_up(world, &refusal)?)));
         for (ticket, error) in given_up.collect::<Vec<_>>() {
             let pending = self

@@ -18,7 +18,7 @@ const FAIR: &str = "caravan-fair";
 /// The matches, each of which is opened once.
 pub(crate) const STALLS: [&str; 2] = ["caravan-fair--a", "caravan-fair--b"];
 /// The crates that it has copied do not count, and no caravan accepts its messages.
-const FORK: &str = "fork";
+pub(crate) const FORK: &str = "fork";
 
 #[derive(Default)]
 pub(crate) struct Upheavals {
@@ -37,19 +37,15 @@ struct Fork {
 impl Simulation {
     /// Takes each of the three a step further.
     pub(crate) fn upset_trade(&mut self, may_publish: bool) {
-        self.hold_a_fair(may_publish);
         self.fork_a_caravan(may_publish);
-        self.delete_a_caravan();
-    }
-
-    /// Whether there is nothing left to do but wait for the matches to expire.
-    pub(crate) fn is_trade_upset(&self) -> bool {
-        let is_open = |name| {
-            self.caravan(name)
-                .is_some_and(|it| it.1.is_published() && !it.1.outside().is_held)
-        };
-        STALLS.into_iter().chain([FORK]).all(is_open)
-            && directory::find(self.directory(), NAMES[2]).is_none()
+        // All the crates end up in an outbox that is held, and none would be on its way.
+        if self
+            .caravan(NAMES[0])
+            .is_some_and(|it| !it.1.outside().is_held)
+        {
+            self.hold_a_fair(may_publish);
+            self.delete_a_caravan();
+        }
     }
 
     /// The world whose state this one was given, if it is the fork.
@@ -111,7 +107,7 @@ impl Simulation {
             let nonce = WorldNonce(outside.address.nonce);
             let start = call(
                 "start",
-                &json!({"peers": NAMES, "every_ms": 100, "left": 20}),
+                &json!({"peers": NAMES, "every_ms": 400, "left": 5}),
             );
             let node = self.settings.any_node(&mut self.dice);
             self.ask_as_trader(node, name, Some(nonce), start);
@@ -159,9 +155,9 @@ impl Simulation {
         Some(Fork { source, steps })
     }
 
-    /// It is neither held nor forced, so it must first deliver all that it has sent.
+    /// It is neither held nor forced, so it must first stop shipping, and deliver all that it has sent.
     fn delete_a_caravan(&mut self) {
-        let wait = self.dice.within(0..60);
+        let wait = self.dice.within(0..30);
         let Upheavals {
             turns,
             deletion_turn,
@@ -170,6 +166,10 @@ impl Simulation {
         *turns += 1;
         let is_due = *turns >= *deletion_turn.get_or_insert(wait) && turns.is_multiple_of(5);
         if let Some(row) = directory::find(self.directory(), NAMES[2]).filter(|_| is_due) {
+            self.ask_caravan(
+                NAMES[2],
+                call("start", &json!({"peers": NAMES, "every_ms": 30, "left": 0})),
+            );
             self.order_deletion(row.id, false);
         }
     }

@@ -234,6 +234,8 @@ features! {
     overdue_matches_make_way: 7,
     /// A match's primary tells whoever waits for it that the template's rows do not fit.
     matches_tell_of_no_room: 7,
+    /// A match that has outlived its template is given to those who ask a later template of that name for its key.
+    templates_inherit_matches: 7,
     /// A reader of every world gets its copies back when its drain is called off.
     resumed_readers_get_copies: 7,
 

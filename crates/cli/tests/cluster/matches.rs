@@ -111,6 +111,20 @@ fn a_client_of_one_match_is_turned_away_from_the_next_with_its_key() {
 }
 
 #[test]
+fn a_key_gives_the_same_match_after_its_template_has_been_replaced() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena --expire-after 600");
+    let made = stage.order("world match arena one");
+
+    stage.order("world delete arena --yes");
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    stage.publish("arena", &module).unwrap();
+    stage.order("world template arena");
+
+    assert_eq!(stage.order("world match arena one")["nonce"], made["nonce"]);
+}
+
+#[test]
 fn a_node_is_ready_while_a_match_is_being_deleted() {
     let stage = Stage::start("mischief", &["arena"], &[]);
     // By then it is no longer excused as new.

@@ -5,8 +5,8 @@ use serde_json::{Value as Json, json};
 
 use crate::poison::{Poisoning, WORLD};
 use crate::rig::{
-    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw,
-    wait_until,
+    NODES, Newcomer, Stage, assert_says, delayed_request, find, held_request, output, read_status,
+    send_raw, wait_until,
 };
 
 #[test]
@@ -19,6 +19,31 @@ fn the_delete_of_a_rewind_that_was_cut_short_spares_the_rewound_world() {
 
     let status = || read_status(&send_raw(url, &held)).ok();
     assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 404);
+
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_rewind_finishes_although_an_earlier_runs_delete_arrives_in_the_middle_of_it() {
+    let poisoning = Poisoning::by("panic");
+    let url = &poisoning.stage.urls[0];
+    let held = held_request(
+        &mut poisoning.rewind_command(0),
+        url,
+        "DELETE /v1/worlds/poisoned/?",
+    );
+    let delete = || {
+        let status = || read_status(&send_raw(url, &held));
+        wait_until("the deletion", || matches!(status(), Ok(200 | 404)));
+    };
+
+    delayed_request(
+        &mut poisoning.rewind_command(0),
+        url,
+        "/v1/worlds/rewind-",
+        delete,
+    )
+    .unwrap();
 
     poisoning.assert_paused_with(&["before"]);
 }

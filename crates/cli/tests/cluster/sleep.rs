@@ -239,6 +239,12 @@ fn a_sleeping_copy_answers_a_local_read_while_its_world_waits() {
     stage.erase_mark(1).unwrap();
     stage.restart(1).unwrap();
 
+    wait_until("the world to wait", || {
+        let log = stage.log(0).unwrap();
+        log.lines()
+            .any(|it| it.contains("vale") && it.contains("cannot prove that it has every write"))
+    });
+
     let read = |freshness| {
         let path = format!("worlds/vale/sql?freshness={freshness}");
         stage.http(0, "POST", &path, &stage.token, b"SELECT text FROM note")

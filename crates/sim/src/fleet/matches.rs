@@ -89,8 +89,17 @@ impl Simulation {
     }
 
     /// A match of a template is refused for good only if a template has been deleted, which frees its name for a world
-    /// that is no template, or whose keys the old one's matches have.
+    /// that is no template, or whose keys the old one's matches have. It lacks room only under a quota or a cap.
     pub(super) fn check_match_refusal(&self, error: &Error) -> Option<Checked> {
+        if error.message.contains("do not fit the match") {
+            let has_bounds = self.settings.has_quotas
+                || self
+                    .checker
+                    .histories
+                    .iter()
+                    .any(|it| !it.restore_caps.is_empty());
+            return has_bounds.then_some(Ok(()));
+        }
         let reasons = ["is not a template", "the name that this match would"];
         reasons.iter().find(|it| error.message.contains(*it))?;
         let is_gone = |&it| directory::template(self.directory(), it).is_none();

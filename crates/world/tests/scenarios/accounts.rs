@@ -97,6 +97,10 @@ fn a_resume_brings_no_account_that_connect_would_refuse() {
 
 /// How many players are listed in the end, in a world that is made by these steps with a snapshot after each.
 fn players_left(steps: impl Iterator<Item = Restoration>) -> u64 {
+    after_departures(steps).world.tables().len(TableId(0))
+}
+
+fn after_departures(steps: impl Iterator<Item = Restoration>) -> Stage {
     let mut stage = Stage::over(World::new(runtime()).at_newest_revision());
     for (key, step) in (1000..).zip(steps) {
         value(stage.answer(keyed(Identity::OWNER, key, Action::Restore(step))));
@@ -106,7 +110,21 @@ fn players_left(steps: impl Iterator<Item = Restoration>) -> u64 {
     }
     assert_eq!(stage.world.tables().len(TableId(0)), 1);
     stage.wait(PRESENCE_GRACE);
-    stage.world.tables().len(TableId(0))
+    stage
+}
+
+#[test]
+fn only_the_template_sends_what_its_player_sends_on_leaving() {
+    let mut template = lobby();
+    let session = template.attached(signed_in(arrival(Identity::account(1), 1), "looter"));
+
+    let copy = after_departures(template.world.template(100).unwrap());
+    template.apply([detach(session, 1, true)]);
+
+    assert_eq!(
+        [template, copy].map(|it| it.world.outside().outbox.waiting()),
+        [1, 0]
+    );
 }
 
 #[test]

@@ -290,9 +290,10 @@ fn a_failed_upgrade_leaves_them_alone() {
     assert_eq!(kept(&stage), before);
 }
 
-#[test]
-fn a_flood_pushes_out_only_its_own_tables_oldest_and_each_loss_is_counted_and_logged() {
-    const FLOOD: u64 = 400;
+const FLOOD: u64 = 400;
+
+/// A chime fails, whose id is returned, and then more large alarms than there is room for.
+fn flooded() -> (Stage, Position) {
     let schema = with_alarms(|columns| columns.insert(3, Field::new("note", Type::Bytes)));
     let mut stage = running(recorder::build(&schema, None));
     let rare = fire(&mut stage, "set_chime", 1, UNLUCKY);
@@ -307,6 +308,25 @@ fn a_flood_pushes_out_only_its_own_tables_oldest_and_each_loss_is_counted_and_lo
         value(stage.ask(invoke("set_alarm", row)));
         stage.wait(MILLISECOND);
     }
+    (stage, rare)
+}
+
+/// KN-17. The room is bounded, and timers go on firing.
+#[test]
+#[should_panic = "failed timers are discarded"]
+fn every_failed_timer_of_a_flood_is_kept() {
+    let (stage, _) = flooded();
+
+    assert_eq!(
+        stage.world.failed_timers().count(),
+        FLOOD + 1,
+        "failed timers are discarded"
+    );
+}
+
+#[test]
+fn a_flood_pushes_out_only_its_own_tables_oldest_and_each_loss_is_counted_and_logged() {
+    let (stage, rare) = flooded();
 
     let failed = stage.world.failed_timers();
     assert!(failed.discarded() > 0 && failed.bytes() <= MAX_FAILED_TIMER_BYTES);

@@ -28,9 +28,15 @@ fn introduce(tx: &mut Tx) -> Result<Option<Account>> {
     Ok(tx.caller_account())
 }
 
-/// A player leaves only with the account that they came with.
+/// A player leaves only with the account that they came with. A looter banks their loot.
 #[reducer(disconnect)]
 fn leave(tx: &mut Tx) {
+    if tx
+        .caller_account()
+        .is_some_and(|it| it.claim("roles") == Some("looter"))
+    {
+        _ = tx.send("bank", "deposit", &tx.caller());
+    }
     if tx
         .member()
         .get(tx.caller())

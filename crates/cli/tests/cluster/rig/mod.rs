@@ -27,7 +27,7 @@ pub(crate) use operator::Operator;
 pub(crate) use player::{Player, finish};
 pub(crate) use s3::S3;
 pub(crate) use seaweed::Seaweed;
-pub(crate) use slow_road::{held_request, read_status, send_raw};
+pub(crate) use slow_road::{delayed_request, held_request, read_status, send_raw};
 pub(crate) use socket::{Socket, connect_from};
 pub(crate) use stage::{NODES, Stage, others};
 

@@ -10,20 +10,15 @@ use super::find;
 /// Runs a command against the node at `url`, until it sends a request whose first line has `words`.
 /// Then the command is killed, and the request is returned in place of being delivered.
 pub(crate) fn held_request(command: &mut Command, url: &str, words: &str) -> Vec<u8> {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    listener.set_nonblocking(true).unwrap();
-    let road = format!("http://{}", listener.local_addr().unwrap());
-    let command = command.env("REPRISE_URL", road).stdout(Stdio::null());
-    let mut child = command.spawn().unwrap();
+    let listener = divert(command);
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
     let held = loop {
-        let (mut near, _) = find("the command's next request", || listener.accept().ok());
-        near.set_nonblocking(false).unwrap();
+        let near = find("the command's next request", || accept(&listener));
         let (first_line, request) = read_request(&near);
         if first_line.contains(words) {
             break (request, near);
         }
-        let mut far = send_raw(url, &request);
-        thread::spawn(move || io::copy(&mut far, &mut near));
+        pass_on(url, &request, near);
     };
     child.kill().unwrap();
     child.wait().unwrap();
@@ -53,4 +48,53 @@ fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
     let mut body = reader.take(length.unwrap_or(0));
     body.read_to_end(&mut request).unwrap();
     (head.lines().next().unwrap().to_owned(), request)
+}
+
+/// Runs a command to its end. The first request that has `words` waits until `meanwhile` has returned.
+pub(crate) fn delayed_request(
+    command: &mut Command,
+    url: &str,
+    words: &str,
+    meanwhile: impl FnOnce(),
+) -> Result<String, String> {
+    let (listener, mut meanwhile) = (divert(command), Some(meanwhile));
+    let said = thread::scope(|scope| {
+        let run = scope.spawn(|| super::output(command));
+        let next = || {
+            accept(&listener)
+                .map(Some)
+                .or(run.is_finished().then_some(None))
+        };
+        while let Some(near) = find("the command's next request", next) {
+            let (first_line, request) = read_request(&near);
+            if let Some(meanwhile) = meanwhile.take_if(|_| first_line.contains(words)) {
+                meanwhile();
+            }
+            pass_on(url, &request, near);
+        }
+        run.join().unwrap()
+    });
+    assert!(meanwhile.is_none(), "no request had `{words}`: {said:?}");
+    said
+}
+
+fn divert(command: &mut Command) -> TcpListener {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    command.env(
+        "REPRISE_URL",
+        format!("http://{}", listener.local_addr().unwrap()),
+    );
+    listener
+}
+
+fn accept(listener: &TcpListener) -> Option<TcpStream> {
+    let (near, _) = listener.accept().ok()?;
+    near.set_nonblocking(false).unwrap();
+    Some(near)
+}
+
+fn pass_on(url: &str, request: &[u8], mut near: TcpStream) {
+    let mut far = send_raw(url, request);
+    thread::spawn(move || io::copy(&mut far, &mut near));
 }

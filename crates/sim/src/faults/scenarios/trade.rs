@@ -12,7 +12,7 @@ use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::faults::lasting::NEVER;
 use crate::simulation::Simulation;
-use crate::upheavals::{STALLS, Upheavals};
+use crate::upheavals::{FORK, STALLS, Upheavals};
 
 impl Simulation {
     /// Each primary in turn loses its power, and then a node is drained.
@@ -31,18 +31,38 @@ impl Simulation {
     /// Most nodes share no world, and so have no link. All of them restart now and then. The fork's original holds
     /// its outbox until the fork has released its own.
     pub(super) fn crates_outlast_every_upheaval(&mut self) -> Checked {
-        self.open_trade_with(Some(Upheavals::default()))?;
+        let [original, _, doomed] = self.open_trade()?;
+        let is_held = |it: &Self, name| it.outside_of(name).is_held;
+        self.ask_caravan_at(self.leading_voter(original), NAMES[0], order(Order::Hold(true)));
+        self.until("the hold", |it| is_held(it, NAMES[0]))?;
+        self.caravans.as_mut().expect("trade has begun").upheavals = Some(Upheavals::default());
         self.storm.ends = NEVER;
-        let is_held = |it: &Self| it.outside_of(NAMES[0]).is_held;
+
         for turn in 1.. {
             require!(Promise::Upkeep, turn < 1000, "the upheavals never end");
-            let is_over = self.is_trade_upset();
-            if is_held(self) == is_over {
-                self.ask_caravan(NAMES[0], order(Order::Hold(!is_over)));
-            } else if is_over {
+            let has_forked = self
+                .caravan(FORK)
+                .is_some_and(|it| it.1.is_published() && !is_held(self, FORK));
+            if !has_forked {
+                self.send_blob(NAMES[0], NAMES[1]);
+            } else if is_held(self, NAMES[0]) {
+                self.run_for(ms(300))?;
+                self.ask_caravan(NAMES[0], order(Order::Hold(false)));
+            }
+            let has_expired = |name| self.caravan(name).is_some_and(|it| self.is_deleted(it.0));
+            if directory::is_deleted(self.directory(), doomed)
+                && STALLS.into_iter().all(has_expired)
+            {
                 break;
             }
-            if self.dice.one_in(20) || turn == 30 {
+            let peers = [&NAMES[..], &NAMES, &STALLS].concat();
+            for name in &NAMES[..2] {
+                self.ask_caravan(
+                    name,
+                    call("start", &json!({"peers": peers, "every_ms": 60, "left": 5})),
+                );
+            }
+            if self.dice.one_in(30) || turn == 30 {
                 let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
                 for node in self.settings.node_ids() {
                     self.inflict(Fault::Stop(ending), node, self.now() + ms(100));
@@ -51,11 +71,6 @@ impl Simulation {
             }
             self.run_for(ms(100))?;
         }
-        self.until("the matches to expire", |it| {
-            STALLS
-                .iter()
-                .all(|name| directory::find(it.directory(), name).is_none())
-        })?;
         self.finish()
     }
 
@@ -196,14 +211,10 @@ impl Simulation {
     }
 
     pub(super) fn open_trade(&mut self) -> Checked<[WorldId; 3]> {
-        self.open_trade_with(None)
-    }
-
-    fn open_trade_with(&mut self, upheavals: Option<Upheavals>) -> Checked<[WorldId; 3]> {
         self.gather()?;
         self.play()?;
         let calm = std::mem::replace(&mut self.storm.ends, NEVER);
-        self.begin_trade(ms(0), upheavals);
+        self.begin_trade(ms(0), None);
         self.until("trade to begin", |it| {
             NAMES.iter().all(|name| {
                 it.caravan(name)
