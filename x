@@ -134,10 +134,11 @@ prepare_s3() {
     [ -x "$target/s3/bin/flask" ] || prepare_python "$target/s3" 'moto[s3]>=5.1,<6' flask flask-cors
 }
 
-# SQLAlchemy, pandas and JDBC, which a world is read with.
+# SQLAlchemy, pandas and JDBC, which a world is read with, and PostgreSQL, which it is compared with.
 prepare_analysts() {
-    [ -x "$tools/analysts/bin/f2py" ] ||
-        prepare_python "$tools/analysts" 'sqlalchemy>=2,<3' pandas 'psycopg[binary]' psycopg2-binary pg8000
+    "$tools/analysts/bin/python" -c 'import asyncpg, pandas' 2>/dev/null ||
+        prepare_python "$tools/analysts" 'sqlalchemy>=2,<3' pandas 'psycopg[binary]' psycopg2-binary pg8000 asyncpg
+    compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || have initdb || install_packages postgresql
     have javac || install_packages default-jdk-headless
     [ -f /usr/share/java/postgresql.jar ] || install_packages libpostgresql-jdbc-java
 }

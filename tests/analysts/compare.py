@@ -121,8 +121,9 @@ def main(world_url: str, postgres_url: str, seed: str = "1", count: str = "2000"
             tally["same"] += 1
         else:
             tally["different"] += 1
-            print(*case, next((a, b) for a, b in zip(got, expected, strict=True) if a != b))
-    print(dict(tally))
+            print(*case, next((a, b) for a, b in zip(got, expected, strict=True) if a != b), file=sys.stderr)
+    print(dict(tally), file=sys.stderr)
+    assert not tally["different"], "some statements changed other rows, or stored other values"
 
 
 main(*sys.argv[1:])

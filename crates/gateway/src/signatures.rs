@@ -55,7 +55,7 @@ impl Informed {
     }
 
     /// If a call was packed for another form of its reducer, this signs it with that form for the world to
-    /// translate, or else refuses it.
+    /// translate, or else refuses it. A client may have signed it already, and the world checks that.
     #[inline]
     pub(super) fn check(
         &self,
@@ -63,7 +63,7 @@ impl Informed {
         changed: &ChangedReducers,
     ) -> Result<Invocation, Error> {
         if call.target().1.is_some() {
-            return Err(ErrorCode::UnknownReducer.because("no reducer has `@` in its name"));
+            return Ok(call);
         }
         let Some(change) = changed
             .0

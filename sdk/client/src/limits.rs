@@ -46,6 +46,10 @@ pub(crate) const SPOILT_RETRY: (Duration, Duration) =
     (Duration::from_secs(2), Duration::from_secs(30));
 /// Once this many have come back in a row, as many more as have done so are asked for together.
 pub(crate) const SPOILT_ASKED_SINGLY: usize = 32;
+/// While they are refused, one more request is out at a time for each this many that wait, up to the second number.
+pub(crate) const SPOILT_OVERLAP: (usize, usize) = (32, 12);
+/// The least pause after a refusal, which gives a change of view its turn.
+pub(crate) const SPOILT_GAP: Duration = Duration::from_millis(10);
 /// Once a view's restoration has been refused for this long, a waiting change is asked for with it.
 pub(crate) const REFUSED_BEFORE_CHANGING: Duration = Duration::from_secs(2);
 /// A node that has refused it for this long is left, if there is another.

@@ -66,6 +66,10 @@ namespace Reprise
         public const double LeastSpoiltRetry = 2000, MostSpoiltRetry = 30000;
         /// <summary>Once this many have come back in a row, as many more as have done so are asked for together.</summary>
         public const int SpoiltAskedSingly = 32;
+        /// <summary>While they are refused, one more request is out at a time for each this many that wait, up to the second number.</summary>
+        public const int SpoiltPerRequest = 32, MostSpoiltRequests = 12;
+        /// <summary>The least pause after a refusal, which gives a change of view its turn.</summary>
+        public const double SpoiltGap = 10;
         /// <summary>Once a view's restoration has been refused this long, a waiting change is asked for with it.</summary>
         public const double RefusedBeforeChanging = 2000;
         /// <summary>A node that has refused it for this long is left, if there is another.</summary>

@@ -12,7 +12,7 @@ import { Events, type LiveResult, Table } from "./tables.js";
 import { Reader, Writer } from "./wire/bytes.js";
 import { canCall, narrower, parse } from "./wire/evolution.js";
 import type { Freshness, Rows } from "./wire/messages.js";
-import { isUnit, type ReducerSchema, type Schema, signature } from "./wire/schema.js";
+import { isUnit, type ReducerSchema, type Schema, signature, signedName } from "./wire/schema.js";
 import { type Fields, isSame, pack, unpack, unpackFields } from "./wire/values.js";
 
 export interface CallOptions {
@@ -181,18 +181,18 @@ export class Client {
 
     let form = { schema: this.schema, reducer, packed };
     const repack = (isInDoubt: boolean) => {
-      if (form.schema === this.schema) return form.packed;
+      if (form.schema === this.schema) return { reducer: name, packed: form.packed };
       const now = this.#findReducer(name, signature(form.reducer));
       if (now instanceof RepriseError) return now;
-      // A call in doubt may have run under either form, so its result must be the same under both.
+      // A call in doubt may have run already, so any attempt must give its result in the same form.
       if (isInDoubt && !isSame(now.returns, form.reducer.returns)) {
-        return outdated(name, signature(form.reducer), signature(now));
+        return { reducer: signedName(form.reducer), packed: form.packed };
       }
       const given = unpackFields(new Reader(form.packed), form.reducer.parameters);
       const repacked = packArguments(now, given);
       if (repacked instanceof RepriseError) return repacked;
       form = { schema: this.schema, reducer: now, packed: repacked };
-      return repacked;
+      return { reducer: name, packed: repacked };
     };
     const deadline = performance.now() + timeoutMs;
     const verdict = await new Promise<Verdict<Uint8Array>>((settle) => {

@@ -50,6 +50,10 @@ export const MAX_REFRESH_ATTEMPTS = 2;
 export const [LEAST_SPOILT_RETRY_MS, MOST_SPOILT_RETRY_MS] = [2000, 30_000];
 /** Once this many have come back in a row, as many more as have done so are asked for together. */
 export const SPOILT_ASKED_SINGLY = 32;
+/** While they are refused, one more request is out at a time for each this many that wait, up to the second number. */
+export const [SPOILT_PER_REQUEST, MOST_SPOILT_REQUESTS] = [32, 12];
+/** The least pause after a refusal, which gives a change of view its turn. */
+export const SPOILT_GAP_MS = 10;
 /** Once a view's restoration has been refused for this long, a waiting change is asked for with it. */
 export const REFUSED_BEFORE_CHANGING_MS = 2000;
 /** A node that has refused it for this long is left, if there is another. */

@@ -66,9 +66,9 @@ class FakeWorld {
   }
 
   call() {
-    const packed = new Uint8Array();
+    const attempt = { reducer: "buy", packed: new Uint8Array() };
     const settle = ({ outcome }) => this.outcomes.push(outcome);
-    this.calls.add({ reducer: "buy", packed, deadline: Infinity, repack: () => packed, settle });
+    this.calls.add({ ...attempt, deadline: Infinity, repack: () => attempt, settle });
   }
 
   /** Returns how many went. */

@@ -1,11 +1,14 @@
 //! Analysts' tools find a world's tables and read them. `./x test` installs the tools.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
+use reprise_harness::Servers;
 use serde_json::json;
 
-use crate::rig::{Stage, repository, run};
+use crate::rig::{Stage, repository, run, wait_until};
 
 /// Also returns a node's host and port.
 fn gamut() -> (Stage, String) {
@@ -19,19 +22,80 @@ fn gamut() -> (Stage, String) {
     (stage, address)
 }
 
+fn python(script: &str) -> Command {
+    let mut command =
+        Command::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("../tools/analysts/bin/python"));
+    command.arg(repository("tests/analysts").join(script));
+    command
+}
+
+/// Starts a real PostgreSQL, and also returns its URL.
+fn postgres() -> (Servers, String) {
+    // Debian keeps these programs off the path.
+    let tool = |name: &str| {
+        let releases = fs::read_dir("/usr/lib/postgresql")
+            .into_iter()
+            .flatten()
+            .flatten();
+        let mut folders = releases.map(|it| it.path().join("bin"));
+        (folders.find(|it| it.join("initdb").exists()))
+            .map_or(PathBuf::from(name), |it| it.join(name))
+    };
+    let mut servers = Servers::new(Duration::ZERO).unwrap();
+    let setup = [
+        "-U",
+        "postgres",
+        "--no-sync",
+        "--auth=trust",
+        "--no-locale",
+        "-E",
+        "UTF8",
+        "data",
+    ];
+    servers.run(tool("initdb"), &setup).unwrap();
+
+    let port = Servers::free_ports(1).unwrap()[0];
+    let mut server = servers.command(tool("postgres"));
+    server.args([
+        "-D",
+        "data",
+        "-h",
+        "127.0.0.1",
+        "-k",
+        "",
+        "-F",
+        "--timezone=UTC",
+        "-p",
+        &port.to_string(),
+    ]);
+    servers.start(&mut server, port).unwrap();
+    let url = format!("postgresql://postgres@127.0.0.1:{port}/postgres");
+    wait_until("PostgreSQL to be ready", || {
+        servers.run(tool("pg_isready"), &["-d", &url]).is_ok()
+    });
+    (servers, url)
+}
+
+#[test]
+fn generated_writes_with_typed_arguments_change_what_they_do_in_postgres() {
+    let (stage, (_servers, theirs)) = (Stage::with("mischief"), postgres());
+    stage.settle();
+    let address = stage.urls[stage.leader()].replace("http://", "");
+    let ours = format!("postgresql://anyone:{}@{address}/mischief", stage.token);
+
+    run(python("compare.py").args([ours, theirs]).env("TZ", "UTC"));
+}
+
 #[test]
 fn sqlalchemy_and_pandas_reflect_and_query_a_world_through_each_driver() {
     let (stage, address) = gamut();
-    let python = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../tools/analysts/bin/python");
 
     for driver in ["psycopg", "psycopg2", "pg8000"] {
         let url = format!(
             "postgresql+{driver}://anyone:{}@{address}/gamut",
             stage.token
         );
-        run(Command::new(&python)
-            .arg(repository("tests/analysts/reflect.py"))
-            .arg(url));
+        run(python("reflect.py").arg(url));
     }
 }
 

@@ -40,7 +40,7 @@ pub(super) struct Calls {
 
 #[derive(Debug)]
 struct Call {
-    /// Unsigned, as a node takes it.
+    /// Unsigned.
     invocation: Invocation,
     /// What it was packed for. `None` until the client has been told of its reducer.
     signature: Option<Signature>,
@@ -48,6 +48,8 @@ struct Call {
     adapter: Option<(Arc<Adapter>, Bytes)>,
     /// Whether it was signed while its reducer was not as the bindings know it, so that their types do not apply.
     bypasses_bindings: bool,
+    /// Whether it is sent with its signature, for the world to translate.
+    keeps_form: bool,
     deadline: Option<Moment>,
     stage: Stage,
 }
@@ -106,6 +108,7 @@ impl Calls {
             signature,
             adapter: None,
             bypasses_bindings,
+            keeps_form: false,
             deadline,
             stage: Stage::Unsent,
         };
@@ -145,6 +148,7 @@ impl Calls {
         match self.changed.get(reducer) {
             _ if call.bypasses_bindings => {}
             Some(Err(misfit)) => return Some(misfit.clone()),
+            _ if call.keeps_form => return None,
             Some(Ok(_)) if call.adapter.is_none() => return Some(Signature::misfit(reducer)),
             _ => {}
         }
@@ -161,10 +165,13 @@ impl Calls {
             let live = signatures.get(&call.invocation.reducer).copied();
             if let Some(Ok(adapter)) = changed.get(&*call.invocation.reducer)
                 && call.signature != live
-                && call.may_adapt_again(adapter)
-                && call.adapt(adapter).is_ok()
             {
-                call.signature = live;
+                if !call.may_adapt_again(adapter) {
+                    call.keeps_form =
+                        matches!(call.stage, Stage::InDoubt) && !call.bypasses_bindings;
+                } else if call.adapt(adapter).is_ok() {
+                    call.signature = live;
+                }
             }
             call.signature = call.signature.or(live);
         }
@@ -223,10 +230,14 @@ impl Calls {
             Stage::Unsent => call.stage = Stage::Sent,
             Stage::Sent | Stage::InDoubt => probe::reached("client: call repeated"),
         }
+        let invocation = match call.signature.filter(|_| call.keeps_form) {
+            Some(signature) => call.invocation.clone().signed(signature),
+            None => call.invocation.clone(),
+        };
         Some(ClientMessage::Call {
             sequence,
             acknowledged,
-            invocation: call.invocation.clone(),
+            invocation,
         })
     }
 

@@ -1,12 +1,13 @@
 //! The queries that the rows do not allow for now. The rest of the view goes on without them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use reprise_types::{Error, ErrorCode, Moment, QueryId};
 
 use super::Outbox;
 use crate::Event;
-use crate::limits::{SPOILT_ASKED_SINGLY, SPOILT_RETRY};
+use crate::limits::{SPOILT_ASKED_SINGLY, SPOILT_GAP, SPOILT_OVERLAP, SPOILT_RETRY};
 
 #[derive(Debug, Default)]
 pub(super) struct Spoilt {
@@ -18,7 +19,11 @@ pub(super) struct Spoilt {
     pub(super) waiting: VecDeque<String>,
     /// How many have come back since one was last lost or refused.
     run: usize,
+    /// Whether one has been refused again.
+    is_stuck: bool,
     since: Moment,
+    /// Each refusal adds its share of the pause to this, which begins when the requests are sent.
+    paused_until: Moment,
     retry_at: Moment,
 }
 
@@ -27,21 +32,23 @@ impl Spoilt {
         self.waiting.front().map(|_| self.retry_at)
     }
 
-    /// Those to ask for now. Hundreds would take too long at a round trip each.
-    pub(super) fn attempt(&mut self, now: Moment) -> Option<Vec<String>> {
+    /// The queries of each request to send now. Hundreds would take too long at a round trip each, and a refusal names only one.
+    pub(super) fn attempt(&mut self, now: Moment) -> Option<Vec<Vec<String>>> {
         self.deadline().filter(|&at| at <= now)?;
-        self.pause(now);
-        let count = match self.run {
-            ..SPOILT_ASKED_SINGLY => 1,
-            run => run,
-        };
-        Some(self.waiting.iter().take(count).cloned().collect())
+        (self.paused_until, self.retry_at) = (now, now + self.share_of_pause(now));
+        let waiting = self.waiting.iter().cloned();
+        if self.run >= SPOILT_ASKED_SINGLY {
+            return Some(vec![waiting.take(self.run).collect()]);
+        }
+        let most = (1 + self.waiting.len() / SPOILT_OVERLAP.0).min(SPOILT_OVERLAP.1);
+        let count = if self.is_stuck { most } else { 1 };
+        Some(waiting.take(count).map(|it| vec![it]).collect())
     }
 
     /// They share the pause, so that each is asked for as often as one alone would be.
-    fn pause(&mut self, now: Moment) {
+    fn share_of_pause(&self, now: Moment) -> Duration {
         let round = now.since(self.since).clamp(SPOILT_RETRY.0, SPOILT_RETRY.1);
-        self.retry_at = now + round / self.waiting.len().max(1) as u32;
+        round / self.waiting.len().max(1) as u32
     }
 
     /// The first so many are back, so the next are due.
@@ -71,7 +78,8 @@ impl Spoilt {
         if count > 1 {
             return self.retry_at = now;
         }
-        self.pause(now);
+        self.paused_until = self.paused_until + self.share_of_pause(now);
+        (self.is_stuck, self.retry_at) = (true, self.paused_until.max(now + SPOILT_GAP));
         match self.waiting.pop_front() {
             Some(sql) if is_final => outbox.tell(Event::QueryLost { sql, error }),
             sql => self.waiting.extend(sql),

@@ -1,6 +1,6 @@
 //! The view: which live queries the client has, changing them, and restoring them on a new link.
 //!
-//! One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
+//! One change is out at a time, and the client's queries change only when it is answered. So
 //! whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
 //! the next node is asked to carry on from, unless the view has been set aside.
 
@@ -32,6 +32,9 @@ pub(super) struct View {
     state: State,
     changes: VecDeque<(RequestId, ViewChange)>,
     in_flight: Option<Subscribe>,
+    /// Retries of spoilt queries that follow it without waiting, and how many of the last are still to be sent.
+    following: VecDeque<Subscribe>,
+    unsent: usize,
     /// Of its restoration, since it was last live.
     pub(super) refusals: Refusals,
     /// The rows are from a session that has expired, and so perhaps from another world of this name.
@@ -151,6 +154,7 @@ impl View {
         self.refusals.link_lost();
         self.spoilt.named = None;
         self.in_flight = None;
+        (self.following, self.unsent) = Default::default();
     }
 
     pub(super) fn next_message(
@@ -159,7 +163,13 @@ impl View {
         outbox: &mut Outbox,
     ) -> Option<ClientMessage> {
         if self.in_flight.is_some() {
-            return None;
+            self.unsent = self.unsent.checked_sub(1)?;
+            let asked = self
+                .in_flight
+                .iter()
+                .chain(&self.following)
+                .nth_back(self.unsent);
+            return asked.cloned().map(ClientMessage::Subscribe);
         }
         self.in_flight = match &self.state {
             State::Live => (self.refresh(now))
@@ -211,12 +221,18 @@ impl View {
 
     fn retry_spoilt(&mut self, now: Moment) -> Option<Subscribe> {
         let due = self.spoilt.attempt(now)?;
-        Some(Subscribe {
-            request: RESTORATION,
-            add: self.free_ids().zip(due).collect(),
-            remove: Vec::new(),
-            resume_from: None,
-        })
+        self.following = {
+            let mut free = self.free_ids();
+            let request = |queries: Vec<String>| Subscribe {
+                request: RESTORATION,
+                add: free.by_ref().take(queries.len()).zip(queries).collect(),
+                remove: Vec::new(),
+                resume_from: None,
+            };
+            due.into_iter().map(request).collect()
+        };
+        self.unsent = self.following.len() - 1;
+        self.following.pop_front()
     }
 
     fn next_change(&mut self, outbox: &mut Outbox) -> Option<Subscribe> {
@@ -268,6 +284,7 @@ impl View {
     ) -> Result<(), Malformed> {
         let asked = self.in_flight.take_if(|asked| asked.request == request);
         let asked = asked.ok_or(Malformed("a change of view was answered out of turn"))?;
+        self.in_flight = self.following.pop_front();
 
         let kept = std::mem::take(&mut self.vouching.kept);
         let named = self.spoilt.named.take();

@@ -105,12 +105,13 @@ namespace Reprise
         private void Attempt(ISocket socket, Schema schema, Invocation call)
         {
             schema.Signatures.TryGetValue(call.Reducer, out var live);
-            if (call.Refusal == null && live != null && live != call.Signature) Adapter.Adapt(call, live);
-            call.Refusal = call.Refusal ?? schema.Misfit(call.Reducer, call.Signature);
+            var keepsForm = call.Refusal == null && live != null && live != call.Signature && Adapter.Adapt(call, live);
+            if (!keepsForm) call.Refusal = call.Refusal ?? schema.Misfit(call.Reducer, call.Signature);
             if (call.Refusal == null)
             {
                 if (call.Stage == Stage.Unsent) call.Stage = Stage.Sent;
-                socket.Send(Encode.Call(call.Sequence, acknowledged, call.Reducer, call.Arguments));
+                var name = keepsForm ? Adapter.SignedName(call) : call.Reducer;
+                socket.Send(Encode.Call(call.Sequence, acknowledged, name, call.Arguments));
             }
             else if (call.Stage == Stage.Unsent) GiveUp(call, call.Refusal);
             else socket.Send(Encode.Withdraw(call.Sequence));

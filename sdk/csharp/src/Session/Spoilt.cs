@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.Linq;
 
 namespace Reprise
 {
@@ -18,13 +19,23 @@ namespace Reprise
 
         /// <summary>How many have come back since one was last lost or refused.</summary>
         private int run;
+        /// <summary>Whether one has been refused again.</summary>
+        private bool isStuck;
         private double since;
+        /// <summary>Each refusal adds its share of the pause to this, which begins when the requests are sent.</summary>
+        private double pausedUntil;
         private double retryAt;
 
         public bool IsDue(double now) => Waiting.Count > 0 && retryAt <= now;
 
-        /// <summary>The most to ask for next. Hundreds would take too long at a round trip each.</summary>
-        public int Next => run < Limits.SpoiltAskedSingly ? 1 : run;
+        /// <summary>The size of each request to send now. Hundreds would take too long at a round trip each, and a refusal names only one.</summary>
+        public IEnumerable<int> Attempt(double now)
+        {
+            var count = isStuck ? Math.Min(1 + Waiting.Count / Limits.SpoiltPerRequest, Limits.MostSpoiltRequests) : 1;
+            pausedUntil = now;
+            retryAt = now + ShareOfPause(now);
+            return run < Limits.SpoiltAskedSingly ? Enumerable.Repeat(1, count) : new[] { run };
+        }
 
         public void Wait(string sql, RepriseException error, double now)
         {
@@ -36,10 +47,10 @@ namespace Reprise
         }
 
         /// <summary>They share the pause, so that each is asked for as often as one alone would be.</summary>
-        public void Pause(double now)
+        private double ShareOfPause(double now)
         {
             var round = Math.Min(Math.Max(now - since, Limits.LeastSpoiltRetry), Limits.MostSpoiltRetry);
-            retryAt = now + round / Waiting.Count;
+            return round / Waiting.Count;
         }
 
         /// <summary>The first so many are back, so the next are due.</summary>
@@ -59,7 +70,9 @@ namespace Reprise
                 retryAt = now;
                 return;
             }
-            Pause(now);
+            isStuck = true;
+            pausedUntil += ShareOfPause(now);
+            retryAt = Math.Max(pausedUntil, now + Limits.SpoiltGap);
             var sql = Waiting[0];
             Waiting.RemoveAt(0);
             if (isFinal) Lost(sql, error);

@@ -1,6 +1,6 @@
 // The view: which live queries the client has, changing them, and restoring them on a new link.
 //
-// One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
+// One change is out at a time, and the client's queries change only when it is answered. So
 // whenever a link breaks, the cache holds exactly `queries` at exactly `Position`, which is what the
 // next node is asked to carry on from, unless the view has been set aside.
 
@@ -50,6 +50,8 @@ namespace Reprise
         private bool isStale;
         private Restoration restoration;
         private Subscribe inFlight;
+        /// <summary>Retries of spoilt queries that have followed it without waiting.</summary>
+        private readonly Queue<Subscribe> following = new Queue<Subscribe>();
         private long requests;
         private double refusedAt;
         /// <summary>
@@ -133,6 +135,7 @@ namespace Reprise
             Kept = new Kept();
             restoration = null;
             inFlight = null;
+            following.Clear();
         }
 
         public void Send(ISocket socket, double now)
@@ -147,6 +150,7 @@ namespace Reprise
                 inFlight = NextAttempt(now);
             }
             if (inFlight != null) socket.Send(Encoded(inFlight));
+            foreach (var asked in following) socket.Send(Encoded(asked));
         }
 
         /// <summary>Vouches for the rows that the cache has, unless the view nearly fills a frame without that.</summary>
@@ -195,10 +199,16 @@ namespace Reprise
         private Subscribe RetrySpoilt(double now)
         {
             if (!Spoilt.IsDue(now)) return null;
-            Spoilt.Pause(now);
-            var asked = new Subscribe { Request = retryRequest = ++requests };
-            asked.Add.AddRange(Numbered(Spoilt.Waiting.Take(Spoilt.Next)));
-            return asked;
+            retryRequest = ++requests;
+            var numbered = Numbered(Spoilt.Waiting);
+            foreach (var size in Spoilt.Attempt(now))
+            {
+                var asked = new Subscribe { Request = retryRequest };
+                asked.Add.AddRange(numbered.Take(size));
+                numbered = numbered.Skip(size);
+                following.Enqueue(asked);
+            }
+            return following.Dequeue();
         }
 
         /// <summary>No row that was resumed is left.</summary>
@@ -256,7 +266,7 @@ namespace Reprise
         {
             var asked = inFlight;
             if (asked?.Request != request) throw RepriseException.Malformed("a view was changed out of turn");
-            inFlight = null;
+            inFlight = following.Count > 0 ? following.Dequeue() : null;
             var kept = Kept;
             Kept = new Kept();
             var named = Spoilt.Named;

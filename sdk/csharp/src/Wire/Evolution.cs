@@ -161,20 +161,29 @@ namespace Reprise
     internal static class Adapter
     {
         /// <summary>Leaves the call as it is if it cannot be made to fit this signature.</summary>
-        public static void Adapt(Invocation call, string signature)
+        /// <returns>Whether the world is to translate it instead.</returns>
+        public static bool Adapt(Invocation call, string signature)
         {
             DataType[] known = Sides(call.Signature), live = Sides(signature);
-            if (!known[0].Fits(live[0], isSent: true) || !known[1].Fits(live[1], isSent: false)) return;
-            // A call in doubt may have run under either signature, so its result must be the same under both.
-            if (call.Stage != Stage.Unsent && known[1].ToString() != live[1].ToString()) return;
+            if (!known[0].Fits(live[0], isSent: true) || !known[1].Fits(live[1], isSent: false)) return false;
+            // A call in doubt may have run already, so any attempt must give its result in the same form.
+            if (call.Stage != Stage.Unsent && known[1].ToString() != live[1].ToString()) return true;
             var arguments = new Writer();
             known[0].Widen(live[0], new Reader(call.Arguments), arguments);
-            if (arguments.Problem != null) return;
+            if (arguments.Problem != null) return false;
 
             call.Signature = signature;
             call.Arguments = arguments.ToArray();
             var earlier = call.TranslateResult;
             call.TranslateResult = packed => earlier(known[1].Project(live[1], new Slice(packed)).ToArray());
+            return false;
+        }
+
+        /// <summary>The name by which a call asks for its own form of a reducer. It ends in the signature's FNV-1a.</summary>
+        public static string SignedName(Invocation call)
+        {
+            var hash = call.Signature.Aggregate(0xcbf29ce484222325, (sum, it) => unchecked((sum ^ it) * 0x100000001b3));
+            return $"{call.Reducer}@{hash:x16}";
         }
 
         private static DataType[] Sides(string signature) =>

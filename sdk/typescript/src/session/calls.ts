@@ -9,13 +9,16 @@ import { MAX_ARGUMENT_BYTES, MAX_QUEUED_CALLS, MAX_UNSETTLED_CALLS } from "../li
 import { type Answer, encode } from "../wire/messages.js";
 import type { View } from "./view.js";
 
-export interface Invocation {
+export interface Attempt {
   reducer: string;
   packed: Uint8Array;
+}
+
+export interface Invocation extends Attempt {
   /** When to stop trying. */
   deadline: number;
-  /** Its arguments for the reducer as that is now, or why it must not be sent. */
-  repack(isInDoubt: boolean): Uint8Array | RepriseError;
+  /** What to send for the reducer as that is now, or why nothing may be. */
+  repack(isInDoubt: boolean): Attempt | RepriseError;
   settle(verdict: Verdict<Uint8Array>): void;
 }
 
@@ -112,12 +115,12 @@ export class Calls {
     const call = this.#unsettled.get(sequence);
     if (!call) return undefined;
 
-    const packed = call.refusal ?? call.repack(call.stage !== "unsent");
-    if (!(packed instanceof RepriseError)) {
+    const attempt = call.refusal ?? call.repack(call.stage !== "unsent");
+    if (!(attempt instanceof RepriseError)) {
       if (call.stage === "unsent") call.stage = "sent";
-      return encode.call(sequence, this.#acknowledged, call.reducer, packed);
+      return encode.call(sequence, this.#acknowledged, attempt.reducer, attempt.packed);
     }
-    const refusal = packed;
+    const refusal = attempt;
     if (call.stage === "unsent") {
       this.#giveUp(sequence, call, refusal);
       return undefined;

@@ -1,7 +1,14 @@
 // The queries that the rows do not allow for now. The rest of the view goes on without them.
 
 import { RepriseError } from "../errors.js";
-import { LEAST_SPOILT_RETRY_MS, MOST_SPOILT_RETRY_MS, SPOILT_ASKED_SINGLY } from "../limits.js";
+import {
+  LEAST_SPOILT_RETRY_MS,
+  MOST_SPOILT_REQUESTS,
+  MOST_SPOILT_RETRY_MS,
+  SPOILT_ASKED_SINGLY,
+  SPOILT_GAP_MS,
+  SPOILT_PER_REQUEST,
+} from "../limits.js";
 import { Signal } from "../signal.js";
 
 export class Spoilt {
@@ -14,16 +21,24 @@ export class Spoilt {
   readonly lost = new Signal<[sql: string, reason: RepriseError]>();
   /** How many have come back since one was last lost or refused. */
   #run = 0;
+  /** Whether one has been refused again. */
+  #isStuck = false;
   #since = 0;
+  /** Each refusal adds its share of the pause to this, which begins when the requests are sent. */
+  #pausedUntil = 0;
   #retryAt = 0;
 
   get deadline(): number {
     return this.waiting.length > 0 ? this.#retryAt : Infinity;
   }
 
-  /** Those to ask for next. Hundreds would take too long at a round trip each. */
-  get next(): string[] {
-    return this.waiting.slice(0, this.#run < SPOILT_ASKED_SINGLY ? 1 : this.#run);
+  /** The queries of each request to send now. Hundreds would take too long at a round trip each, and a refusal names only one. */
+  attempt(now: number): string[][] {
+    const most = Math.min(1 + this.waiting.length / SPOILT_PER_REQUEST, MOST_SPOILT_REQUESTS);
+    const count = this.#isStuck ? Math.floor(most) : 1;
+    [this.#pausedUntil, this.#retryAt] = [now, now + this.#shareOfPause(now)];
+    if (this.#run >= SPOILT_ASKED_SINGLY) return [this.waiting.slice(0, this.#run)];
+    return this.waiting.slice(0, count).map((sql) => [sql]);
   }
 
   /** The view has been restored. Returns what the game is to be told. */
@@ -37,9 +52,9 @@ export class Spoilt {
   }
 
   /** They share the pause, so that each is asked for as often as one alone would be. */
-  pause(now: number): void {
+  #shareOfPause(now: number): number {
     const round = Math.max(now - this.#since, LEAST_SPOILT_RETRY_MS);
-    this.#retryAt = now + Math.min(round, MOST_SPOILT_RETRY_MS) / this.waiting.length;
+    return Math.min(round, MOST_SPOILT_RETRY_MS) / this.waiting.length;
   }
 
   /** The first so many are back, so the next are due. */
@@ -56,7 +71,9 @@ export class Spoilt {
       this.#retryAt = now;
       return;
     }
-    this.pause(now);
+    this.#isStuck = true;
+    this.#pausedUntil += this.#shareOfPause(now);
+    this.#retryAt = Math.max(this.#pausedUntil, now + SPOILT_GAP_MS);
     for (const sql of this.waiting.splice(0, 1)) {
       if (isFinal) this.lost.emit(sql, error);
       else this.waiting.push(sql);

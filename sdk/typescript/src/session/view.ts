@@ -1,6 +1,6 @@
 // The view: which live queries the client has, changing them, and restoring them on a new link.
 //
-// One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
+// One change is out at a time, and the client's queries change only when it is answered. So
 // whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
 // the next node is asked to carry on from, unless the view has been set aside.
 
@@ -63,6 +63,8 @@ export class View {
   readonly #changes: Change[] = [];
   #state: State = { name: "adrift" };
   #inFlight: Subscribe | undefined;
+  /** Retries of spoilt queries that have followed it without waiting. */
+  #following: Subscribe[] = [];
   #requests = 0;
   #refusedAt = 0;
   /** Times that the node has dropped the view, and is waiting to hear that the client knows. */
@@ -128,7 +130,7 @@ export class View {
   upgraded({ position, schema, kept }: Upgrade, now: number): void {
     if (!kept) {
       this.#notesOwed++;
-      this.#inFlight = undefined;
+      [this.#inFlight, this.#following] = [undefined, []];
       this.welcomed(schema, position, now);
     } else if (this.#state.name === "restoring") {
       this.#state = { ...this.#state, schema, welcomedAt: position };
@@ -151,7 +153,7 @@ export class View {
     this.spoilt.named = undefined;
     this.refusedHereSince = Infinity;
     this.#state = { name: "adrift" };
-    this.#inFlight = undefined;
+    [this.#inFlight, this.#following] = [undefined, []];
   }
 
   *messages(now: number): Generator<Uint8Array> {
@@ -167,6 +169,7 @@ export class View {
       this.#inFlight = this.#restoration(mayResume, now);
     }
     if (this.#inFlight) yield this.#encode(this.#inFlight);
+    for (const asked of this.#following) yield this.#encode(asked);
   }
 
   /** Vouches for the rows that the cache has, unless the view nearly fills a frame without that. */
@@ -212,13 +215,15 @@ export class View {
 
   #retrySpoilt(now: number): Subscribe | undefined {
     if (now < this.spoilt.deadline) return undefined;
-    this.spoilt.pause(now);
     let free = 0;
-    const add = this.spoilt.next.map((sql): [number, string] => {
+    const numbered = (sql: string): [number, string] => {
       while (this.#queries.has(free)) free++;
       return [free++, sql];
-    });
-    return { request: (this.#retryRequest = ++this.#requests), add, remove: [] };
+    };
+    const request = (this.#retryRequest = ++this.#requests);
+    const due = this.spoilt.attempt(now);
+    this.#following = due.map((it) => ({ request, add: it.map(numbered), remove: [] }));
+    return this.#following.shift();
   }
 
   /** No row that was resumed is left. */
@@ -280,7 +285,7 @@ export class View {
     if (asked?.request !== request) throw malformed("a change of view was answered out of turn");
     const named = this.spoilt.named;
     const culprit = named === undefined ? undefined : this.#queries.get(named);
-    this.#inFlight = this.spoilt.named = undefined;
+    [this.#inFlight, this.spoilt.named] = [this.#following.shift(), undefined];
 
     if (request === this.#refreshRequest) this.#finishRefresh(asked, result);
     else if (request === this.#retryRequest) this.#finishRetry(asked, result, named, now);

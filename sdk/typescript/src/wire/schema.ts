@@ -157,6 +157,15 @@ export function signature({ parameters, returns }: ReducerSchema): string {
   return `${describe({ kind: "struct", fields: parameters })} -> ${describe(returns)}`;
 }
 
+/** The name by which a call asks for just this form of a reducer. It ends in the signature's FNV-1a. */
+export function signedName(reducer: ReducerSchema): string {
+  let hash = 0xcbf29ce484222325n;
+  for (const byte of new TextEncoder().encode(signature(reducer))) {
+    hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
+  }
+  return `${reducer.name}@${hash.toString(16).padStart(16, "0")}`;
+}
+
 /** Whether a later schema lacks one of the reducers, or has it with another signature. */
 export function changesAReducer(old: Schema, later: Schema): boolean {
   const signatures = new Map(later.reducers.map((it) => [it.name, signature(it)]));

@@ -3,10 +3,11 @@
 use reprise_builder::bundled_module;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::ClientMessage;
-use reprise_types::{Answer, Data, Sequence, wire};
+use reprise_types::{Answer, Data, Sequence, Signature, wire};
 use serde_json::json;
 
 use super::player::Player;
+use super::scripted_node::SCHEMA;
 use super::values::{invention, stored};
 use crate::commands::reprise;
 use crate::rig::{Socket, Stage, assert_says, output};
@@ -156,5 +157,33 @@ fn a_publish_asks_first_only_if_it_may_close_clients() {
     assert_says(
         publish("gamut-narrower", &["--break-clients"]).unwrap(),
         "piece.worth",
+    );
+}
+
+#[test]
+fn a_new_connection_may_name_the_form_that_its_call_was_packed_for() {
+    let stage = Stage::with("gamut");
+    grow(&stage);
+    stage.settle();
+    let mut socket = Socket::welcomed(&stage, 0);
+    let mut call = |sequence, form| {
+        let invocation = Invocation {
+            reducer: "place".into(),
+            arguments: (1_u32, 2_u32, 3_i64).to_packed().into(),
+        };
+        let form = SCHEMA.reducer(SCHEMA.reducer_id(form).unwrap());
+        socket.send(wire::encode(&ClientMessage::Call {
+            sequence: Sequence(sequence),
+            acknowledged: Sequence(0),
+            invocation: invocation.signed(Signature::of(form)),
+        }));
+        reply(&mut socket)
+    };
+
+    assert!(matches!(call(1, "place"), Answer::Ran(_)));
+    assert!(matches!(call(2, "store"), Answer::NeverRuns(_)));
+    assert_eq!(
+        stage.rows("SELECT worth FROM piece"),
+        json!([{"worth": 1003}])
     );
 }

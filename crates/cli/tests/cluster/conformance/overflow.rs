@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_types::protocol::ClientMessage;
 use reprise_types::protocol::delta::Operation::Put;
-use reprise_types::{Answer, Data, Outcome, Position, Type, row};
+use reprise_types::{Answer, Data, Outcome, Position, Signature, Type, row};
 
 use super::player::Player;
 use super::scripted_node::ScriptedNode;
@@ -86,4 +86,32 @@ fn a_float_that_has_outgrown_its_type_is_not_read_as_infinity() {
             assert_eq!(answer, "error unknown outdated_client");
         });
     }
+}
+
+#[test]
+fn a_call_in_doubt_is_repeated_in_its_own_form_if_its_result_has_grown() {
+    ScriptedNode::tell_at_once(&[], |node, player| {
+        let hear = |node: &mut ScriptedNode| match node.hear() {
+            ClientMessage::Call { invocation, .. } => invocation,
+            other => panic!("{other:?} is not a call"),
+        };
+        player.tell("invent");
+        let first = hear(node);
+
+        let place = usize::from(node.schema.reducer_id("store").unwrap().0);
+        let store = &mut Arc::make_mut(&mut node.schema).reducers[place];
+        let signed = first.signed(Signature::of(store));
+        let Type::Struct(sample) = &mut store.returns else {
+            panic!("`store` returns a sample");
+        };
+        sample.iter_mut().find(|it| it.name == "id").unwrap().ty = Type::U64;
+        for _ in 0..2 {
+            node.welcome(11);
+            assert_eq!(hear(node), signed);
+        }
+
+        let (position, result) = (Position(12), Ok(signed.arguments.slice(size_of::<u32>()..)));
+        node.reply(1, Answer::Ran(Outcome { position, result }));
+        assert_eq!(player.answer(), "ok");
+    });
 }

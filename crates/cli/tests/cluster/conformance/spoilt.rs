@@ -263,7 +263,22 @@ struct Rows<'a> {
     possible: fn(usize) -> bool,
 }
 
-impl Rows<'_> {
+impl<'a> Rows<'a> {
+    fn spoiling_all_but_the_first(node: &'a mut ScriptedNode) -> Self {
+        node.welcome(20);
+        let mut whole = node.hear_subscribe();
+        whole.add.sort();
+        let mut rows = Self {
+            node,
+            view: BTreeMap::new(),
+            texts: whole.add.iter().map(|it| it.1.clone()).collect(),
+            possible: |place| place == 0,
+        };
+        rows.answer(&whole);
+        rows.serve_until_it_has(1);
+        rows
+    }
+
     fn place(&self, text: &String) -> usize {
         self.texts.iter().position(|it| it == text).unwrap()
     }
@@ -310,17 +325,7 @@ fn queries_that_are_asked_for_together_outlast_a_reconnect_an_upgrade_and_refusa
     let queries = Vec::from_iter((0..ALL).map(|zone| format!("zone:{zone}")));
     let view = Vec::from_iter(queries.iter().map(|it| (&it[..], "piece")));
     ScriptedNode::tell_at_once(&view, |node, player| {
-        node.welcome(20);
-        let mut whole = node.hear_subscribe();
-        whole.add.sort();
-        let mut rows = Rows {
-            node,
-            view: BTreeMap::new(),
-            texts: whole.add.iter().map(|it| it.1.clone()).collect(),
-            possible: |place| place == 0,
-        };
-        rows.answer(&whole);
-        rows.serve_until_it_has(1);
+        let mut rows = Rows::spoiling_all_but_the_first(node);
         player.wait_for(ALL - 1, "spoilt");
         rows.possible = |_| true;
         let is_several = |asked: &Subscribe| asked.add.len() > 1;
@@ -365,5 +370,31 @@ fn queries_that_are_asked_for_together_outlast_a_reconnect_an_upgrade_and_refusa
         player.comes_to_hold(&pieces.join(" "));
         assert_eq!(player.reported("spoilt").len(), ALL - 1);
         assert!(player.reported("delete").iter().all(|it| it == "81/1/0"));
+    });
+}
+
+/// A refusal names one query, so at a round trip for each, those that are possible would wait behind the others.
+#[test]
+fn among_dozens_that_stay_spoilt_several_requests_are_out_at_once() {
+    const ALL: usize = 70;
+    let queries = Vec::from_iter((0..ALL).map(|zone| format!("zone:{zone}")));
+    let view = Vec::from_iter(queries.iter().map(|it| (&it[..], "piece")));
+    ScriptedNode::tell_at_once(&view, |node, player| {
+        let mut rows = Rows::spoiling_all_but_the_first(node);
+        player.wait_for(ALL - 1, "spoilt");
+        let first = rows.node.hear_subscribe();
+        rows.answer(&first);
+
+        // The link breaks with all of them unanswered.
+        let asked = [(); 3].map(|()| rows.node.hear_subscribe().add);
+        let (ids, texts): (BTreeSet<_>, BTreeSet<_>) = asked.concat().into_iter().unzip();
+        assert_eq!([ids.len(), texts.len()], [3; 2]);
+        rows.node.welcome(20);
+        rows.view.clear();
+
+        rows.possible = |place| place % 2 == 0;
+        rows.serve_until_it_has(ALL / 2);
+        let pieces = Vec::from_iter((0..ALL).step_by(2).map(|place| format!("{place}/1/0")));
+        player.comes_to_hold(&pieces.join(" "));
     });
 }
