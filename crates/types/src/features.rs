@@ -83,6 +83,12 @@ features! {
     /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
     /// may have been dropped is refused.
     guards_late_retries: 6,
+    /// A receipt answers a later token of the same name, and that of a dated key answers any administrator.
+    receipts_outlive_tokens: 7,
+    /// A step in the world's time takes little from the day for which a receipt is retained.
+    retention_ignores_leaps: 7,
+    /// A keyed request that does not fit the module leaves a receipt, which bars only that same request.
+    misfits_leave_receipts: 7,
 
     // Sessions.
 
@@ -136,6 +142,8 @@ features! {
     keeps_failed_timers: 6,
     /// Other tables' timers pass those of a table that has a great many due at the start of a tick.
     timers_pass_a_burst: 6,
+    /// Only those pass that repeat at least once a second, and would skip periods by waiting.
+    only_ticks_pass_a_burst: 7,
 
     // Upgrades.
 
@@ -183,6 +191,10 @@ features! {
     matches_count_as_worlds: 7,
     /// A node tells a peer whose directory is behind which of its worlds are closed.
     peers_tell_of_closures: 7,
+    /// A node tells its peers of a deletion, for which their logs may use the room that is kept on full disks.
+    deletions_use_ballast: 7,
+    /// Under a cap, what a transaction adds to the indexes of a table with a rule counts for their copies too.
+    caps_count_ruled_indexes: 7,
     /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
     keeps_final_receipts: 7,
     /// A session keeps its account through a restore, and through a resume unless `connect` admits another.
@@ -191,6 +203,10 @@ features! {
     disconnect_assumes_account: 7,
     /// A match sees its template's players leave, and sends nothing for them.
     template_players_leave: 7,
+    /// A match turns away for good a client whose session was in an earlier world of its name.
+    matches_refuse_earlier_sessions: 7,
+    /// A parcel says whether only timers have caused it, and is then no use of a match.
+    routine_parcels: 7,
     /// The end of a followed upgrade is retained, like the receipt of its publish.
     retains_followed_upgrades: 7,
 
