@@ -3,8 +3,7 @@
 Usage: compare.py WORLD_URL POSTGRES_URL [SEED] [COUNT]
 
 The world has the module `tests/modules/mischief`, and its table `sample` is overwritten. Reprise may refuse what
-PostgreSQL takes, but should not change other rows or store other values. The differences that remain are where PostgreSQL
-rounds an integer above 2^53 to a float. It needs asyncpg, pg8000, psycopg and psycopg2, and is run by hand.
+PostgreSQL takes, but must not change other rows or store other values. `cluster/analysts.rs` starts both and runs this.
 """
 
 import asyncio
@@ -70,6 +69,9 @@ def statement(dice: random.Random) -> tuple[str, list[object]]:
     def number() -> str:
         if dice.random() < 0.3:
             return dice.choice(["2", "0.1", "10.0", "110"])
+        # PostgreSQL rounds an integer above 2^53 that meets a float, where Reprise is exact.
+        if column == "a_u64":
+            return parameter([it for it in NUMBERS if not isinstance(it, float)], ["numeric", "bigint"])
         return parameter(NUMBERS, ["numeric", "float8", "FLOAT(53)", "bigint", "real"])
 
     def formula(first: str) -> str:
@@ -108,7 +110,7 @@ class Side:
         return self.link.execute("SELECT an_i64, text, an_f64 FROM sample ORDER BY id").fetchall()
 
 
-def main(world_url: str, postgres_url: str, seed: str = "1", count: str = "2000") -> None:
+def main(world_url: str, postgres_url: str, seed: str = "1", count: str = "1000") -> None:
     ours, theirs = Side(world_url, OTHERS), Side(postgres_url, {})
     theirs.link.execute(f"CREATE TABLE IF NOT EXISTS sample ({TABLE})")
     dice, tally = random.Random(int(seed)), Counter[str]()
@@ -124,6 +126,7 @@ def main(world_url: str, postgres_url: str, seed: str = "1", count: str = "2000"
             print(*case, next((a, b) for a, b in zip(got, expected, strict=True) if a != b), file=sys.stderr)
     print(dict(tally), file=sys.stderr)
     assert not tally["different"], "some statements changed other rows, or stored other values"
+    assert tally["same"] > 3 * tally["refused here alone"], "too many were refused"
 
 
 main(*sys.argv[1:])

@@ -23,21 +23,25 @@ export function useWorld<World extends Client>(
   const [playerChanges, setPlayerChanges] = useState(0);
   const key = JSON.stringify([options, playerChanges]);
   const currentSignIn = useRef<SignIn>(undefined);
+  const isNextMinted = useRef(false);
   const [latest, setLatest] = useState<{ key: string; connection: Connection<World> }>();
 
   // The key stands for the options, which are usually a new object at each render.
   useEffect(() => {
     let isWanted = true;
     let world: World | undefined;
-    const signIn = new SignIn(options, () => setPlayerChanges((count) => count + 1));
-    currentSignIn.current = signIn;
+    const signIn = new SignIn(options, isNextMinted.current, (isMinted) => {
+      isNextMinted.current = isMinted;
+      setPlayerChanges((count) => count + 1);
+    });
+    [currentSignIn.current, isNextMinted.current] = [signIn, false];
     const show = (isConnected: boolean, error?: RepriseError): void => {
       if (isWanted) setLatest({ key, connection: { world, isConnected, error } });
     };
     const connect = async (): Promise<void> => {
       if (!isWanted) return;
       // A world that admits guests would never ask for the new player's token.
-      const token = options.token || (playerChanges > 0 ? await signIn.refresh() : undefined);
+      const token = options.token || (playerChanges > 0 ? await signIn.insist() : undefined);
       if (!isWanted) return;
       world = await Kind.connect<World>({ ...options, token, refreshToken: signIn.refresh });
       if (!isWanted) return world.close();

@@ -8,11 +8,13 @@ type Refresh = Options["refreshToken"];
 
 /** The least time between two checks, so that a function which causes a render does not spin. */
 const CHECK_PAUSE_MS = 100;
+/** The same, once a function has been seen to make a new player whenever it is called. */
+const MINTING_PAUSE_MS = 5000;
 /** How long to wait before asking again, if a function has failed. */
 const RETRY_MS = 1000;
 
 export class SignIn {
-  readonly #onOtherPlayer: () => void;
+  readonly #onOtherPlayer: (isMinted: boolean) => void;
   /** The page's functions are numbered in the order in which they came. */
   #newest: { refresh: Refresh; number: number };
   /** The latest function that there has been no reason to check, or that is being checked. */
@@ -24,11 +26,18 @@ export class SignIn {
   #client: Pick<Client, "holdCalls"> | undefined;
   /** Who has been signed in by a function. A guest has not. */
   #player: string | undefined;
-  #isPausing = false;
+  /** Whether that function makes a new player each time, as one that asks for a guest does. */
+  readonly #isMinted: boolean;
+  #pause: ReturnType<typeof setTimeout> | undefined;
   /** A token in the options stands for its player, and leaves nothing to check. */
   #isWatching: boolean;
 
-  constructor({ token, refreshToken }: Options, onOtherPlayer: () => void) {
+  constructor(
+    { token, refreshToken }: Options,
+    isMinted: boolean,
+    onOtherPlayer: (isMinted: boolean) => void,
+  ) {
+    this.#isMinted = isMinted;
     this.#isWatching = !token;
     this.#newest = { refresh: refreshToken, number: 0 };
     this.#onOtherPlayer = onOtherPlayer;
@@ -45,6 +54,18 @@ export class SignIn {
     void this.check();
     return token;
   };
+
+  /** The same, for as long as its issuer is out of reach. */
+  async insist(): Promise<string | undefined> {
+    while (this.#isWatching) {
+      try {
+        return await this.refresh();
+      } catch {
+        await new Promise((resume) => setTimeout(resume, RETRY_MS));
+      }
+    }
+    return undefined;
+  }
 
   /** From now on, this client's calls wait whenever it is not known whose they are. */
   guard(client: Pick<Client, "holdCalls">): void {
@@ -65,28 +86,41 @@ export class SignIn {
   /** Asks the newest function who the player is. It does not wait for an earlier one, which may never answer. */
   async check(isRetry = false): Promise<void> {
     const { refresh, number } = this.#newest;
-    if (!this.#isWatching || this.#isPausing || (this.#checked === number && !isRetry)) return;
-    [this.#checked, this.#isPausing] = [number, true];
-    setTimeout(() => {
-      this.#isPausing = false;
-      void this.check();
-    }, CHECK_PAUSE_MS);
+    if (!this.#isWatching || this.#pause || (this.#checked === number && !isRetry)) return;
+    this.#checked = number;
+    this.#pauseFor(CHECK_PAUSE_MS);
+    const ask = async () => playerOf((await refresh?.()) ?? "");
     try {
-      const player = playerOf((await refresh?.()) ?? "");
+      const player = await ask();
       if (!this.#isWatching) return;
       if (player === (this.#player ?? "")) return this.#confirm(number);
+      const isMinted = (await ask()) !== player;
+      if (!this.#isWatching) return;
+      if (isMinted && (this.#isMinted || !this.#player)) {
+        this.#pauseFor(MINTING_PAUSE_MS);
+        return this.#confirm(number);
+      }
       this.end();
-      this.#onOtherPlayer();
+      this.#onOtherPlayer(isMinted);
     } catch {
       // Its issuer may be out of reach.
       setTimeout(() => number === this.#newest.number && this.check(true), RETRY_MS);
     }
   }
 
+  #pauseFor(milliseconds: number): void {
+    clearTimeout(this.#pause);
+    this.#pause = setTimeout(() => {
+      this.#pause = undefined;
+      void this.check();
+    }, milliseconds);
+  }
+
   /** A guest plays on while signing in, which may take long or never end. */
   #holdCalls(): void {
     const { number } = this.#newest;
-    if (this.#isWatching && this.#player && this.#client && number > this.#confirmed) {
+    const isSignedIn = this.#player && !this.#isMinted;
+    if (this.#isWatching && isSignedIn && this.#client && number > this.#confirmed) {
       this.#holds.set(number, this.#client.holdCalls());
     }
   }

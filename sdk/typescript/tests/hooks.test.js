@@ -189,6 +189,30 @@ test("a guest who signs in by `refreshToken` is connected again", async () => {
   assert.ok(await becomesBob(render, { world: "open" }));
 });
 
+test("a function that makes a new player each time is followed at most once", async () => {
+  for (const first of [{ world: "open" }, { refreshToken: () => jwt("ann") }]) {
+    const render = mount();
+    const players = new Set([(await render(first)).token]);
+    for (let turn = 0; turn < 10; turn++) {
+      players.add((await render({ ...first, refreshToken: () => jwt(`guest ${signed}`) })).token);
+    }
+    assert.equal(players.size, first.world ? 1 : 2);
+  }
+});
+
+test("a new player is connected whichever request for a token fails", async () => {
+  for (const failing of [1, 2, 3]) {
+    const render = mount();
+    await render({ refreshToken: () => jwt("ann") });
+    let asked = 0;
+    const refreshToken = () => (++asked === failing ? assert.fail() : jwt("bob"));
+    for (let turn = 0; !(await render({ refreshToken }))?.token.endsWith("bob"); turn++) {
+      assert.ok(turn < 200, `the page gave up at request ${failing}`);
+      await act(() => sleep(20));
+    }
+  }
+});
+
 test("a query that is shown again is loading while its former rows leave", async () => {
   const world = new FakeWorld();
   world.rows = ["ore"];

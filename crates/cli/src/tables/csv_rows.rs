@@ -128,7 +128,7 @@ impl<R: BufRead> Body<R> {
                 Apostrophes::Keep
             });
         }
-        let place = self.names.iter().position(|it| it.trim() == MARKED_FIELD)?;
+        let place = self.names.iter().position(|it| says_marked(it))?;
         let sign = std::mem::take(cells.get_mut(place)?);
         (!sign.trim().is_empty()).then_some(Apostrophes::Remove)
     }
@@ -174,6 +174,10 @@ impl<R: BufRead> Body<R> {
     }
 }
 
+fn says_marked(name: &str) -> bool {
+    name.trim().eq_ignore_ascii_case(MARKED_FIELD)
+}
+
 fn is_blank(cells: &[String]) -> bool {
     cells.iter().all(|it| it.trim().is_empty())
 }
@@ -204,7 +208,7 @@ fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>
     for name in names {
         let column = find(columns, name).cloned();
         match &column {
-            None if name.trim() == MARKED_FIELD => header.push(None),
+            None if says_marked(name) => header.push(None),
             Some(found) if header.contains(&column) => bail!("it names `{}` twice", found.name),
             None if !name.trim().is_empty() && is_complete => {
                 eprintln!(
@@ -231,7 +235,7 @@ fn read_header(names: &[String], columns: &[Field]) -> Result<Vec<Option<Field>>
     header.truncate(
         names
             .iter()
-            .rposition(|it| !matches!(it.trim(), "" | MARKED_FIELD))
+            .rposition(|it| !it.trim().is_empty() && !says_marked(it))
             .map_or(0, |it| it + 1),
     );
     let unnamed = names[..header.len()]

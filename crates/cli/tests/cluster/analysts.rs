@@ -78,9 +78,9 @@ fn postgres() -> (Servers, String) {
 
 #[test]
 fn generated_writes_with_typed_arguments_change_what_they_do_in_postgres() {
-    let (stage, (_servers, theirs)) = (Stage::with("mischief"), postgres());
-    stage.settle();
-    let address = stage.urls[stage.leader()].replace("http://", "");
+    let stage = Stage::of_size(1, "mischief", &["mischief"], &[]);
+    let (_servers, theirs) = postgres();
+    let address = stage.urls[0].replace("http://", "");
     let ours = format!("postgresql://anyone:{}@{address}/mischief", stage.token);
 
     run(python("compare.py").args([ours, theirs]).env("TZ", "UTC"));

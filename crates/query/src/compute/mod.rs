@@ -52,6 +52,8 @@ pub(crate) struct Binder<'a> {
     pub(crate) keys: Vec<Vec<Step>>,
     /// The type of a parameter in arithmetic that has none of its own, and meets no fraction.
     bare_number: SqlType,
+    /// Whether the formula is to be stored in a float.
+    is_for_float: bool,
 }
 
 impl Bound {
@@ -62,6 +64,10 @@ impl Bound {
                 is_float(&term.field.ty)
             }
         }
+    }
+
+    fn is_untyped(&self) -> bool {
+        matches!(self, Self::Literal(it @ Literal::Given(_)) if it.sql_type().is_none())
     }
 
     fn ratio(&self) -> Option<Ratio> {
@@ -109,6 +115,7 @@ impl<'a> Binder<'a> {
             subqueries: Vec::new(),
             keys: Vec::new(),
             bare_number: SqlType::Int8,
+            is_for_float: false,
         }
     }
 
@@ -129,8 +136,9 @@ impl<'a> Binder<'a> {
         if is_float(column) && !formula.iter().any(divides) {
             self.bare_number = SqlType::of(column);
         }
+        self.is_for_float = is_float(column);
         let bound = self.bound(formula);
-        self.bare_number = SqlType::Int8;
+        (self.bare_number, self.is_for_float) = (SqlType::Int8, false);
         match bound? {
             Bound::Decimal(term, ratio) if is_integer(column) => {
                 Ok(ratio.into_integer().unwrap_or(term))
@@ -140,7 +148,7 @@ impl<'a> Binder<'a> {
     }
 
     fn bound(&mut self, formula: &[Piece]) -> Result<Bound, Error> {
-        let mut stack = Vec::new();
+        let (mut stack, mut assumes_whole) = (Vec::new(), false);
         for piece in formula {
             let mut pop = || stack.pop().expect("operands come before their operator");
             let (mut ratio, mut narrow) = (None, None);
@@ -165,7 +173,15 @@ impl<'a> Binder<'a> {
                     let (right, left) = (pop(), pop());
                     check_dates(&left, *operator, &right)?;
                     ratio = (left.ratios(&right)).and_then(|it| it.0.arithmetic(*operator, it.1));
-                    arithmetic(*operator, self.operands(left, right)?)?
+                    let is_untyped = left.is_untyped() || right.is_untyped();
+                    let term = arithmetic(*operator, self.operands(left, right)?)?;
+                    if self.is_for_float && is_integer(&term.field.ty) {
+                        assumes_whole |= is_untyped;
+                        if assumes_whole && *operator == Arithmetic::Divide {
+                            return Err(unclear_division());
+                        }
+                    }
+                    term
                 }
                 Piece::Coalesce => {
                     let (right, left) = (pop(), pop());
@@ -295,6 +311,13 @@ fn check_dates(left: &Bound, operator: Arithmetic, right: &Bound) -> Result<(), 
         )),
         false => Ok(()),
     }
+}
+
+/// A driver that declares no types sends 50 and 50.0 alike.
+fn unclear_division() -> Error {
+    bad_query(
+        "this division would drop its fraction, since a parameter has no type; cast it, as in `$1::float8` or `$1::bigint`",
+    )
 }
 
 fn arithmetic(operator: Arithmetic, [left, right]: [Term; 2]) -> Result<Term, Error> {

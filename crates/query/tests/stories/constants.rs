@@ -166,6 +166,31 @@ fn an_update_stores_what_a_report_shows() {
 }
 
 #[test]
+fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_stores() {
+    let game = game();
+    let plan = |change: &str| {
+        let untyped = [Argument {
+            text: "50".into(),
+            ty: None,
+        }];
+        game.catalog
+            .write(&format!("UPDATE t SET {change}"), &untyped, Identity::OWNER)
+    };
+    for unclear in ["rating * ($1 / 100)", "gold / $1", "gold * $1 / 100"] {
+        let refusal = plan(&format!("rating = {unclear}")).unwrap_err();
+        assert!(refusal.message.contains("::float8"), "{refusal}");
+    }
+    for clear in [
+        "rating = rating * $1 / 100",
+        "rating = $1::float8 / 100",
+        "rating = gold / $1::int",
+        "gold = gold * $1 / 100",
+    ] {
+        plan(clear).unwrap();
+    }
+}
+
+#[test]
 fn nothing_may_follow_a_numeral_unseen() {
     for numeral in ["1_000_000", "0b11", "0o17", "10k", "1e", "1.5x"] {
         let answer = ask(&game(), &format!("SELECT lasted + {numeral} FROM t"));

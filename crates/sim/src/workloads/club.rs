@@ -118,7 +118,7 @@ impl Game for Club {
         arguments: &[Value],
     ) -> Result<Value, FailureKind> {
         let pledge = match &*reducer.name {
-            "arrive" => return Ok(Value::Struct(Vec::new())),
+            "arrive" | "depart" => return Ok(Value::Struct(Vec::new())),
             "halve" => integer(&arguments[0]) / 2,
             _ => integer(&arguments[0]),
         };

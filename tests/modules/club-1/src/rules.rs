@@ -33,6 +33,12 @@ fn arrive(tx: &mut Tx, account: Option<Account>) -> Result {
     Ok(())
 }
 
+/// It fails if the session has lost its account.
+#[reducer(disconnect)]
+fn depart(tx: &mut Tx) {
+    _ = tx.caller_account();
+}
+
 /// Returns how many calls the player has made, and the subject of their account.
 #[reducer]
 fn pledge(tx: &mut Tx, pledge: Amount) -> Result<(u64, String)> {
