@@ -147,7 +147,9 @@ mod tests {
             clean.replace("2,", "2.00E+00,").replace("1,", "1e0,"),
             clean.replace('"', "").replace(',', " , "),
             clean.replace('\n', ",Notes\n"),
-            clean.replace("name", "name,@MARKED").replace("007", "'007,yes"),
+            clean
+                .replace("name", "name,@MARKED")
+                .replace("007", "'007,yes"),
         ] {
             assert_eq!(read(&file, None).unwrap(), rows, "{file}");
         }

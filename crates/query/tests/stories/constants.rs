@@ -1,6 +1,6 @@
 //! A constant means what was written, in a query and in a write, or it is refused.
 
-use reprise_query::{Argument, Budget, SqlType};
+use reprise_query::{Argument, Budget, Execution, SqlType};
 use reprise_types::evolution::parse_type;
 use reprise_types::write::{Effect, Expression};
 use reprise_types::{Identity, Schema, TableId, Visibility, json, row};
@@ -169,12 +169,16 @@ fn an_update_stores_what_a_report_shows() {
 fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_stores() {
     let game = game();
     let plan = |change: &str| {
-        let untyped = [Argument {
-            text: "50".into(),
-            ty: None,
-        }];
+        let sql = format!("UPDATE t SET {change}");
+        let (span, arguments) = (
+            0..sql.len(),
+            vec![Argument {
+                text: "50".into(),
+                ty: None,
+            }],
+        );
         game.catalog
-            .write(&format!("UPDATE t SET {change}"), &untyped, Identity::OWNER)
+            .write(&sql, &[Execution { span, arguments }], Identity::OWNER)
     };
     for unclear in ["rating * ($1 / 100)", "gold / $1", "gold * $1 / 100"] {
         let refusal = plan(&format!("rating = {unclear}")).unwrap_err();
