@@ -50,10 +50,13 @@ impl Steps {
         Some(RequestKind::Restore { step, key })
     }
 
-    /// Whether this refuses a step of the first try for its hash, in a world that has given up inputs.
+    /// Whether this refuses a step of the first try for its hash, or for want of a beginning, in a world
+    /// that has given up inputs.
     pub(crate) fn is_undone_by_a_loss(&self, error: &Error, checker: &Checker) -> bool {
         !self.is_second_try
-            && error.message.contains("its hash came out as")
+            && ["its hash came out as", "belongs to no restore"]
+                .iter()
+                .any(|it| error.message.contains(it))
             && self.history_after_a_loss(checker).is_some()
     }
 

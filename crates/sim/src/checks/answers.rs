@@ -57,9 +57,8 @@ impl SessionCalls {
         self.calls.insert(call, made);
     }
 
-    /// A call, and the highest position that any client had seen before it.
-    pub(crate) fn as_made(&self, call: Sequence) -> Option<(&Invocation, Position)> {
-        (self.calls.get(&call)).map(|it| (&it.invocation, it.seen_before))
+    pub(crate) fn invocation(&self, call: Sequence) -> Option<&Invocation> {
+        Some(&self.calls.get(&call)?.invocation)
     }
 
     pub(crate) fn settled(

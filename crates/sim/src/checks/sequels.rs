@@ -15,7 +15,7 @@ use reprise_wal::Entry;
 use reprise_world::{NoticeBody, Output};
 
 use super::{Checked, Checker, History, Promise, Realm, require};
-use crate::model::State;
+use crate::model::{Row, State};
 
 /// What is noted of a sequel's inputs.
 #[derive(Default)]
@@ -26,7 +26,12 @@ pub(crate) struct Sequel {
     runs: BTreeMap<(SessionId, Sequence), Vec<(Call, Outcome)>>,
     pub(crate) has_turned_away: bool,
     state: Option<State>,
+    /// Each input's events, and the tables that decide who may see them, unless it ran several transactions.
+    events: BTreeMap<Position, (Vec<Event>, Option<State>)>,
 }
+
+/// Its table's name, and its row, packed and then unpacked.
+type Event = (String, Vec<u8>, Row);
 
 /// A forfeit world's entries, until and after it has committed one in a new era.
 #[derive(Default)]
@@ -60,11 +65,37 @@ impl Sequel {
         let before = self.state.take().filter(|_| !output.published);
         let changes = || (transactions().flat_map(|it| &it.changes)).chain(&output.changes);
         let is_changed = |table| changes().any(|it| it.table == table);
-        (self.state.insert(State::read(tables, before, is_changed))).clone()
+        let state = self.state.insert(State::read(tables, before, is_changed));
+        let all = (transactions().flat_map(|it| &it.events)).map(|it| {
+            let name = state.schema().table(it.table).name.clone();
+            (
+                name,
+                it.row.to_vec(),
+                state.unpack(it.table, &it.row).into(),
+            )
+        });
+        let is_exact = transactions().count() == 1;
+        (self.events).insert(position, (all.collect(), is_exact.then(|| state.clone())));
+        state.clone()
     }
 }
 
 impl History {
+    /// The events after one position, up to and including another, each with the tables that it met if they are known.
+    pub(super) fn events_in(
+        &self,
+        after: Position,
+        last: Position,
+    ) -> impl Iterator<Item = (&Event, Option<&State>)> {
+        let modelled = (self.runs_in(after, last)).map(|run| (&run.events, Some(&run.state)));
+        let replayed = (self.sequel.iter())
+            .flat_map(move |it| it.events.range(Position(after.0 + 1)..))
+            .take_while(move |it| *it.0 <= last)
+            .map(|(_, (events, state))| (events, state.as_ref()));
+        (modelled.chain(replayed))
+            .flat_map(|(events, state)| events.iter().map(move |it| (it, state)))
+    }
+
     /// What came of a call, each time that it has run here and was not inherited.
     pub(super) fn new_outcomes(
         &self,

@@ -19,6 +19,16 @@ pub(crate) struct ViewCheck {
     queries: Vec<String>,
 }
 
+/// Those of the last update, each after its table's name.
+fn events_of(core: &Core) -> Vec<(&str, &[u8])> {
+    let cache = core.cache();
+    let events = cache.changes().filter_map(|(table, change)| match change {
+        RowChange::Event(packed) => Some((cache.schema().table(table).name.as_str(), packed)),
+        _ => None,
+    });
+    events.collect()
+}
+
 impl ViewCheck {
     pub(crate) fn asked_for(&mut self, watch: Watch) {
         self.meanings.insert(watch.sql.clone(), watch);
@@ -31,12 +41,7 @@ impl ViewCheck {
         missed_events: bool,
         history: &History,
     ) -> Checked {
-        let cache = core.cache();
-        let events = cache.changes().filter_map(|(table, change)| match change {
-            RowChange::Event(packed) => Some((cache.schema().table(table).name.as_str(), packed)),
-            _ => None,
-        });
-        self.moved(core, &events.collect::<Vec<_>>(), missed_events, history)
+        self.moved(core, &events_of(core), missed_events, history)
     }
 
     /// Promise 9, as a call that ran at `position` is answered. The reply alone may have moved the
@@ -60,9 +65,14 @@ impl ViewCheck {
         }
     }
 
-    /// Promises 5 and 9 but for events, in a game whose history has been broken off. The view may be of any
-    /// of its histories.
-    pub(crate) fn is_of_one(&mut self, core: &Core, histories: &[&History]) -> Checked {
+    /// Promises 5 and 9, in a game whose history has been broken off. The view may be of any of its histories,
+    /// so its events are known only if just one of them has both ends of the update.
+    pub(crate) fn is_of_one(
+        &mut self,
+        core: &Core,
+        missed_events: bool,
+        histories: &[&History],
+    ) -> Checked {
         let (before, position) = (self.position, core.position());
         require!(
             OnlyForward,
@@ -70,7 +80,20 @@ impl ViewCheck {
             "a view of {} goes from position {before} back to {position}",
             histories[0].name
         );
-        self.position = position;
+        let queries: Vec<String> = core.view().map(|(_, sql)| sql.to_owned()).collect();
+        let has = |history: &History, end| history.hashes_at(end).is_some();
+        let met = Vec::from_iter(
+            histories
+                .iter()
+                .filter(|it| has(it, before) || has(it, position)),
+        );
+        if let [history] = met[..]
+            && has(history, before)
+            && has(history, position)
+        {
+            self.events_are_true(position, &queries, &events_of(core), missed_events, history)?;
+        }
+        (self.position, self.queries) = (position, queries);
         let mut verdict = Ok(());
         for history in histories {
             verdict = self.rows_are_true(position, core, history);
@@ -161,16 +184,15 @@ impl ViewCheck {
         let either: Vec<&String> = self.queries.iter().chain(added).collect();
         let mut tallies: BTreeMap<(&str, &[u8]), Tally> = BTreeMap::new();
 
-        let runs = history.runs_in(self.position, position);
-        let happened = runs.flat_map(|run| run.events.iter().map(|event| (event, &run.state)));
-        for ((table, packed, row), state) in happened {
+        for ((table, packed, row), state) in history.events_in(self.position, position) {
             let wanting = either.iter().filter(|sql| {
                 let watch = &self.meanings[**sql];
-                watch.table == *table && (watch.wants)(state, row)
+                watch.table == *table && state.is_none_or(|it| (watch.wants)(it, row))
             });
             let was_there = |sql: &&String| self.queries.contains(sql);
             let tally = tallies.entry((table, packed)).or_default();
-            tally.least += usize::from(!missed_events && wanting.clone().any(was_there));
+            tally.least +=
+                usize::from(!missed_events && state.is_some() && wanting.clone().any(was_there));
             tally.most += wanting.count();
         }
 

@@ -23,7 +23,8 @@ pub(super) struct Client {
     pub(super) socket: Option<ConnectionId>,
     pub(super) calls: SessionCalls,
     pub(super) view: ViewCheck,
-    unsettled: BTreeSet<Sequence>,
+    /// Each with where the client was when it made the call.
+    pub(super) unsettled: BTreeMap<Sequence, Position>,
     pub(super) queries: BTreeMap<RequestId, Asked>,
     /// Each live query that it has asked for, and where its view was when it first did.
     pub(super) watched: BTreeMap<String, Position>,
@@ -41,7 +42,7 @@ impl Client {
             socket: None,
             calls: SessionCalls::default(),
             view: ViewCheck::default(),
-            unsettled: BTreeSet::new(),
+            unsettled: BTreeMap::new(),
             queries: BTreeMap::new(),
             watched: BTreeMap::new(),
             view_changes: 0,
@@ -163,7 +164,7 @@ impl Client {
         let invocation = choose_call(self.core.identity()?, history, dice);
         let call = self.core.call(invocation.clone(), deadline);
         self.calls.made(call, invocation, history);
-        self.unsettled.insert(call);
+        self.unsettled.insert(call, self.core.position());
         Some(call)
     }
 
@@ -219,7 +220,9 @@ impl Client {
     pub(super) fn hear_of_one(&mut self, news: News, histories: &[&History]) -> Checked {
         match news {
             News::Connected { session, .. } => self.calls.welcomed(session),
-            News::Updated { .. } => self.view.is_of_one(&self.core, histories)?,
+            News::Updated { missed_events, .. } => {
+                self.view.is_of_one(&self.core, missed_events, histories)?
+            }
             News::ViewChanged { .. } => self.view_changes -= 1,
             News::Settled { call, verdict } => {
                 self.note_verdict(call, &verdict);

@@ -57,7 +57,8 @@ impl Simulation {
                 let mut histories = [history].into_iter().chain(self.checker.sequels(realm));
                 histories.any(|it| it.world().upgrade().is_some())
             }
-            _ if says("different hashes") || says("was found wrong") => self.stray.is_some(),
+            _ if says("different hashes") => self.stray.is_some(),
+            _ if says("was found wrong") => self.stray.is_some() || self.poison.is_some(),
             _ if says("the input at position") => self.poison.is_some(),
             _ => true,
         };
@@ -92,7 +93,14 @@ impl Simulation {
             } => {
                 let caller = client.core.identity().unwrap_or_default();
                 let is_barred = |(call, since)| schemas(since).bar(call, caller, error.code);
-                (error, client.calls.as_made(*call).is_some_and(is_barred))
+                (
+                    error,
+                    client
+                        .calls
+                        .invocation(*call)
+                        .zip(client.unsettled.get(call).copied())
+                        .is_some_and(is_barred),
+                )
             }
             News::Rows {
                 request,

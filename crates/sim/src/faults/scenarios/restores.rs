@@ -1,6 +1,7 @@
 //! A restore that is under way when its world loses entries.
 
 use reprise_directory as directory;
+use reprise_node::FleetRequest;
 use reprise_types::Moment;
 use reprise_types::input::Restoration;
 
@@ -14,27 +15,48 @@ use crate::simulation::{Event, Simulation};
 impl Simulation {
     /// Two voters take a restore's rows and are wiped. The third is then asked to open the world.
     pub(super) fn restore_outlasts_a_loss(&mut self) -> Checked {
-        self.lose_steps_before(|it| matches!(it, Restoration::Open { .. }))
+        self.lose_steps_before(Self::take_restore_step, |it| {
+            matches!(it, Restoration::Open { .. })
+        })
     }
 
     /// The same, but the third is asked to take the receipts, which are also tied to the hash.
     pub(super) fn restore_loses_its_last_rows(&mut self) -> Checked {
-        self.lose_steps_before(|it| matches!(it, Restoration::Carry { .. }))
+        self.lose_steps_before(Self::take_restore_step, |it| {
+            matches!(it, Restoration::Carry { .. })
+        })
     }
 
-    fn lose_steps_before(&mut self, is_next: fn(&Restoration) -> bool) -> Checked {
+    /// The same, but the third has not even had the step that begins the restore.
+    pub(super) fn restore_loses_its_beginning(&mut self) -> Checked {
+        let create = |it: &mut Self| {
+            it.insist(
+                || FleetRequest::CreateWorld,
+                "restored",
+                |it| directory::find(it.directory(), "restored").is_some(),
+            )
+        };
+        self.lose_steps_before(create, |it| matches!(it, Restoration::Carry { .. }))
+    }
+
+    /// All three voters have what `begin` does.
+    fn lose_steps_before(
+        &mut self,
+        begin: fn(&mut Self) -> Checked,
+        is_next: fn(&Restoration) -> bool,
+    ) -> Checked {
         self.settings.has_quotas = false;
         let never = self.now()..self.now();
         self.backups = Some(Backups::unreliable(never, self.dice.fork()));
         self.play()?;
         self.run_for(ms(3000))?;
-        self.take_restore_step()?;
+        begin(self)?;
         self.until_settled()?;
 
         let world = directory::find(self.directory(), "restored").expect("it has begun");
         let [a, b, behind] = self.cast(world.id);
         self.sever(behind, &[a, b]);
-        while self.next_restore_step().is_some_and(|it| !is_next(it)) {
+        while self.next_restore_step().is_none_or(|it| !is_next(it)) {
             self.take_restore_step()?;
         }
         self.harm_regardless(Fault::Wipe, a);
