@@ -299,6 +299,15 @@ impl Simulation {
         }
     }
 
+    fn explains_failed_snapshot(&self, node: NodeId, problem: &str) -> bool {
+        let is_archives =
+            problem.starts_with("the archive cannot lend") && problem.contains("timed out");
+        is_archives && self.backups.as_ref().is_some_and(Backups::has_outages)
+            || self.storm.may_spoil_snapshots()
+            || self.rot.is_on(node)
+            || self.stray.is_some()
+    }
+
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
         if let Some(world) = self.fleet.deletions.hear(report) {
@@ -338,12 +347,11 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { ref problem, .. } => {
-                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
-                let is_archives = problem.starts_with("the archive cannot lend")
-                    && problem.contains("timed out")
-                    && self.backups.as_ref().is_some_and(Backups::has_outages);
-                let has_cause = is_spoiled || is_archives || self.stray.is_some();
-                require!(Promise::NoBreakdown, has_cause, "{text}");
+                require!(
+                    Promise::NoBreakdown,
+                    self.explains_failed_snapshot(node, problem),
+                    "{text}"
+                );
             }
             Report::Saved {
                 world, position, ..
