@@ -4,7 +4,7 @@
 
 **How it showed.** The directory's first input was committed, and its voters restarted before any disk knew that. Every calendar was then five days ahead, for two seconds. The directory's time stayed five days ahead.
 
-**Cause.** A primary took its world for new if it had run no input and all that it knew to be committed. A new world begins at the calendars' time, even if they have not settled. Other worlds wait for their logs to be run first, but the directory does not.
+**Cause.** A primary took its world for new if it had run no input and all that it knew to be committed. A new world begins at the calendars' time, even if they have not settled.
 
 **Fix.** A world whose log holds an input has a time, whether or not that input has been run. Its clock goes on from there.
 
