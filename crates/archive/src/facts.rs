@@ -4,6 +4,7 @@
 //! Settings are named by the directory's position, and the latest count. So neither a copy that is behind nor a
 //! write that the store applies late can undo a change.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, iter};
 
 use reprise_types::settings::WorldSettings;
@@ -19,6 +20,9 @@ const ACCESS: &str = "access";
 
 /// The directory's era and position.
 type Stamp = (u64, Position);
+
+/// For each undeleted life that the name had when another began, the times until which it had been vouched for.
+type Vouched = BTreeMap<Timeline, BTreeSet<Timestamp>>;
 
 /// What one copy knows of its world.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -58,6 +62,7 @@ enum Mark {
     Deleted,
     /// It is there only for a moment.
     Probe,
+    Vouched,
     Settings(Stamp),
 }
 
@@ -68,6 +73,7 @@ impl Name for Mark {
             ["closed"] => Self::Closed,
             ["deleted"] => Self::Deleted,
             ["probe"] => Self::Probe,
+            ["vouched"] => Self::Vouched,
             ["settings", era, position] => {
                 Self::Settings((era.parse().ok()?, Position(position.parse().ok()?)))
             }
@@ -83,6 +89,7 @@ impl fmt::Display for Mark {
             Self::Closed => write!(out, "{ACCESS}/closed"),
             Self::Deleted => write!(out, "{ACCESS}/deleted"),
             Self::Probe => write!(out, "{ACCESS}/probe"),
+            Self::Vouched => write!(out, "{ACCESS}/vouched"),
             Self::Settings((era, position)) => write!(out, "{ACCESS}/settings_{era}_{position}"),
         }
     }
@@ -103,6 +110,14 @@ impl Archive {
                 ..WorldSettings::default()
             }),
         }
+    }
+
+    /// Where the directory stood when it gave those.
+    pub fn settings_stamp(&self) -> Result<Option<Stamp>> {
+        Ok(match latest_settings(&self.marks()?) {
+            Some(Mark::Settings(stamp)) => Some(stamp),
+            _ => None,
+        })
     }
 
     /// It has none if an earlier release wrote all of it.
@@ -153,15 +168,42 @@ impl Archive {
                 world,
                 namesakes: self.namesakes()?,
             };
+            self.record_vouchers(&birth)?;
             self.put(&Mark::Birth, &wire::encode(&birth))?;
         }
         match (facts.deletion, marks.contains(&Mark::Deleted)) {
-            (Some(it), false) if facts.home.is_some() => {
-                self.put(&Mark::Deleted, &wire::encode(&it))
-            }
+            (Some(it), false) if facts.home.is_some() => self
+                .put(&Mark::Deleted, &wire::encode(&it))
+                .map(|()| self.forget_end()),
             (Some(_), false) => self.put(&Mark::Deleted, &[]),
             (None, true) if earlier.deletion.is_some() => self.remove(iter::once(Mark::Deleted)),
             _ => Ok(()),
+        }
+    }
+
+    /// Whether an earlier life's voters have vouched for it since this one began, so that both were live at once.
+    /// Their times are only told apart, so no clock need be right.
+    pub fn has_lived_beside(&self, earlier: &Self) -> Result<bool> {
+        if !self.marks()?.contains(&Mark::Vouched) {
+            return Ok(false);
+        }
+        match self.decode::<Vouched>(&Mark::Vouched)?.get(&earlier.life) {
+            Some(then) => Ok(!earlier.vouchers(&self.heartbeats)?.is_subset(then)),
+            None => Ok(false),
+        }
+    }
+
+    fn record_vouchers(&self, birth: &Birth) -> Result<()> {
+        let mut vouched = Vouched::new();
+        for &(life, _) in birth.namesakes.iter().flatten() {
+            let other = self.in_life(life);
+            if !other.marks()?.contains(&Mark::Deleted) {
+                vouched.insert(life, other.vouchers(&self.heartbeats)?);
+            }
+        }
+        match vouched.is_empty() {
+            true => Ok(()),
+            false => self.put(&Mark::Vouched, &wire::encode(&vouched)),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::error::at;
 use crate::{Archive, ArchiveError, Bucket, Result, Timeline, envelope};
 
 /// No world can have this name.
-const HEARTBEATS: &str = ".heartbeats";
+pub(crate) const HEARTBEATS: &str = ".heartbeats";
 
 /// One node's word. Each replaces the last, which stays true.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,18 +79,10 @@ impl Archive {
             || (self.heartbeats.get(&*self.bucket)?).was_idle(self.life(), last, time))
     }
 
-    /// Fails if its last files have gone, or have been left out of a listing.
-    pub fn check_end(&self) -> Result<()> {
-        // The heartbeats are read first, since both may grow meanwhile.
-        let seen = self.heartbeats.get(&*self.bucket)?.archived(self.life());
-        match self.end()? {
-            end if end >= seen => Ok(()),
-            end => Err(ArchiveError::Incomplete(format!(
-                "{} ends with entry {end}, and a node has seen it reach {seen}. If the rest is lost for good, \
-                 move {HEARTBEATS}/ aside to restore what there is",
-                self.path("log")
-            ))),
-        }
+    /// The times until which its voters have vouched for it, each by its own clock.
+    pub(crate) fn vouchers(&self, heartbeats: &HeartbeatCache) -> Result<BTreeSet<Timestamp>> {
+        let lulls = heartbeats.get(&*self.bucket)?.of(self.life());
+        Ok(lulls.map(|(_, it)| it.until).collect())
     }
 }
 
@@ -147,7 +139,7 @@ impl Heartbeats {
     }
 
     /// The last entry of a life that any voter has seen in the archive.
-    fn archived(&self, life: Timeline) -> LogIndex {
+    pub(crate) fn archived(&self, life: Timeline) -> LogIndex {
         let archived = self.of(life).filter(|(_, it)| it.is_archived);
         archived.map(|(_, it)| it.after).max().unwrap_or_default()
     }

@@ -8,6 +8,7 @@
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
 mod bucket;
+mod ends;
 mod envelope;
 mod error;
 mod facts;

@@ -35,7 +35,9 @@ pub struct Verified {
     pub from: Position,
     /// The last position at which a majority of the copies had logged the replay's hashes.
     pub agreed: Option<Position>,
-    /// Everything that is damaged, or that differs.
+    /// The position of a snapshot that lies beyond the log's last entry, if one does.
+    pub unreached: Option<Position>,
+    /// Everything else that is damaged, or that differs.
     pub problems: Vec<String>,
 }
 
@@ -65,6 +67,11 @@ impl Verifier {
             self.load(id, log, &quarantines, &mut verified.problems)?;
         let world = verified.world.insert(world);
         verified.from = world.position();
+        let last = LogIndex(log.base.0.0 + log.entries.len() as u64);
+        let unreached = snapshots
+            .first()
+            .filter(|it| log.is_held && it.label().index > last);
+        verified.unreached = unreached.map(Snapshot::position);
 
         let ahead = quarantines.into_iter().filter(|it| it.entry > origin);
         let quarantine = ahead.min_by_key(|place| place.entry);

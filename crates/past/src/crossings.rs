@@ -1,10 +1,12 @@
 //! The messages, HTTP calls and webhooks that crossed a world's border after some point. A restore to that point
 //! undoes their effects on this side only.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use reprise_types::input::{Action, Input};
 use reprise_types::outside::{Order, Outcome, OutsideInput, Payload, Request, Target, TypedValue};
-use reprise_types::{LogIndex, json};
+use reprise_types::{LogIndex, Position, json};
 use reprise_world::World;
 use reprise_world::outside::{Outgoing, Outside};
 use serde_json::{Value as Json, json};
@@ -12,41 +14,78 @@ use serde_json::{Value as Json, json};
 use crate::limits::{MAX_CROSSING_TEXT_BYTES, MAX_CROSSINGS};
 use crate::{Past, Point};
 
+/// Stands for the sender of a webhook.
+const WEBHOOK: &str = "(webhook)";
+
 impl Past {
     /// The first of those that follow a state of this past, each as `{"position", "direction", "peer", "what", "value"}`.
     pub fn crossings_after(&self, state: &World) -> Result<Vec<Json>> {
-        let point = Point::Position(state.position());
-        let origin = self.origin_before(point)?;
         let has_route = state.outside().routed_names().next().is_some();
-        if !has_route && !self.has_crossings(origin.index)? {
-            return Ok(Vec::new());
-        }
-        let mut cursor = self.play(&origin, Point::End)?;
-        cursor.skip(point)?;
-        let (mut found, mut before) = (Vec::new(), cursor.world.outside().clone());
-        while found.len() < MAX_CROSSINGS
-            && let Some(step) = cursor.step(Point::End)?
-        {
-            let (after, position) = (cursor.world.outside().clone(), cursor.world.position());
+        let mut found = Vec::new();
+        self.visit_inputs(state.position(), has_route, |position, input, states| {
             let mut note = |direction: &str, peer: &str, what: &str, value: Option<Json>| {
                 found.push(json!({"position": position, "direction": direction, "peer": peer, "what": what, "value": value}));
             };
-            let (input, states) = (&step.batch.inputs[0], (&*before, &*after));
             for Outgoing { request, .. } in departures(input, states) {
                 let target = &request.target;
-                note(
-                    "sent",
-                    target.destination(),
-                    &target.to_string(),
-                    shown(&request.value),
-                );
+                note("sent", target.destination(), &target.to_string(), shown(&request.value));
             }
-            arrivals(input, states, |peer, what, value| {
-                note("received", peer, what, value)
+            arrivals(input, states, |peer, what, value| note("received", peer, what, value));
+            found.len() < MAX_CROSSINGS
+        })?;
+        Ok(found)
+    }
+
+    /// The worlds whose messages have run here since a state, or that were sent one which the state does not have.
+    pub fn peers_after(&self, state: &World) -> Result<BTreeSet<String>> {
+        let has_route = state.outside().routed_names().next().is_some();
+        let (mut peers, last) = (BTreeSet::new(), state.outside().outbox.last_number());
+        self.visit_inputs(state.position(), has_route, |_, input, states| {
+            for outgoing in departures(input, states)
+                .iter()
+                .filter(|it| it.number > last)
+            {
+                if let Target::World { name, .. } = &outgoing.request.target {
+                    peers.insert(name.clone());
+                }
+            }
+            arrivals(input, states, |peer, _, _| {
+                _ = peers.insert(peer.to_owned())
             });
+            true
+        })?;
+        peers.remove(WEBHOOK);
+        Ok(peers)
+    }
+
+    /// Shows `visit` each input after a position, with the states before and after it, while that returns true.
+    /// It is shown none if none can have crossed.
+    fn visit_inputs(
+        &self,
+        after: Position,
+        has_route: bool,
+        mut visit: impl FnMut(Position, &Input, (&Outside, &Outside)) -> bool,
+    ) -> Result<()> {
+        let point = Point::Position(after);
+        let origin = self.origin_before(point)?;
+        if !has_route && !self.has_crossings(origin.index)? {
+            return Ok(());
+        }
+        let mut cursor = self.play(&origin, Point::End)?;
+        cursor.skip(point)?;
+        let mut before = cursor.world.outside().clone();
+        while let Some(step) = cursor.step(Point::End)? {
+            let after = cursor.world.outside().clone();
+            if !visit(
+                cursor.world.position(),
+                &step.batch.inputs[0],
+                (&before, &after),
+            ) {
+                break;
+            }
             before = after;
         }
-        Ok(found)
+        Ok(())
     }
 
     /// Most worlds have none.
@@ -88,7 +127,7 @@ fn arrivals(
         && after.totals.webhooks > before.totals.webhooks
     {
         let text = String::from_utf8_lossy(&body[..body.len().min(MAX_CROSSING_TEXT_BYTES)]);
-        note("(webhook)", reducer, Some(text.into()));
+        note(WEBHOOK, reducer, Some(text.into()));
     }
     if let Input::Outside(input) = input
         && let OutsideInput::Parcel(parcel) = &**input

@@ -32,6 +32,11 @@ pub struct Feed<'a> {
 )]
 pub struct ForeignPosition(pub Position);
 
+/// A feed has given all that there is, and the world lacks a table that was asked for.
+#[derive(Debug, thiserror::Error)]
+#[error("at position {1} the world has no table `{0}`")]
+pub struct MissingTable(String, Position);
+
 /// What one input did to the wanted tables. A reader that has stored all of it resumes from its position.
 pub struct Commit<'a> {
     /// Where the world stood afterwards.
@@ -112,11 +117,7 @@ impl Feed<'_> {
                 .tables
                 .iter()
                 .any(|it| it.name == *name && self.wants(it));
-            ensure!(
-                is_there,
-                "at position {} the world has no table `{name}`",
-                world.position()
-            );
+            ensure!(is_there, MissingTable(name.clone(), world.position()));
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ use reprise_types::{Position, Schema, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
-pub use self::feed::{Commit, Feed, ForeignPosition};
+pub use self::feed::{Commit, Feed, ForeignPosition, MissingTable};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};

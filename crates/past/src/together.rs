@@ -77,6 +77,14 @@ impl Standing {
                 .collect(),
         }
     }
+
+    /// Whether neither has heard from the other beyond where that stands.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        [(self, other), (other, self)].iter().all(|(one, other)| {
+            let heard = one.heard.get(&other.nonce);
+            heard.is_none_or(|&it| it <= other.position || it == GIVEN_UP)
+        })
+    }
 }
 
 /// Takes each member back as little as it must, and fails if that undoes more than `limit` of its play. No clock

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use reprise_types::membership::{EntryId, LEAST_SEATS};
-use reprise_types::{DiskId, NodeId, Position, WorldId};
+use reprise_types::{DiskId, FoundingId, NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
 pub use self::forecast::{Extent, Forecast};
@@ -25,6 +25,9 @@ pub struct Inventory {
     /// Whether it belongs to a cluster that has been founded.
     #[serde(default)]
     pub is_founded: bool,
+    /// Which cluster that is.
+    #[serde(default)]
+    pub founding: Option<FoundingId>,
     /// Its directory snapshot's [stamp](crate::DirectorySnapshot::stamp).
     pub stamp: (u64, Position),
     /// The nodes in that directory snapshot.

@@ -199,7 +199,7 @@ fn peers(outside: &Outside) -> Json {
     let mut peers = Vec::from_iter(outside.correspondents());
     peers.sort_unstable_by_key(|it| (std::cmp::Reverse(it.1.heard_at), it.0));
     let shown = peers.iter().take(MAX_LISTED).map(|(nonce, it)| {
-        json!({"world": it.name, "nonce": nonce.to_string(), "received": it.received, "delivered": it.delivered})
+        json!({"world": it.name, "nonce": nonce.to_string(), "position": it.position, "received": it.received, "delivered": it.delivered})
     });
     shown.collect()
 }

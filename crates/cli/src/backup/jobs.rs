@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::Result;
 
 /// Works on so many items at a time, and returns the results in order, or the first failure.
-pub(super) fn side_by_side<T: Send, R: Send>(
+pub(crate) fn side_by_side<T: Send, R: Send>(
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     jobs: u8,
     work: impl Fn(T) -> Result<R> + Sync,

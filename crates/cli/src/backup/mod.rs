@@ -2,15 +2,16 @@
 
 mod attempt;
 mod fork;
-mod jobs;
+pub(crate) mod jobs;
 mod list;
 pub(crate) mod outbox;
+mod outsiders;
 pub(crate) mod peers;
 mod plan;
 mod report;
 mod restore;
 mod rewind;
-mod settings;
+pub(crate) mod settings;
 mod transfer;
 
 pub(crate) use self::fork::Fork;

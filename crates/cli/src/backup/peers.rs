@@ -3,15 +3,20 @@
 //! Each world counts the messages that it has run for another, and those of its own that the other has run.
 //! After a rewind or an accepted loss, a peer that counts more than the world does has outlived those messages.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::Result;
+use reprise_types::Position;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
-use crate::api::{Request, Target};
+use super::jobs::side_by_side;
+use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{list, plain};
 
-const MAX_PEERS: usize = 128;
+/// How many worlds are asked at once.
+const JOBS: u8 = 32;
 /// A peer may have stopped too.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -25,58 +30,104 @@ pub(crate) struct Disagreement {
     received: Option<u64>,
 }
 
-/// Asks the worlds that this one has last dealt with. If they know it by a `former` history, that has the
-/// `nonce`, `peers` and `queues` that the route `outside` would give for it.
-pub(crate) fn disagreements(world: &Target, former: Option<Json>) -> Vec<Disagreement> {
-    let describe = |name: &str| {
-        let target = Target::named(name.to_owned(), world.cluster.clone());
-        target.send(Request::get("outside").within(TIMEOUT))
-    };
-    let own = || {
-        former
-            .clone()
-            .or_else(|| describe(&world.world).ok())
-            .unwrap_or_default()
-    };
-    let first = own();
-    let peers = list(&first["peers"]).iter().map(|it| plain(&it["world"]));
-    let receivers = list(&first["queues"]).iter().map(|it| plain(&it["to"]));
-    let is_other_world =
-        |name: &String| *name != world.world && crate::api::path_step(name).is_ok();
-    let names =
-        std::collections::BTreeSet::from_iter(peers.chain(receivers).filter(is_other_world));
+/// What each world of a cluster remembers of the others, by its name. It is null for one that did not answer.
+///
+/// Every world is asked, since one that has lost some of its past may have forgotten a peer altogether.
+#[derive(Default)]
+pub(crate) struct Records(BTreeMap<String, Json>);
 
-    let answers = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(
-            names
-                .iter()
-                .take(MAX_PEERS)
-                .map(|it| scope.spawn(|| describe(it))),
-        );
-        Vec::from_iter(
-            threads
-                .into_iter()
-                .map(|it| it.join().expect("asking does not panic")),
-        )
-    });
-    // The world is read again after its peers, so a message that passes meanwhile is never taken for a forgotten one.
-    let own = own();
-    let compared = names.into_iter().zip(answers).filter_map(|(peer, answer)| {
-        let counts = match answer {
-            Err(refusal) if refusal.is_not_found() => return None,
-            answer => answer
-                .ok()
-                .filter(|_| !own.is_null())
-                .and_then(|it| forgotten(&own, &peer, &it)),
-        };
-        let (sent, received) = counts.unzip();
-        (counts != Some((0, 0))).then_some(Disagreement {
-            peer,
-            sent,
-            received,
+impl Records {
+    pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
+        let listed = cluster.send(&Request::get("worlds"))?;
+        let records = side_by_side(list(&listed["worlds"]), JOBS, |world| {
+            let name = plain(&world["name"]);
+            Ok(match ask(&Target::named(name.clone(), cluster.clone())) {
+                Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => None,
+                answer => Some((name, answer.unwrap_or_default())),
+            })
+        })?;
+        Ok(Self(records.into_iter().flatten().collect()))
+    }
+
+    /// The same for a command that has done its work, and must not fail now.
+    pub(crate) fn or_none(cluster: &Cluster) -> Self {
+        Self::of(cluster).unwrap_or_else(|error| {
+            eprintln!(
+                "note: the other worlds could not be asked which messages they remember: {error:#}"
+            );
+            Self::default()
         })
-    });
-    compared.collect()
+    }
+
+    /// What the others remember and this world does not. If they know it by a `former` history, that has the
+    /// `nonce`, `peers` and `queues` that the route `outside` would give for it.
+    pub(crate) fn disagreements(&self, world: &Target, former: Option<Json>) -> Vec<Disagreement> {
+        // The world is read after its peers, so a message that passes meanwhile is never taken for a forgotten one.
+        let own = former.or_else(|| ask(world).ok()).unwrap_or_default();
+        let others = self.0.iter().filter(|it| *it.0 != world.world);
+        let compared = others.filter_map(|(peer, record)| {
+            let is_known = list(&own["peers"]).iter().any(|it| it["world"] == *peer)
+                || list(&own["queues"]).iter().any(|it| it["to"] == *peer);
+            let counts = match own.is_null() || record.is_null() {
+                true => is_known.then_some(None)?,
+                false => forgotten(&own, peer, record),
+            };
+            let (peer, (sent, received)) = (peer.clone(), counts.unzip());
+            (counts != Some((0, 0))).then_some(Disagreement {
+                peer,
+                sent,
+                received,
+            })
+        });
+        compared.collect()
+    }
+
+    /// Whether the world of that name has answered, and has that history.
+    pub(super) fn has(&self, name: &str, nonce: u64) -> bool {
+        self.0
+            .get(name)
+            .is_some_and(|it| it["nonce"] == nonce.to_string())
+    }
+
+    /// For each history that some world has heard from, the names of those worlds and how far each has heard.
+    pub(super) fn by_history(&self) -> BTreeMap<u64, Vec<(&str, Position)>> {
+        let mut heard = BTreeMap::<_, Vec<_>>::new();
+        for (name, record) in &self.0 {
+            for peer in list(&record["peers"]) {
+                // A node of an earlier release does not say how far.
+                let position = Position(peer["position"].as_u64().unwrap_or(u64::MAX));
+                if let Ok(nonce) = plain(&peer["nonce"]).parse() {
+                    heard
+                        .entry(nonce)
+                        .or_default()
+                        .push((name.as_str(), position));
+                }
+            }
+        }
+        heard
+    }
+
+    /// The worlds that may have heard from a history without saying so, since they did not answer or have too many
+    /// peers to list.
+    pub(super) fn unsure_of(&self, nonce: u64) -> impl Iterator<Item = &str> {
+        let nonce = nonce.to_string();
+        let is_unsure = move |record: &Json| {
+            record.is_null()
+                || record["more_peers"] == true
+                    && list(&record["peers"]).iter().all(|it| it["nonce"] != nonce)
+        };
+        self.0
+            .iter()
+            .filter(move |it| is_unsure(it.1))
+            .map(|it| it.0.as_str())
+    }
+}
+
+/// Keeps only what is compared, since a fleet's answers are all held at once.
+fn ask(world: &Target) -> Result<Json, Refusal> {
+    let mut answer = world.send(Request::get("outside").within(TIMEOUT))?;
+    let kept = ["nonce", "peers", "more_peers", "queues", "outbox"];
+    Ok(kept.map(|it| (it, answer[it].take())).into_iter().collect())
 }
 
 /// How many messages the world has forgotten sending to a peer, and receiving from it. It is `None` if either
@@ -89,14 +140,23 @@ fn forgotten(own: &Json, name: &str, peer: &Json) -> Option<(u64, u64)> {
         Some(record) => record[what].as_u64(),
         None => (of["more_peers"] != true).then_some(0),
     };
+    let theirs = (
+        count(peer, own, "received")?,
+        count(peer, own, "delivered")?,
+    );
+    if theirs == (0, 0) {
+        return Some(theirs);
+    }
     let waiting = match list(&own["queues"]).iter().find(|it| it["to"] == name) {
         Some(queue) => queue["waiting"].as_u64()?,
         None if own["more_peers"] == true => own["outbox"]["waiting"].as_u64()?,
         None => 0,
     };
     Some((
-        count(peer, own, "received")?.saturating_sub(count(own, peer, "delivered")? + waiting),
-        count(peer, own, "delivered")?.saturating_sub(count(own, peer, "received")?),
+        theirs
+            .0
+            .saturating_sub(count(own, peer, "delivered")? + waiting),
+        theirs.1.saturating_sub(count(own, peer, "received")?),
     ))
 }
 
@@ -116,7 +176,7 @@ impl std::fmt::Display for Disagreement {
     }
 }
 
-/// What [`disagreements`] needs to know of a history that is about to be replaced.
+/// What [`Records::disagreements`] needs to know of a history that is about to be replaced.
 pub(super) fn record_of(outside: &reprise_world::outside::Outside) -> Json {
     let peers = outside.correspondents().map(|(nonce, it)| {
         json!({"world": it.name, "nonce": nonce.to_string(), "received": it.received, "delivered": it.delivered})

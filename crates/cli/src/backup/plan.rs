@@ -97,6 +97,8 @@ pub(super) struct Planned {
     pub bytes: u64,
     /// The run that has opened it already, if one has.
     pub earlier: Option<Attempt>,
+    /// Whether its module can send or take messages.
+    pub reaches_outside: bool,
     /// The run that made the life that it comes from, if that run never finished.
     parent: Option<Attempt>,
     is_deleted: bool,
@@ -120,6 +122,17 @@ impl Planned {
         let kept = self.kept.lock().ok().and_then(|mut it| it.take());
         let kept = kept.filter(|it| it.world.position() == position);
         kept.map_or_else(|| self.past.state_at(Point::Position(position)), Ok)
+    }
+
+    /// Looks at the state, and leaves it to be sent.
+    pub(super) fn with_state<T>(&self, look: impl FnOnce(&State) -> Result<T>) -> Result<T> {
+        let was_kept = self.kept.lock().is_ok_and(|it| it.is_some());
+        let state = self.state()?;
+        let seen = look(&state);
+        if was_kept && let Ok(mut kept) = self.kept.lock() {
+            *kept = Some(state);
+        }
+        seen
     }
 
     fn has_terms(&self) -> bool {
@@ -230,7 +243,7 @@ impl Planner<'_> {
             return Ok(Found::World(world));
         }
         let bucket = self.source.bucket()?;
-        let lives = Archive::lives(&bucket, name)?;
+        let lives = self.source.lives(name)?;
         let mut named = lives
             .iter()
             .filter(|it| self.source.life.contains(&it.life()));
@@ -365,6 +378,7 @@ impl Planner<'_> {
             standing,
             bytes: state.world.tables().logical_bytes(),
             earlier: None,
+            reaches_outside: state.world.can_reach_outside(),
             parent,
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),

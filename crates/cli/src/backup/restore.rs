@@ -59,6 +59,9 @@ pub(crate) struct Restore {
     /// data folders cannot show that
     #[arg(long)]
     assume_idle: bool,
+    /// Go ahead even if a world that is not restored keeps its side of messages that this undoes
+    #[arg(long)]
+    accept_loss: bool,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
@@ -109,6 +112,13 @@ impl Restore {
             assumes_idle: self.assume_idle,
         };
         let mut plan = planner.plan(&wanted, output)?;
+        let planned = Vec::from_iter(wanted.into_iter().map(|it| it.0));
+        if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
+            let worlds = Vec::from_iter(plan.alone.iter().chain(&plan.together));
+            output.during("comparing with the other worlds", || {
+                planner.check_outsiders(&worlds, &planned)
+            })?;
+        }
         outcomes.append(&mut plan.left_out);
         let failure = |name| (name, anyhow::anyhow!(STRANGER));
         plan.failed.extend(strangers.into_iter().map(failure));
@@ -171,6 +181,15 @@ impl Restore {
             );
         }
         Ok(())
+    }
+
+    /// Whether the new worlds take no other's place, since they are closed or stand beside their originals.
+    fn makes_copies(&self) -> Result<bool> {
+        let old = &self.target.world;
+        let is_renamed = self.name.as_ref().is_some_and(|it| it != old);
+        Ok(self.closed
+            || !self.testers.is_empty()
+            || is_renamed && transfer::may_be_listed(old, &self.target.cluster)?)
     }
 
     fn successor_of(&self, old: &str) -> Target {

@@ -560,7 +560,7 @@ impl Saved {
         if let Some(outside) = &self.outside {
             let record: Json = outside.record.parse()?;
             let waiting = record["waiting"].clone();
-            let peers = peers::disagreements(new, Some(record));
+            let peers = peers::Records::or_none(&new.cluster).disagreements(new, Some(record));
             text += &format!(
                 "\nits outbox is held, with {waiting} waiting, until `reprise outbox release`"
             );

@@ -10,7 +10,7 @@ use crate::api::{Refusal, Request, Target};
 use crate::output::plain;
 
 /// As the directory has them now.
-pub(super) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
+pub(crate) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
     let mut answer = world.send(Request::get("copies"))?;
     Ok(WorldSettings {
         testers: Access::in_answer(&answer).testers(),

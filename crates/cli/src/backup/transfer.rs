@@ -67,7 +67,7 @@ pub(super) fn restore_alone(
         // A rewind's spare never sends.
         let names = [&state.world.outside().address.name, &created.world];
         if names[0] != names[1] && !names.iter().any(|it| is_temporary(it)) {
-            match is_beside_its_original(state, &created)? {
+            match may_be_listed(names[0], &created.cluster)? {
                 true => state.world.disown_messages(),
                 false => state.world.follow_rename(&address_of(&created)?),
             }
@@ -79,10 +79,9 @@ pub(super) fn restore_alone(
     Ok(opened_at)
 }
 
-/// Whether another world may still have the old name, and so be the one to deliver the messages that wait.
-fn is_beside_its_original(state: &State, new: &Target) -> Result<bool> {
-    let name = &state.world.outside().address.name;
-    match Target::named(name.clone(), new.cluster.clone()).listed() {
+/// Whether another world may still have an old name, and so be the one to deliver the messages that wait.
+pub(super) fn may_be_listed(name: &str, cluster: &Cluster) -> Result<bool> {
+    match Target::named(name.to_owned(), cluster.clone()).listed() {
         Err(refusal) if refusal.is_not_found() => Ok(false),
         Err(refusal) if !refusal.is_forbidden() => Err(refusal.into()),
         _ => Ok(true),

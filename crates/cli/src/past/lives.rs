@@ -140,7 +140,7 @@ impl Lineage {
     }
 
     /// Whether one of the later worlds took this one's place. One of another cluster has not, if that cluster began
-    /// the name afresh, or if this one has been played on since.
+    /// the name afresh, or if this one has been live since.
     fn is_succeeded(&self, world: &Namesake, later: &[Namesake]) -> Result<bool> {
         for next in later {
             let Some(birth) = next
@@ -152,7 +152,8 @@ impl Lineage {
             };
             let first = self.worlds.iter().find(|it| it.cluster() == next.cluster());
             let life = world.present();
-            let has_gone_on = birth.namesakes.is_some() && next.end_seen(life) < Some(life.end()?);
+            let has_gone_on = birth.namesakes.is_some() && next.end_seen(life) < Some(life.end()?)
+                || next.lives[0].has_lived_beside(life)?;
             if !has_gone_on && first.unwrap_or(next).is_successor()? {
                 return Ok(true);
             }

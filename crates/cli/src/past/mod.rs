@@ -2,6 +2,7 @@
 //! moment is named.
 
 mod bisect;
+mod change_sql;
 mod changes;
 mod flame_graph;
 mod history;
@@ -171,7 +172,8 @@ impl Source {
         if self.archive.is_none() {
             return Ok(Vec::new());
         }
-        Ok(Archive::lives(&self.bucket()?, world)?)
+        let lives = Archive::lives(&self.bucket()?, world)?.into_iter();
+        Ok(lives.map(|it| self.with_heartbeats(it)).collect())
     }
 
     /// For a command that is about to ask the live world. An archive in the environment is meant for others.

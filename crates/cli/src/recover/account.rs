@@ -12,7 +12,7 @@ use serde_json::{Value as Json, json};
 
 use crate::api::Target;
 use crate::backup::outbox::describe_crossed;
-use crate::backup::peers::{Disagreement, disagreements};
+use crate::backup::peers::{Disagreement, Records};
 use crate::past::{lives, past_of, show};
 
 /// An archive's last position is found by a replay, unless its snapshot is larger than this.
@@ -34,6 +34,10 @@ impl Backups {
                 )),
             })
         }))
+    }
+
+    pub(super) fn bucket(&self) -> Option<&Arc<dyn Bucket>> {
+        self.0.as_ref()?.as_ref().ok()
     }
 
     /// After one failure it is asked nothing more, since worlds are waiting.
@@ -135,9 +139,9 @@ impl Account {
     }
 
     /// Only a world that serves again can say who its peers are.
-    pub(super) fn ask_peers(&mut self, world: &Target) {
+    pub(super) fn ask_peers(&mut self, world: &Target, records: &Records) {
         if !self.keeps_nothing() {
-            self.peers = disagreements(world, None);
+            self.peers = records.disagreements(world, None);
         }
     }
 

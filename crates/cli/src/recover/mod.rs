@@ -3,8 +3,10 @@
 //! The directory may be down, and any one node's directory snapshot out of date. So both begin by asking every node.
 
 mod account;
+mod directory;
 mod lost;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,8 +18,10 @@ use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
 use self::account::{Account, Backups};
+use self::directory::DirectoryLoss;
 pub(crate) use self::lost::{Lost, Readmit};
 use crate::api::{Cluster, Refusal, Request, Target};
+use crate::backup::peers::Records;
 use crate::output::{Output, list};
 
 /// An empty node learns of its worlds only once the directory is back, and they may then stop in turn.
@@ -81,6 +85,8 @@ struct Progress {
     /// What each world lacked at the last survey.
     stopped: BTreeMap<String, String>,
     accounts: BTreeMap<String, Account>,
+    /// What goes with the directory, if that has an account.
+    directory: Option<Result<DirectoryLoss>>,
     /// Whether the last survey found something to wait for.
     is_waiting: bool,
     /// Whether an order was held back for want of `--no-other-voters`.
@@ -91,6 +97,9 @@ impl Progress {
     /// Brings a world's account up to date. It has none if no node has a copy.
     fn account(&mut self, stopped: &Stopped<'_>, backups: &mut Backups) -> Option<&Account> {
         let forecast = stopped.survey.forecast(stopped.world)?;
+        if stopped.world == WorldId::DIRECTORY && self.directory.is_none() {
+            self.directory = Some(DirectoryLoss::foresee(backups.bucket(), stopped.survey));
+        }
         let account = (self.accounts.entry(stopped.name.to_owned()))
             .or_insert_with(|| Account::new(stopped.name, forecast, backups));
         account.update(forecast, stopped.survey);
@@ -109,6 +118,12 @@ impl Recover {
             }
             let backups =
                 backups.get_or_insert_with(|| Backups::open(self.archive.as_deref(), &survey));
+            if let Some(Ok(loss)) = &mut progress.directory
+                && progress.revived.contains(DIRECTORY_NAME)
+                && survey.judge(WorldId::DIRECTORY) == Verdict::Serves
+            {
+                loss.close_again(&self.cluster);
+            }
             let revived = progress.revived.len();
             (progress.stopped, progress.is_waiting) = (BTreeMap::new(), false);
             let is_shown = |it: &(WorldId, &str)| it.0 == WorldId::DIRECTORY || self.concerns(it.1);
@@ -262,6 +277,7 @@ impl Recover {
             revived,
             stopped,
             mut accounts,
+            directory,
             may_have_unknown_voters,
             ..
         } = progress;
@@ -284,17 +300,25 @@ impl Recover {
         let compare = || {
             accounts
                 .values_mut()
-                .for_each(Account::find_archived_position)
+                .for_each(Account::find_archived_position);
+            let directory = directory.filter(|_| accounts.contains_key(DIRECTORY_NAME));
+            directory.map(|it| it?.find_unlisted())
         };
-        output.during("comparing with the archive", compare);
+        let directory = output.during("comparing with the archive", compare);
+        let records = LazyCell::new(|| Records::or_none(&self.cluster));
         for (name, account) in accounts
             .iter_mut()
             .filter(|it| !stopped.contains_key(it.0) && it.0 != DIRECTORY_NAME)
         {
-            account.ask_peers(&Target::named(name.clone(), self.cluster.clone()));
+            account.ask_peers(&Target::named(name.clone(), self.cluster.clone()), &records);
         }
         let losses = Value::from_iter(accounts.iter().map(|(name, it)| (name, it.json())));
-        let json = json!({"worlds": revived, "stopped": stopped, "losses": losses, "dry_run": self.dry_run});
+        let mut json = json!({"worlds": revived, "stopped": stopped, "losses": losses, "dry_run": self.dry_run});
+        json["directory"] = match &directory {
+            None => Value::Null,
+            Some(Ok(loss)) => loss.json(),
+            Some(Err(problem)) => json!({"problem": format!("{problem:#}")}),
+        };
         output.show(&json, || {
             let mut text = String::from_iter(accounts.iter().map(|(name, it)| it.text(name) + "\n"));
             text += &match (revived.is_empty(), stopped.is_empty()) {
@@ -310,6 +334,14 @@ impl Recover {
             if accounts.contains_key(DIRECTORY_NAME) {
                 text += "\na node that joined after what the directory keeps was not asked, and may have more";
             }
+            text += &match &directory {
+                None => String::new(),
+                Some(Ok(loss)) => loss.text(),
+                Some(Err(problem)) => format!(
+                    "\na world that was made after what the directory keeps is given up, and one that was closed \
+                     after that is open; they cannot be named, since {problem:#}"
+                ),
+            };
             text + &lacks
         })?;
         ensure!(

@@ -1,4 +1,4 @@
-//! A change feed goes on only from where this history has been, and a repeat of it doubles nothing.
+//! A change feed goes on only from where this history has been, and a repeat of it adds nothing.
 
 use std::collections::BTreeMap;
 

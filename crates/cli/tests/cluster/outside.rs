@@ -217,7 +217,7 @@ fn worlds_that_are_restored_together_agree_and_one_that_is_restored_alone_is_tol
     copy("east");
 
     let alone = stage.order(&format!(
-        "restore --world west --as alone --at {before} {archive}"
+        "restore --world west --as alone --accept-loss --at {before} {archive}"
     ));
     let crossed = alone["outbox"]["crossed"].as_array().unwrap();
     assert_eq!(

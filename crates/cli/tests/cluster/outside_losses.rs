@@ -84,6 +84,15 @@ fn an_accepted_loss_lists_what_crossed_from_the_archive() {
 
 #[test]
 fn a_rewind_names_the_worlds_that_remember_what_it_undoes() {
+    rewind_past_two_messages(true);
+}
+
+#[test]
+fn a_rewind_names_a_world_that_was_first_met_in_what_it_undoes() {
+    rewind_past_two_messages(false);
+}
+
+fn rewind_past_two_messages(has_met_before: bool) {
     // The nodes first run the poison, and then are replaced by ones that cannot.
     let mut stage = Stage::start("caravan", &["west"], &[]);
     stage
@@ -91,8 +100,10 @@ fn a_rewind_names_the_worlds_that_remember_what_it_undoes() {
         .unwrap();
     stage.order("messages accept west --world east");
     stage.run("stock", json!({"first": 1, "count": 6}));
-    ship(&stage, "east");
-    wait_for_outbox(&stage);
+    if has_met_before {
+        ship(&stage, "east");
+        wait_for_outbox(&stage);
+    }
     stage.attempt("ship_and_fail", json!({"to": "{panic}"}));
     (0..2).for_each(|_| ship(&stage, "east"));
     wait_for_outbox(&stage);

@@ -1,13 +1,10 @@
 //! The outside as a studio meets it: Lanternfall's regions in both languages, the console, and DuckDB.
 
-use std::path::Path;
-use std::process::{Command, Stdio};
-
 use reprise_builder::bundled_module;
 use reprise_harness::Shop;
 
 use crate::outside::{open_webhook, set_secret, ship, trading_pair};
-use crate::rig::{Player, Stage, browse, output, wait_until};
+use crate::rig::{Player, Stage, browse, wait_until};
 
 #[test]
 fn a_player_buys_gold_in_a_typescript_region_and_takes_it_to_one_in_rust_and_back() {
@@ -58,40 +55,4 @@ fn the_console_shows_what_waits_what_has_failed_and_what_is_set() {
         &[&stage.urls[0], &stage.token],
         |order| _ = stage.order(order),
     );
-}
-
-#[test]
-fn a_change_feed_fills_duckdb_and_a_repeat_adds_nothing() {
-    const SCRIPT: &str = "import duckdb, sys; it = duckdb.connect(sys.argv[1]); it.execute(sys.stdin.read()); \
-        print(*it.execute(sys.argv[2]).fetchone())";
-    let python = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../tools/duckdb/bin/python");
-    assert!(python.exists(), "`./x test` installs DuckDB");
-    let (stage, folder, archive) = trading_pair();
-    let fill_and_ask = |flags: &[&str], question: &str| {
-        stage.wait_for_archive();
-        let mut feed = stage.command();
-        feed.args(["changes", "--world", "west", "--sql", &archive])
-            .args(flags);
-        let mut feed = feed.stdout(Stdio::piped()).spawn().unwrap();
-        let mut duckdb = Command::new(&python);
-        duckdb
-            .args(["-X", "utf8", "-c", SCRIPT])
-            .arg(folder.path().join("game.duckdb"));
-        let answer = output(duckdb.arg(question).stdin(feed.stdout.take().unwrap()));
-        assert!(feed.wait().unwrap().success());
-        answer.unwrap().trim().to_owned()
-    };
-    let last = fill_and_ask(&[], r#"SELECT max("position") FROM reprise_change"#);
-    let awkward = r"Zoë's \'); --";
-    stage.order("outbox hold --world west");
-    ship(&stage, awkward);
-
-    let question = "SELECT count(*) FILTER (table_name = 'cargo' AND op = 'insert'), \
-        count(*) FILTER (op = 'delete'), max(after->>'peer') FROM reprise_change";
-    for _ in 0..2 {
-        assert_eq!(
-            fill_and_ask(&["--after", &last], question),
-            format!("6 1 {awkward}")
-        );
-    }
 }

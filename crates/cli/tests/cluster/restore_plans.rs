@@ -58,7 +58,7 @@ fn delete_both(stage: &Stage) {
 }
 
 /// An archive in which one world ends just before the first message between them, and the other after its outcome.
-fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
+pub(crate) fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
     let (mut old, folder, _) = trading_pair();
     let cut = TempDir::new().unwrap();
     wait_for_archives(&mut old);
@@ -130,7 +130,7 @@ fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
 
     let mut second = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
     second.order(&format!(
-        "restore --world west --at {on_its_way} {}",
+        "restore --world west --at {on_its_way} --accept-loss {}",
         flag(&folder)
     ));
     second.worlds.push("west");
@@ -287,6 +287,63 @@ fn another_clusters_namesake_is_not_taken_for_the_world() {
         life.as_str().unwrap()
     ));
     assert_eq!(crates(&new, "west").len(), 6);
+}
+
+#[test]
+fn a_copy_in_another_cluster_does_not_succeed_a_world_that_stays_live_and_idle() {
+    let (mut live, folder, archive) = trading_pair();
+    wait_for_archives(&mut live);
+    let life = live.copy(0, "west")["archive"]["life"].take();
+    let mut trial = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    trial.order(&format!("restore --world west {archive}"));
+    trial.worlds.push("west");
+    trial.wait_for_archive();
+    let new_life = trial.copy(0, "west")["archive"]["life"].take();
+    let birth = format!("west/{}/access/birth", new_life.as_str().unwrap());
+    wait_until("the copy's birth", || folder.path().join(&birth).exists());
+    let life = life.as_str().unwrap();
+    let drill = format!(
+        "restore --world west --life {life} --dry-run --at {} {archive}",
+        now()
+    );
+    wait_until("the nodes to vouch for the idle world", || {
+        attempt(&trial, &drill).is_ok()
+    });
+    drop(live);
+
+    let refusal = attempt(
+        &trial,
+        &format!("restore --world west --with east --dry-run {archive}"),
+    );
+
+    assert_says(refusal.unwrap_err(), "are of two clusters");
+}
+
+#[test]
+fn a_drill_notices_the_loss_of_a_last_file_that_no_heartbeat_covers() {
+    let (mut stage, folder, archive) = trading_pair();
+    stage.order("world delete east --yes");
+    stage.wait_for_archive();
+    let log_of = |world| {
+        let life = files(&folder.path().join(world), "").remove(0);
+        files(&life.join("log"), "0")
+    };
+    let earlier = log_of("west").len();
+    stock_nothing(&stage);
+    stage.wait_for_archive();
+    stage.kill_together(&NODES);
+    _ = fs::remove_dir_all(folder.path().join(".heartbeats"));
+
+    for (world, kept) in [("west", earlier), ("east", 0)] {
+        log_of(world)[kept..]
+            .iter()
+            .for_each(|it| fs::remove_file(it).unwrap());
+        let drill = attempt(
+            &stage,
+            &format!("restore --world {world} --dry-run {archive}"),
+        );
+        assert_says(drill.unwrap_err(), "log ends with entry");
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::rig::files::{files, flip_a_bit};
+use crate::rig::files::{edit, files, flip_a_bit, proven_snapshots};
 use crate::rig::{Stage, assert_says, wait_until};
 
 /// A stopped node whose world has a snapshot, and that world's hash.
@@ -60,6 +60,32 @@ fn damage_to_a_snapshot_or_to_the_log_is_named() {
 
     flip_a_bit(&files(stage.data(0), "log-")[0]);
     assert_says(&stage.verify(0).0["damage"], "is damaged or missing");
+}
+
+#[test]
+fn a_log_that_ends_before_its_snapshot_is_named() {
+    let mut stage = Stage::start("mischief", &["notes"], &["--snapshot-log-bytes=1000"]);
+    stage.run("write", json!({"text": "cut here"}));
+    stage.settle();
+    // One may have been waiting for its proof, and another under way.
+    for _ in 0..3 {
+        let earlier = proven_snapshots(stage.data(0)).pop();
+        wait_until("a later snapshot", || {
+            stage.run("fill", json!({"count": 100}));
+            proven_snapshots(stage.data(0)).pop() > earlier
+        });
+    }
+    stage.settle();
+    stage.terminate(0).unwrap();
+    assert!(stage.verify(0).1);
+
+    edit(&files(stage.data(0), "log-")[0], |log| {
+        log.truncate(log.windows(8).position(|it| it == b"cut here").unwrap());
+    });
+
+    let (report, is_sound) = stage.verify(0);
+    assert!(!is_sound);
+    assert_says(&report["worlds"][1]["problems"], "ends before the snapshot");
 }
 
 #[test]

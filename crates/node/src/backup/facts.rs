@@ -74,7 +74,11 @@ impl FactRecorder {
         if self.sent.0 != *facts {
             self.sent.1 = std::mem::replace(&mut self.sent.0, facts.clone());
         }
-        let (archive, (facts, earlier)) = (brief.archive.clone(), self.sent.clone());
+        let archive = brief
+            .archive
+            .clone()
+            .sharing(context.host.heartbeats.clone());
+        let (facts, earlier) = self.sent.clone();
         // An idle world has nothing to send, and must not be ended if its end could not then be archived.
         let is_about_to_end = brief.copy.is_urgent && facts.deletion.is_none();
         let job = move || {

@@ -8,7 +8,7 @@
 use reprise_archive::{Coverage, Stretch, Survey, Timeline};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Epoch, LogIndex, Moment, Position};
+use reprise_types::{Epoch, Features, LogIndex, Moment, Position};
 use reprise_wal::Archived;
 
 use super::look::{Answer, Finding, Question, has_overtaken};
@@ -464,8 +464,15 @@ impl LogSender {
             reached("node: a replica archives what the primary has not");
         }
         let archive = brief.archive.clone();
+        let notes_end = Features::at(context.host.agreed_directory.revision()).archives_facts
+            && brief.copy.last.is_none();
         self.task.send("archive the log", context, move || {
-            match archive.append(&stretch) {
+            let note = |()| {
+                notes_end
+                    .then(|| archive.note_end(stretch.last()))
+                    .transpose()
+            };
+            match archive.append(&stretch).and_then(note) {
                 Err(error) if !planted("archive-ignores-failure") => Err(error),
                 _ => Ok(Done::Sent(stretch.last())),
             }

@@ -75,6 +75,8 @@ pub(crate) struct Host {
     pub calendar: VettedCalendar,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
+    /// The archive's heartbeats, which are read at most once an interval however many worlds begin.
+    pub heartbeats: reprise_archive::HeartbeatCache,
     /// The entries that copies have taken back from the archive.
     pub borrowed: Backlog,
     pub deletions: Deletions,

@@ -36,6 +36,7 @@ impl Replicator {
                 self.woken.extend(self.copies.keys());
             }
             sender.is_there |= beat.is_written;
+            self.host.heartbeats = Default::default();
             let interval = archiving.interval.max(LEAST_HEARTBEAT_INTERVAL);
             (sender.job, sender.due_at) = (None, Some(now.steady + interval));
         }

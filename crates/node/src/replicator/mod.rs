@@ -230,6 +230,7 @@ impl Replicator {
             heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
+                heartbeats: Default::default(),
                 directory: process.empty_directory(),
                 agreed_directory: process.empty_directory(),
                 process,

@@ -173,7 +173,13 @@ fn replay(verifier: &Verifier, id: WorldId, log: &WorldLog) -> Verified {
     })
 }
 
-fn summarise(name: String, verified: Verified) -> WorldVerification {
+fn summarise(name: String, mut verified: Verified) -> WorldVerification {
+    verified.problems.extend(verified.unreached.map(|position| {
+        format!(
+            "the log ends before the snapshot at position {position}. It has lost its end, unless the node was \
+             stopped just as it took that snapshot; if so, start it and verify again later"
+        )
+    }));
     let world = verified.world.as_ref();
     WorldVerification {
         world: name,

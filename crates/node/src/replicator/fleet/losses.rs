@@ -21,6 +21,7 @@ impl Replicator {
         Inventory {
             node: config.node,
             is_founded: self.is_founded(),
+            founding: self.host.peers.founding(),
             stamp: directory.stamp(),
             nodes: directory.members(config).collect(),
             zones: directory::nodes(directory.tables())

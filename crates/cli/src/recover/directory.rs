@@ -1,0 +1,135 @@
+//! What an accepted loss of the directory gives up, as far as the archive knows: whole worlds, and changes to the
+//! settings of the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use reprise_archive::{Archive, Bucket, Timeline};
+use reprise_node::survey::Survey;
+use reprise_types::settings::WorldSettings;
+use reprise_types::{FoundingId, WorldId};
+use serde_json::{Value as Json, json};
+
+use crate::access::Access;
+use crate::api::{Cluster, Target};
+use crate::backup::jobs::side_by_side;
+use crate::backup::settings;
+
+/// How many names are looked up at once.
+const JOBS: u8 = 32;
+
+pub(super) struct DirectoryLoss {
+    bucket: Arc<dyn Bucket>,
+    cluster: FoundingId,
+    /// The worlds that the directory keeps.
+    kept: BTreeMap<String, WorldId>,
+    /// The settings of those that the archive has from beyond what the directory keeps.
+    changed: BTreeMap<String, WorldSettings>,
+    /// Those that have been closed again.
+    closed: Vec<String>,
+    /// The worlds that it does not keep.
+    unlisted: BTreeMap<String, Timeline>,
+}
+
+impl DirectoryLoss {
+    /// It must be called before the loss is accepted, after which the worlds archive their older settings again.
+    pub(super) fn foresee(bucket: Option<&Arc<dyn Bucket>>, survey: &Survey) -> Result<Self> {
+        let founding = survey.0.iter().find_map(|it| it.founding);
+        let worlds = survey.worlds().filter(|it| it.0 != WorldId::DIRECTORY);
+        let mut loss = Self {
+            bucket: bucket.context("no archive was read")?.clone(),
+            cluster: founding.context("the nodes do not say which cluster they are")?,
+            kept: worlds.map(|(id, name)| (name.to_owned(), id)).collect(),
+            changed: BTreeMap::new(),
+            closed: Vec::new(),
+            unlisted: BTreeMap::new(),
+        };
+        let stamp = survey.0.iter().map(|it| it.stamp).max();
+        let changed = side_by_side(&loss.kept, JOBS, |(name, id)| {
+            Ok(match loss.undeleted(name)?.filter(|it| it.0 == *id) {
+                Some((_, life)) if life.settings_stamp()? > stamp => {
+                    Some((name.clone(), life.settings()?))
+                }
+                _ => None,
+            })
+        })?;
+        loss.changed = changed.into_iter().flatten().collect();
+        Ok(loss)
+    }
+
+    /// The last life that this cluster has archived under a name, unless that was deleted.
+    fn undeleted(&self, name: &str) -> Result<Option<(WorldId, Archive)>> {
+        let mut own = BTreeMap::new();
+        for life in Archive::lives(&self.bucket, name)? {
+            if let Some(birth) = life.birth()?.filter(|it| it.cluster == self.cluster) {
+                own.insert(birth.world, life);
+            }
+        }
+        Ok(match own.pop_last() {
+            Some((_, life)) if life.deletion()?.is_some() => None,
+            last => last,
+        })
+    }
+
+    /// Closes each world whose closing was lost, since it may hold what players must not see. It may be repeated.
+    pub(super) fn close_again(&mut self, cluster: &Cluster) {
+        self.changed.retain(|name, lost| {
+            let world = Target::named(name.clone(), cluster.clone());
+            let Ok(mut now) = settings::of(&world) else {
+                return true;
+            };
+            if lost.testers.is_some()
+                && lost.testers != now.testers
+                && Access::with(lost.testers.as_deref())
+                    .give_to(&world)
+                    .is_ok()
+            {
+                now.testers.clone_from(&lost.testers);
+                self.closed.push(name.clone());
+            }
+            now != *lost
+        });
+    }
+
+    /// This reads every name in the archive, so it is left until the worlds serve.
+    pub(super) fn find_unlisted(mut self) -> Result<Self> {
+        let found = side_by_side(Archive::worlds(&*self.bucket)?, JOBS, |name| {
+            let life = self
+                .undeleted(&name)?
+                .filter(|it| self.kept.get(&name) < Some(&it.0));
+            Ok(life.map(|it| (name, it.1.life())))
+        })?;
+        self.unlisted = found.into_iter().flatten().collect();
+        Ok(self)
+    }
+
+    pub(super) fn json(&self) -> Json {
+        let unlisted = self
+            .unlisted
+            .iter()
+            .map(|(name, life)| (name, life.to_string()));
+        json!({
+            "unlisted": Json::from_iter(unlisted),
+            "settings_lost": Vec::from_iter(self.changed.keys()),
+            "closed_again": self.closed,
+        })
+    }
+
+    /// Each line follows a line break.
+    pub(super) fn text(&self) -> String {
+        let unlisted = self.unlisted.iter().map(|(name, life)| {
+            format!(
+                "\nthe directory gives up the world {name}, unless that was deleted by force; \
+                 `reprise restore --world {name} --life {life}` brings it back"
+            )
+        });
+        let changed = self.changed.iter().map(|(name, settings)| {
+            let access = if settings.testers.is_some() { "closed" } else { "open" };
+            format!("\nthe directory gives up a change to the testers, quota or terms of {name}, which was {access}")
+        });
+        let closed = (self.closed.iter())
+            .map(|name| format!("\n{name} has been closed again, as the archive has it"));
+        unlisted.chain(changed).chain(closed).collect()
+    }
+}

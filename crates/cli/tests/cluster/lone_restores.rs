@@ -1,0 +1,96 @@
+//! A restore does not undo one side of a message unless it is told to.
+
+use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
+use crate::restore_plans::{
+    attempt, copy_world, cut_at_the_first_message, flag, now, publish, wait_for_archives,
+};
+use crate::rig::{Stage, assert_says};
+
+fn assert_refused_for(peer: &str, stage: &Stage, restore: &str) {
+    assert_says(
+        attempt(stage, restore).unwrap_err(),
+        &format!("messages to or from {peer},"),
+    );
+}
+
+#[test]
+fn a_world_does_not_go_back_beyond_a_message_unless_that_is_accepted_or_it_is_a_copy() {
+    let (stage, _folder, archive) = trading_pair();
+    publish(&stage, "caravan", "north");
+    let before = format!("--at {} {archive}", now());
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.wait_for_archive();
+    stage.order(&format!("restore --world west --as beside {before}"));
+    for world in ["west", "east", "north"] {
+        stage.order(&format!("world delete {world} --yes"));
+    }
+
+    for (worlds, peer) in [
+        ("west", "east"),
+        ("east", "west"),
+        ("west --as other", "east"),
+        ("west --with north", "east"),
+    ] {
+        assert_refused_for(peer, &stage, &format!("restore --world {worlds} {before}"));
+    }
+
+    stage.order(&format!(
+        "restore --world west --as staging --closed {before}"
+    ));
+    stage.order(&format!("restore --world east {archive}"));
+    stage.order(&format!("restore --world west --accept-loss {before}"));
+    assert_eq!(crates(&stage, "west").len(), 6);
+}
+
+#[test]
+fn a_live_world_is_asked_about_messages_that_the_archive_lacks() {
+    let (mut stage, folder, _) = trading_pair();
+    let stale = tempfile::tempdir().unwrap();
+    wait_for_archives(&mut stage);
+    copy_world("west", folder.path(), stale.path());
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.settle();
+    stage.order("world delete west --yes");
+
+    for worlds in ["--world west", "--all"] {
+        assert_refused_for(
+            "east",
+            &stage,
+            &format!("restore {worlds} {}", flag(&stale)),
+        );
+    }
+}
+
+#[test]
+fn worlds_that_were_lost_together_are_not_restored_one_by_one_if_their_archives_disagree() {
+    for (behind, ahead) in [("east", "west"), ("west", "east")] {
+        let cut = cut_at_the_first_message(behind, ahead);
+        let new = Stage::start("caravan", &[], &[]);
+
+        assert_refused_for(
+            behind,
+            &new,
+            &format!("restore --world {ahead} {}", flag(&cut)),
+        );
+    }
+}
+
+#[test]
+fn an_earlier_life_does_not_undo_the_messages_of_a_later_one() {
+    let (stage, _folder, archive) = trading_pair();
+    stage.order("world delete west --yes");
+    let life = stage.order(&format!("restore --world west {archive}"))["life"].take();
+    stage.order("outbox release --world west");
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.order("world delete west --yes");
+
+    let life = life.as_str().unwrap();
+    assert_refused_for(
+        "east",
+        &stage,
+        &format!("restore --world west --life {life} {archive}"),
+    );
+}
