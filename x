@@ -380,6 +380,7 @@ nightly_seeds() {
     build_tests
     same_trace
     SCENARIO_SEEDS=${SCENARIO_SEEDS:-40} cargo nextest run --locked --workspace --test seeds every_directed_scenario
+    RESTORE_SEEDS=$first..$((first + 30)) cargo nextest run --locked --workspace --test cluster restore_seeds
     planted sim --seeds "$first..$((first + ${NIGHTLY_SEEDS:-20000}))"
 }
 

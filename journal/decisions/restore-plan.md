@@ -36,8 +36,8 @@ emptied, and shows a drill that a log's last files have gone.
 | Each life keeps noting the others' ends | Whichever cluster runs longest would win, which is "who wrote last" again |
 | **Each life notes, once, its cluster, its id and the lives that were there** | Chosen |
 
-The parent is thus implied, and not named: a life is a successor if it opened beyond a leap. If an earlier, undeleted life of another cluster has grown since, or the later cluster
-began the name afresh, neither is taken. One case remains. A restored copy in a second cluster that shares the archive and the name is taken for the successor, for as long as the original logs nothing.
+The parent is thus implied, and not named: a life is a successor if it opened beyond a leap. If an earlier, undeleted life of another cluster has grown or been vouched for since, or the later cluster
+began the name afresh, neither is taken.
 
 ## Settings
 

@@ -21,7 +21,7 @@ pub enum Mail {
 /// What can be asked over HTTP about a world's dealings with the outside.
 #[derive(Clone)]
 pub enum OutsideRequest {
-    /// `{"position", "outbox", "queues", "requests", "failed", "nonce", "peers", "accepts", "settings", "secrets", "webhooks"}`.
+    /// `{"position", "outbox", "queues", "requests", "failed", "nonce", "ancestors", "peers", "accepts", "settings", "secrets", "webhooks"}`.
     Describe,
     /// `{"position", "value": null}`. A secret in it has yet to be sealed.
     Order(Order),

@@ -1,6 +1,7 @@
 //! Reads the rows of an import, as edits that say which columns they write and what they may overwrite.
 
 use reprise_actor::ImportOptions;
+use reprise_types::input::Ancestor;
 use reprise_types::{
     Bytes, ColumnSet, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce,
     json, row, wire,
@@ -16,6 +17,7 @@ pub(crate) struct EditReader<'a> {
     /// The columns that are written, or are in the primary key.
     given: ColumnSet,
     world: Option<WorldNonce>,
+    ancestors: &'a [Ancestor],
     /// Whether the request may have been meant for an earlier world of the name.
     is_ambiguous: bool,
 }
@@ -25,6 +27,7 @@ impl<'a> EditReader<'a> {
         table: &Table,
         options: &'a ImportOptions,
         world: Option<WorldNonce>,
+        ancestors: &'a [Ancestor],
         is_ambiguous: bool,
     ) -> Result<Self, Error> {
         let given = given_columns(table, options)?;
@@ -43,6 +46,7 @@ impl<'a> EditReader<'a> {
             fields,
             given,
             world,
+            ancestors,
             is_ambiguous,
         })
     }
@@ -113,11 +117,14 @@ impl<'a> EditReader<'a> {
         let stamp = stamp.map(|it| it.parse::<Stamp>()).transpose()?;
 
         let stamp = stamp.filter(|_| !self.options.may_overwrite);
-        let expected = match stamp.map(|it| (it.provenance(self.world), it.version)) {
+        let expected = match stamp.map(|it| (it.provenance(self.world, self.ancestors), it.version))
+        {
             // A stamp that names this world says which is meant, as a nonce does.
             Some((Provenance::Same, version)) => Expected::Exported(version),
             _ if self.is_ambiguous => Expected::NoRow,
-            Some((Provenance::Unknown, version)) => Expected::Exported(version),
+            Some((Provenance::Ancestor | Provenance::Unknown, version)) => {
+                Expected::Exported(version)
+            }
             Some((Provenance::Other, version))
                 if self.options.was_empty && features.imports_fill_piecemeal =>
             {

@@ -46,7 +46,13 @@ impl Api<'_> {
         })?;
         let stamped =
             directory::world(self.directory.tables(), world).map(|it| WorldNonce(it.nonce));
-        let reader = EditReader::new(table, options, stamped, self.may_mean_a_namesake(pending))?;
+        let reader = EditReader::new(
+            table,
+            options,
+            stamped,
+            catalog.ancestors(),
+            self.may_mean_a_namesake(pending),
+        )?;
         let features = self.features_of(world);
         let (columns, rows) = match features.imports_edit_rows {
             true => (
@@ -118,9 +124,13 @@ impl Api<'_> {
             self.check_reaches_outside(world)?;
         }
         // Some copy could not read the step, and the world opens without it.
-        if matches!(step, Restoration::Accounts(_))
-            && !self.features_of(world).sessions_keep_accounts
-            && !reprise_types::Features::at(self.directory.revision()).sessions_keep_accounts
+        let is_readable = |features: reprise_types::Features| match step {
+            Restoration::Accounts(_) => features.sessions_keep_accounts,
+            Restoration::Ancestors(_) => features.knows_ancestors,
+            _ => true,
+        };
+        if !is_readable(self.features_of(world))
+            && !is_readable(reprise_types::Features::at(self.directory.revision()))
         {
             let position = self.host.route(world).position();
             return Ok(crate::Step::Respond(

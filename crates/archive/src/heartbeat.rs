@@ -79,6 +79,13 @@ impl Archive {
             || (self.heartbeats.get(&*self.bucket)?).was_idle(self.life(), last, time))
     }
 
+    /// The latest time at which it is known to have had every input of its world's.
+    pub fn whole_until(&self) -> Result<Option<Timestamp>> {
+        let (heartbeats, end) = (self.heartbeats.get(&*self.bucket)?, self.end()?);
+        let mut times = self.vouchers(&self.heartbeats)?.into_iter();
+        Ok(times.rfind(|&it| heartbeats.was_idle(self.life(), end, it)))
+    }
+
     /// The times until which its voters have vouched for it, each by its own clock.
     pub(crate) fn vouchers(&self, heartbeats: &HeartbeatCache) -> Result<BTreeSet<Timestamp>> {
         let lulls = heartbeats.get(&*self.bucket)?.of(self.life());

@@ -80,10 +80,13 @@ impl Standing {
 
     /// Whether neither has heard from the other beyond where that stands.
     pub fn agrees_with(&self, other: &Self) -> bool {
-        [(self, other), (other, self)].iter().all(|(one, other)| {
-            let heard = one.heard.get(&other.nonce);
-            heard.is_none_or(|&it| it <= other.position || it == GIVEN_UP)
-        })
+        !self.has_heard_beyond(other.nonce, other.position)
+            && !other.has_heard_beyond(self.nonce, self.position)
+    }
+
+    /// Whether it depends on more of a history than that position has. To have given up on it is not to depend on it.
+    pub fn has_heard_beyond(&self, nonce: u64, position: Position) -> bool {
+        (self.heard.get(&nonce)).is_some_and(|&it| it > position && it != GIVEN_UP)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::IndexPredicate;
+use reprise_types::input::Ancestor;
 use reprise_types::upgrade::{Declarations, Version};
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Visibility,
@@ -22,6 +23,8 @@ pub struct Catalog {
     schema: Arc<Schema>,
     /// What the schema's module says about upgrades, which the plan of a publish needs.
     declarations: Option<Arc<Declarations>>,
+    /// The worlds whose place this one has taken, which an import needs.
+    ancestors: Vec<Ancestor>,
     /// By table.
     rules: Vec<Option<Condition>>,
     /// By table too.
@@ -75,6 +78,7 @@ impl Catalog {
             covers: vec![Cover::default(); rules.len()],
             seal: 0,
             declarations: None,
+            ancestors: Vec::new(),
             rules,
             schema,
             shared: RwLock::default(),
@@ -118,6 +122,17 @@ impl Catalog {
             declarations,
             ..self
         }
+    }
+
+    /// The same catalog, of a world that has taken the place of these.
+    pub fn succeeding(self, ancestors: &[Ancestor]) -> Self {
+        let ancestors = ancestors.to_vec();
+        Self { ancestors, ..self }
+    }
+
+    /// Those.
+    pub fn ancestors(&self) -> &[Ancestor] {
+        &self.ancestors
     }
 
     /// All that an upgrade from its module is reviewed by, if it has a module.

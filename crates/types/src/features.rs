@@ -243,6 +243,8 @@ features! {
     archives_facts: 7,
     /// A world that takes the place of a match becomes that match.
     restores_matches: 7,
+    /// A restored world knows the worlds whose place it has taken.
+    knows_ancestors: 7,
     /// A world that is half restored takes no publish, and a world at its limit on settings can be marked as part
     /// of an unfinished restore.
     guards_unfinished_restores: 7,

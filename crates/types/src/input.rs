@@ -526,6 +526,17 @@ pub enum Restoration {
     Outside(Vec<Bytes>),
     /// Carries over the accounts of some of the sessions that the opening will name. From revision 7.
     Accounts(Vec<(SessionId, Bytes)>),
+    /// Names the worlds whose place the new one takes, the latest last. From revision 7.
+    Ancestors(Vec<Ancestor>),
+}
+
+/// A world whose place another has taken, by a restore or a rewind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    /// Which world.
+    pub nonce: u64,
+    /// Where its successor left its history.
+    pub position: Position,
 }
 
 /// Rows from outside the game, such as its static data.

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use reprise_types::input::Import;
+use reprise_types::input::{Ancestor, Import};
 use reprise_types::{
     Bytes, ColumnSet, Error, ErrorCode, Field, Malformed, Type, WorldNonce, row, wire,
 };
@@ -33,9 +33,11 @@ pub struct Stamp {
 pub enum Provenance {
     /// That very world.
     Same,
-    /// Another, such as a fork of it, or the one from which it was restored.
+    /// One whose place it has taken.
+    Ancestor,
+    /// Another, such as a fork of it.
     Other,
-    /// Either.
+    /// Any of those.
     Unknown,
 }
 
@@ -89,10 +91,13 @@ pub struct Counts {
 
 impl Stamp {
     /// Where its row comes from, for an import into this world.
-    pub fn provenance(&self, world: Option<WorldNonce>) -> Provenance {
+    pub fn provenance(&self, world: Option<WorldNonce>, ancestors: &[Ancestor]) -> Provenance {
         match self.world.zip(world) {
             None => Provenance::Unknown,
             Some((from, to)) if from == to => Provenance::Same,
+            Some((from, _)) if ancestors.iter().any(|it| it.nonce == from.0) => {
+                Provenance::Ancestor
+            }
             Some(_) => Provenance::Other,
         }
     }

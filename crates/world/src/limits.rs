@@ -213,3 +213,6 @@ pub(crate) const MAX_STRANGERS: u32 = 4096;
 pub const MAX_FINAL_RECEIPTS_BYTES: usize = 4 << 10;
 /// The mark of an unfinished restore, which does not count towards the limit on settings.
 pub(crate) const MAX_RESTORE_MARK_BYTES: usize = 256;
+
+/// The earlier worlds that a restored one remembers having taken the place of.
+pub(crate) const MAX_ANCESTORS: usize = 256;

@@ -30,6 +30,8 @@ pub struct World {
     pub(crate) is_carrying: bool,
     /// The accounts that such a restore has brought.
     pub(crate) carried_accounts: Arc<crate::inputs::CarriedAccounts>,
+    /// The worlds whose place this one has taken, the latest last. No input depends on them.
+    pub(crate) ancestors: Vec<reprise_types::input::Ancestor>,
 }
 
 /// What copies at the same position must agree on. Neither covers the position or the time.
@@ -75,6 +77,7 @@ impl World {
             service: Service::default(),
             is_carrying: false,
             carried_accounts: Arc::default(),
+            ancestors: Vec::new(),
         }
     }
 

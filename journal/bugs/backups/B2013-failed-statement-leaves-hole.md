@@ -6,8 +6,10 @@
 
 **Cause.** No transaction depended on the one before it.
 
-**Fix.** Each begins with a statement that fails unless the last row of the one before is there.
+**Fix.** A temporary table counts the run's transactions that were stored, and each begins with a statement that fails unless all before it were.
 
-**Test.** `each_transaction_requires_the_last_row_of_the_one_before`, in `cli/src/past/changes.rs`.
+**What failed.** The first fix looked for the last row of the transaction before. A reader that deleted the rows which it had handled then broke the feed.
 
-**Cost.** One look-up by key for each transaction.
+**Test.** `warehouses::a_transaction_needs_the_one_before_it_but_not_that_ones_rows`.
+
+**Cost.** One update for each transaction. The SQL must run in one session.

@@ -1,5 +1,13 @@
-# B2015. `verify` passes a folder whose log ends far short of its own snapshot
+# B2015. `verify` passed a folder whose log ended far short of its own snapshot
 
-**Open.** The second outside test of the operator's tools found it. `Replay::finish` in `executor/src/verify.rs` does not look at snapshots that the replay never reached.
+**Found by** the second outside test of the operator's tools.
 
-No fix was tried. By reading, a sound folder can look the same: a running node's snapshot may be newer than the log that was read, and a node may die between taking a peer's snapshot and starting its log again. A fix must tell those apart.
+**How it showed.** With half of a log cut off, it said that nothing was damaged.
+
+**Cause.** It compared only the snapshots that the replay passed through.
+
+**Fix.** A snapshot beyond the log's last entry is a problem. The commands that read a running node's folder do not count it as one, since they may read the log before the snapshot is written.
+
+**Test.** `verify::a_log_that_ends_before_its_snapshot_is_named`.
+
+**Cost.** A node that dies between writing a snapshot and writing the log that leads to it leaves the same files. That folder fails too, since its snapshot cannot be checked, and the message gives both causes.

@@ -1,8 +1,15 @@
-# B2022. After a restore, an old export brings back deleted rows if the table is empty
+# B2022. After a restore, an old export brought back deleted rows if the table was empty
 
-**Open.** The outside test of the operator's tools exported three items, deleted them all, restored the world, and imported the export. They came back. If any row remains, the import is refused.
+**Found by** the outside test of the operator's tools.
 
-**The cause.** A restored world has a new nonce, so its own stamps count as another world's, and those may fill an empty table.
+**How it showed.** It exported three items, deleted them all, restored the world, and imported the export. They came back. If any row remained, the import was refused.
 
-**What was considered.** No fix was built. A stamp has only the nonce, and neither the world nor the directory keeps that of the world that it was restored from. Dropping the exception would refuse
-an export that fills a new world, which the manual allows. Putting the name in the stamp would refuse one that fills a world that was published again. The fix is for a restore to carry its ancestors' nonces.
+**Cause.** A restored world has a new nonce, so its own stamps counted as another world's, and those may fill an empty table.
+
+**Fix.** From revision 7, a restore or a rewind tells the new world its ancestors, and their stamps are checked as its own are. A fork or another copy has none, so an export may still fill its empty tables.
+
+**Not chosen.** Putting the name in the stamp would refuse an export that fills a world which was published again, and would miss a restore under a new name.
+
+**Test.** `restore_sequels::an_export_from_before_two_restores_brings_no_deleted_row_back_but_fills_a_fork`.
+
+**Cost.** One more step in a restore, and a section in the snapshot. A world remembers its last 256 ancestors, and none from before revision 7.

@@ -1,5 +1,14 @@
-# B623. `recover` does not say that it gives up a whole world, or opens a closed one
+# B623. `recover` did not say that it gave up a whole world, or opened a closed one
 
-**Open.** The outside test of the operator's tools found it. If the directory's loss is accepted, a world that the surviving node never heard of is gone, and one that was closed meanwhile is open. `recover` walks only the worlds that the nodes list.
+**Found by** the outside test of the operator's tools.
 
-The archive now has what it would need: each life's cluster, and its settings by the directory's era. No fix was tried.
+**How it showed.** After the directory's loss was accepted, a world that the surviving node had never heard of was gone, and guests could write to one that had been closed meanwhile. Neither was mentioned.
+
+**Cause.** `recover` walked only the worlds that the nodes listed.
+
+**Fix.** It compares the directory with the archive (`cli/src/recover/directory.rs`). It names each undeleted world of this cluster that is not listed, with the command that restores it, and each whose settings are newer there.
+It closes again those that were closed, as soon as the directory serves. Without an archive nothing knows of them, and it says so.
+
+**Test.** `lost_directory::recover_names_a_world_that_the_directory_gives_up_and_closes_a_closed_one_again`.
+
+**Cost.** About five requests to the archive for each listed world before the directory goes on, 32 worlds at a time, and as many for each name afterwards.

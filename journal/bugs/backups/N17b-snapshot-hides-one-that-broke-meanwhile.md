@@ -9,6 +9,9 @@ it became the newest, and no survey had yet begun from the broken one. That was 
 
 **Fix.** An upload checks the one before it again once it has written its own manifest, as it does for the other losses of [N17](N17-snapshot-hides-lost-files.md).
 
+**Second reading.** A later snapshot never sends the piece that has an earlier one's header, so it cannot mend that one unnoticed. One race was left: a primary that was deposed during the upload's last step
+dropped what it had found before the alarm was reviewed. It now keeps that for an interval. This too was found by reading, and no test stages it.
+
 **Test.** `a_whole_snapshot_does_not_hide_that_the_one_before_it_broke_while_it_was_being_sent`, in `archive/tests/upload.rs`.
 
 **Cost.** Two listings and a manifest's read for each archived snapshot.

@@ -101,7 +101,13 @@ impl Api<'_> {
             Some(world),
         ) = (&pending.kind, pending.world)
         else {
-            return Ok(Step::Respond(self.describe_outside(position, outside)));
+            let mut described = self.describe_outside(position, outside);
+            let catalog = (pending.world).and_then(|it| self.host.route(it).catalog().cloned());
+            let ancestors = catalog.iter().flat_map(|it| it.ancestors());
+            described["ancestors"] = ancestors
+                .map(|it| json!({"nonce": it.nonce.to_string(), "position": it.position}))
+                .collect();
+            return Ok(Step::Respond(described));
         };
         let id = self.verify(outside, reducer, payload)?;
         // Whoever has seen a delivery can repeat it, so a repeat must not reach the log.

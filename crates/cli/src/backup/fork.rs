@@ -74,6 +74,7 @@ impl Fork {
         let outbox = outbox::held(&state);
         let new = Successor {
             target: new,
+            replaces: None,
             settings,
         };
         let opened_at = transfer::restore_alone(&mut state, &[], &new, output)?;

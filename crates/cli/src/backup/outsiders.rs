@@ -125,7 +125,13 @@ impl Planner<'_> {
             ))
         })?;
         peers.retain(|(nonce, name)| !named.contains(name) && !records.has(name, *nonce));
+        let departures = records.departures();
         let found = side_by_side(peers, self.jobs, |(nonce, name)| {
+            if (departures.get(&nonce))
+                .is_some_and(|&it| world.standing.has_heard_beyond(nonce, it))
+            {
+                return Ok(Some(name));
+            }
             let lives = self.source.lives(&name)?;
             Ok(match lives.iter().rfind(|it| it.life().nonce == nonce) {
                 Some(life) if !life.is_complete()? => {

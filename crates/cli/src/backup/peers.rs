@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use reprise_past::Cut;
 use reprise_types::Position;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
@@ -89,6 +90,18 @@ impl Records {
             .is_some_and(|it| it["nonce"] == nonce.to_string())
     }
 
+    /// Where each history was left by the world that has taken its place.
+    pub(super) fn departures(&self) -> Cut {
+        let ancestors = self.0.values().flat_map(|it| list(&it["ancestors"]));
+        let read = |it: &Json| {
+            Some((
+                plain(&it["nonce"]).parse().ok()?,
+                Position(it["position"].as_u64()?),
+            ))
+        };
+        ancestors.filter_map(read).collect()
+    }
+
     /// For each history that some world has heard from, the names of those worlds and how far each has heard.
     pub(super) fn by_history(&self) -> BTreeMap<u64, Vec<(&str, Position)>> {
         let mut heard = BTreeMap::<_, Vec<_>>::new();
@@ -126,7 +139,14 @@ impl Records {
 /// Keeps only what is compared, since a fleet's answers are all held at once.
 fn ask(world: &Target) -> Result<Json, Refusal> {
     let mut answer = world.send(Request::get("outside").within(TIMEOUT))?;
-    let kept = ["nonce", "peers", "more_peers", "queues", "outbox"];
+    let kept = [
+        "nonce",
+        "ancestors",
+        "peers",
+        "more_peers",
+        "queues",
+        "outbox",
+    ];
     Ok(kept.map(|it| (it, answer[it].take())).into_iter().collect())
 }
 

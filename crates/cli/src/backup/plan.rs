@@ -13,8 +13,9 @@ use reprise_archive::{Archive, Timeline};
 use reprise_past::{
     Cut, Member, Past, Point, Standing, State, Unrecorded, last_time, make_consistent,
 };
-use reprise_types::Position;
+use reprise_types::input::Ancestor;
 use reprise_types::settings::WorldSettings;
+use reprise_types::{Position, Timestamp};
 use serde::Serialize;
 
 use super::attempt::Attempt;
@@ -57,6 +58,8 @@ pub(super) enum Outcome {
     Deleted,
     /// It had no module by then.
     Unopened,
+    /// An earlier restore left it in a lost cluster, and undid the other side of some of its messages.
+    LeftBehind,
 }
 
 pub(super) struct Planner<'a> {
@@ -71,6 +74,8 @@ pub(super) struct Planner<'a> {
     pub jobs: u8,
     /// The names in the archive that a rewind would give to a spare.
     pub spares: Vec<String>,
+    /// Where the worlds that are live already left the histories that they were restored from.
+    pub departures: Cut,
 }
 
 #[derive(Default)]
@@ -101,6 +106,7 @@ pub(super) struct Planned {
     pub reaches_outside: bool,
     /// The run that made the life that it comes from, if that run never finished.
     parent: Option<Attempt>,
+    ancestors: Vec<Ancestor>,
     is_deleted: bool,
     /// The worlds that it has messages for.
     destinations: Vec<String>,
@@ -112,8 +118,16 @@ enum Found {
     World(Box<Planned>),
     /// With the nonces of its worlds that may have run, though the archive has nothing of them.
     LeftOut(Outcome, Vec<u64>),
+    /// The same for one that was deleted, with its life and the time of that.
+    Deleted(Vec<u64>, Archive, Timestamp),
     /// Its folder has no life in it.
     Nothing,
+}
+
+struct Deleted<'a> {
+    name: &'a str,
+    life: Archive,
+    time: Timestamp,
 }
 
 impl Planned {
@@ -163,6 +177,7 @@ impl Planner<'_> {
         bar.finish_and_clear();
 
         let (mut plan, mut worlds, mut absent) = (Plan::default(), Vec::new(), Cut::new());
+        let mut deleted = Vec::new();
         for ((name, _), found) in names.iter().zip(found) {
             match found {
                 Ok(Found::World(it)) => worlds.push(*it),
@@ -170,16 +185,26 @@ impl Planner<'_> {
                     plan.left_out.insert(name.clone(), outcome);
                     absent.extend(lost.into_iter().map(|nonce| (nonce, Position(0))));
                 }
+                Ok(Found::Deleted(lost, life, time)) => {
+                    plan.left_out.insert(name.clone(), Outcome::Deleted);
+                    absent.extend(lost.into_iter().map(|nonce| (nonce, Position(0))));
+                    deleted.push(Deleted { name, life, time });
+                }
                 Ok(Found::Nothing) => {}
                 Err(error) => _ = plan.failed.insert(name.clone(), error),
             }
         }
         absent.extend(worlds.iter().filter_map(|it| it.parent?.departure()));
+        if self.scope == Scope::All {
+            let left_behind = self.left_behind(&worlds, &absent)?;
+            worlds.retain(|it| !left_behind.contains(&it.name));
+            (plan.left_out).extend(left_behind.into_iter().map(|it| (it, Outcome::LeftBehind)));
+        }
         (plan.together, plan.alone) = self.divide(worlds, !plan.failed.is_empty());
 
         let agreement = match plan.failed.is_empty() {
             true => output.during("finding where they agree", || {
-                self.agree(&mut plan.together, &absent)
+                self.agree_with_deleted(&mut plan, deleted, &absent)
             }),
             false if self.scope != Scope::All => return Ok(plan),
             false => Err(anyhow::anyhow!(
@@ -209,6 +234,7 @@ impl Planner<'_> {
                 || awaited.contains(&it.name)
                 || it.takes_messages && (has_failures || !heard.is_empty())
                 || it.has_terms()
+                || it.earlier.is_some()
         };
         worlds.into_iter().partition(|it| match self.scope {
             Scope::One => false,
@@ -217,18 +243,137 @@ impl Planner<'_> {
         })
     }
 
+    /// The worlds that have heard from another beyond where its successor, in a later cluster, left its history.
+    fn left_behind(&self, worlds: &[Planned], absent: &Cut) -> Result<BTreeSet<String>> {
+        let mut departures = BTreeMap::<u64, (Position, &Planned)>::new();
+        for world in worlds {
+            for it in world
+                .ancestors
+                .iter()
+                .filter(|it| !absent.contains_key(&it.nonce))
+            {
+                if departures
+                    .get(&it.nonce)
+                    .is_none_or(|other| other.0 < it.position)
+                {
+                    departures.insert(it.nonce, (it.position, world));
+                }
+            }
+        }
+        worlds
+            .iter()
+            .for_each(|it| _ = departures.remove(&it.standing.nonce));
+
+        let cluster = |it: &Planned| anyhow::Ok(self.life_of(it)?.birth()?.map(|it| it.cluster));
+        let mut names = BTreeSet::new();
+        let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
+        for world in worlds.iter().filter(|it| !is_wanted(it)) {
+            for nonce in world.standing.heard.keys() {
+                let is_beyond = |position| world.standing.has_heard_beyond(*nonce, position);
+                let is_left = match departures.get(nonce) {
+                    Some(&(position, successor)) => {
+                        is_beyond(position) && cluster(world)? != cluster(successor)?
+                    }
+                    None => self.departures.get(nonce).copied().is_some_and(is_beyond),
+                };
+                if is_left {
+                    names.insert(world.name.clone());
+                    break;
+                }
+            }
+        }
+        Ok(names)
+    }
+
+    fn life_of(&self, world: &Planned) -> Result<Archive> {
+        let life = Archive::new(self.source.bucket()?, &world.name, world.life);
+        Ok(self.source.with_heartbeats(life))
+    }
+
+    /// A deletion completes a world's archive at once, while those of its peers are an interval behind. So a deleted
+    /// world that has heard from another beyond where that stands goes back too, to before its deletion.
+    fn agree_with_deleted(
+        &self,
+        plan: &mut Plan,
+        deleted: Vec<Deleted<'_>>,
+        absent: &Cut,
+    ) -> Result<()> {
+        self.agree(&mut plan.together, absent)?;
+        let (mut unread, mut ended) = (deleted, Vec::new());
+        loop {
+            ended.extend(self.replay_recent(plan, &mut unread)?);
+            let stands = (plan.together.iter().chain(&plan.alone))
+                .map(|it| (it.standing.nonce, it.standing.position));
+            let cut = Cut::from_iter(absent.clone().into_iter().chain(stands));
+            let is_ahead = |world: &mut Planned| {
+                let mut stands = world
+                    .standing
+                    .heard
+                    .keys()
+                    .filter_map(|it| cut.get_key_value(it));
+                stands.any(|(&nonce, &position)| world.standing.has_heard_beyond(nonce, position))
+            };
+            let mut worlds = Vec::from_iter(ended.extract_if(.., is_ahead));
+            if worlds.is_empty() {
+                return Ok(());
+            }
+            worlds
+                .iter()
+                .for_each(|it| _ = plan.left_out.remove(&it.name));
+            worlds.extend(plan.together.drain(..).chain(plan.alone.drain(..)));
+            worlds.sort_by(|one, other| one.name.cmp(&other.name));
+            (plan.together, plan.alone) = self.divide(worlds, false);
+            self.agree(&mut plan.together, absent)?;
+        }
+    }
+
+    /// Takes and replays those that were deleted late enough to know of something that the plan lacks.
+    fn replay_recent(&self, plan: &Plan, deleted: &mut Vec<Deleted<'_>>) -> Result<Vec<Planned>> {
+        let peers = (plan.together.iter().chain(&plan.alone))
+            .filter(|it| it.reaches_outside && !deleted.is_empty());
+        let whole_until = side_by_side(peers, self.jobs, |world| {
+            Ok(match self.at.time() {
+                _ if world.standing.position < world.asked => world.standing.time,
+                Some(time) => time,
+                None => (self.life_of(world)?.whole_until()?.unwrap_or_default())
+                    .max(world.standing.time),
+            })
+        })?;
+        // The margin is for clocks that differ.
+        let since = whole_until.into_iter().min().map(|it| it - LEAST_USUAL_LAG);
+        let recent = deleted.extract_if(.., |it| since.is_some_and(|since| it.time >= since));
+        side_by_side(
+            Vec::from_iter(recent),
+            self.jobs,
+            |Deleted { name, life, .. }| {
+                let problem = || {
+                    format!(
+                        "cannot replay `{name}`, which was deleted just before; name it in --except"
+                    )
+                };
+                let mut world = self.replay_life(name, life).with_context(problem)?;
+                world.kept = Mutex::default();
+                Ok(*world)
+            },
+        )
+    }
+
+    fn rollback_limit(&self) -> Result<Duration> {
+        let usual_lag = (self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG);
+        Ok(self.max_rollback.unwrap_or(usual_lag))
+    }
+
     fn agree(&self, worlds: &mut [Planned], absent: &Cut) -> Result<()> {
         if worlds.is_empty() {
             return Ok(());
         }
-        let usual_lag = (self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG);
         let mut members = Vec::from_iter(worlds.iter().map(|it| Member {
             name: &it.name,
             past: &it.past,
             standing: it.standing.clone(),
             is_deleted: it.is_deleted,
         }));
-        make_consistent(&mut members, absent, self.max_rollback.unwrap_or(usual_lag))?;
+        make_consistent(&mut members, absent, self.rollback_limit()?)?;
         let standings = Vec::from_iter(members.into_iter().map(|it| it.standing));
         for (world, standing) in worlds.iter_mut().zip(standings) {
             world.standing = standing;
@@ -278,9 +423,11 @@ impl Planner<'_> {
             let found = match self.scope == Scope::All && self.was_deleted(life)? {
                 true => {
                     self.check_not_rewound(name, life)?;
-                    Ok(Found::LeftOut(
-                        Outcome::Deleted,
+                    let time = life.deletion()?.unwrap_or_default().time;
+                    Ok(Found::Deleted(
                         lost_among(&lineage.unopened)?,
+                        life.clone(),
+                        time,
                     ))
                 }
                 false => self.replay_life(name, life.clone()).map(|mut it| {
@@ -342,12 +489,17 @@ impl Planner<'_> {
         let mut world = self.replay(name, self.source.open_life(life.clone())?)?;
         world.life = life.life();
         let deletion = life.deletion()?;
+        let own_quota = world.settings.quota_bytes;
         (world.settings, world.is_deleted) = (life.settings()?, deletion.is_some());
+        // One that came from a token or a template is in the state alone.
+        world.settings.quota_bytes = world.settings.quota_bytes.or(own_quota);
         if let Some(deletion) = deletion
             && self.was_deleted(&life)?
         {
             // A match that has ended is brought back to be looked at, and must not expire again.
-            world.settings.match_of = None;
+            if self.scope != Scope::All || self.source.life.contains(&life.life()) {
+                world.settings.match_of = None;
+            }
             if life.end()? < deletion.last {
                 eprintln!("note: `{name}` was deleted before the archive had the end of its log");
             }
@@ -373,13 +525,17 @@ impl Planner<'_> {
             life: Timeline::first(standing.nonce),
             past,
             asked: standing.position,
-            settings: WorldSettings::default(),
+            settings: WorldSettings {
+                quota_bytes: super::settings::own_quota(&state.world),
+                ..WorldSettings::default()
+            },
             nonces: former.into_iter().chain([standing.nonce]).collect(),
             standing,
             bytes: state.world.tables().logical_bytes(),
             earlier: None,
             reaches_outside: state.world.can_reach_outside(),
             parent,
+            ancestors: state.world.ancestors().to_vec(),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),
             takes_messages: outside.accepted().next().is_some(),

@@ -12,6 +12,7 @@ use serde_json::Value as Json;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
+use super::peers::Records;
 use super::plan::{Outcome, Plan, Planned, Planner, Scope};
 use super::transfer::{self, QUIETLY, Successor, is_live, vacant};
 use super::{outbox, report, rewind, settings};
@@ -109,6 +110,10 @@ impl Restore {
             max_rollback: self.max_rollback,
             jobs: self.jobs,
             spares,
+            departures: match outcomes.is_empty() || wanted.is_empty() {
+                true => Default::default(),
+                false => Records::of(&self.target.cluster)?.departures(),
+            },
             assumes_idle: self.assume_idle,
         };
         let mut plan = planner.plan(&wanted, output)?;
@@ -335,7 +340,13 @@ impl Restore {
             old.settings = settings::under_another_name(old.settings.clone());
         }
         let settings = old.settings.clone();
-        Ok(Successor { target, settings })
+        let nonce = old.past.recording.nonce().map(|it| it.0);
+        let replaces = if self.makes_copies()? { None } else { nonce };
+        Ok(Successor {
+            target,
+            settings,
+            replaces,
+        })
     }
 
     /// A restored world is closed if the one that it comes from is, or the one whose name it takes.

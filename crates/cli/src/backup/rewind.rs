@@ -226,19 +226,19 @@ impl Rewind {
     ) -> Result<(Saved, u64)> {
         let kept = reprise_server::read_kept_log(data, &self.target.world, self.target.nonce)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
-        let world = rewind
+        let mut world = rewind
             .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
             .world;
 
+        world.bequeath(self.target.nonce.map(|it| it.0));
         let steps = world
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;
-        let usual = world.default_quota_bytes();
         let settings = settings::of(&self.target)?;
         let saved = Saved {
             position: world.position(),
             spare: format!("rewind-{}-{}", rewind.stop.world.0, world.position().0),
-            quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
+            quota_bytes: settings::own_quota(&world),
             read_copies,
             steps: steps.collect(),
             access: Access::with(settings.testers.as_deref()),

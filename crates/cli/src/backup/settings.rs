@@ -20,6 +20,11 @@ pub(crate) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
     })
 }
 
+/// The quota that a world ran under, unless that was its nodes' default.
+pub(super) fn own_quota(world: &reprise_world::World) -> Option<u64> {
+    (world.room().quota_bytes).filter(|&it| Some(it) != world.default_quota_bytes())
+}
+
 fn match_terms(shown: &Json) -> Option<MatchTerms> {
     Some(MatchTerms {
         template: shown["template"].as_str().map(str::to_owned),

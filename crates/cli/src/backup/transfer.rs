@@ -32,6 +32,8 @@ pub(super) const QUIETLY: Output = Output { json: true };
 pub(super) struct Successor {
     pub target: Target,
     pub settings: WorldSettings,
+    /// The old one's nonce, unless this is only a copy of it.
+    pub replaces: Option<u64>,
 }
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
@@ -74,6 +76,7 @@ pub(super) fn restore_alone(
         }
     }
     Attempt::unmark(state);
+    state.world.bequeath(new.replaces);
     let opened_at = fill(state, &created, &new.settings, output)?;
     settings::give_terms(&new.settings, &created)?;
     Ok(opened_at)
@@ -124,6 +127,7 @@ pub(super) fn restore_together(
             let mut state = old.state()?;
             addresses.rebind(&mut state);
             Attempt::new(old, at, digest).mark(&mut state);
+            state.world.bequeath(new.replaces);
             let opened_at =
                 (old.earlier.is_none()).then(|| fill(&state, created, &new.settings, QUIETLY));
             bar.inc(1);
@@ -214,7 +218,13 @@ pub(super) fn send(
 ) -> Result<Json> {
     let bar = output.bar("restoring", count);
     let take = |step: Restoration| {
-        new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile())
+        match new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile()) {
+            // A node of an earlier release cannot read it, and the world opens without it.
+            Err(it) if it.is_malformed() && matches!(step, Restoration::Ancestors(_)) => {
+                Ok(Json::Null)
+            }
+            answer => answer,
+        }
     };
     let wait =
         |it: ScopedJoinHandle<'_, Result<Json, Refusal>>| it.join().expect("it does not panic");

@@ -16,15 +16,8 @@ const ROWS_PER_TRANSACTION: usize = 20_000;
 const ROWS_PER_STATEMENT: usize = 500;
 /// The opening reset is numbered from here, so that it follows the changes of its position and is taken for none of them.
 const FIRST_OPENING_ORDINAL: u64 = 1 << 40;
-/// The temporary tables have the opening reset, and the number of this run's transactions that have been stored.
-const PREAMBLE: &str =
-    "CREATE TABLE IF NOT EXISTS reprise_change (world TEXT, \"position\" NUMERIC(20), \
-    ordinal BIGINT, time_us BIGINT, table_name TEXT, op TEXT, before JSON, after JSON, \
-    PRIMARY KEY (world, table_name, \"position\", ordinal));
-CREATE TEMPORARY TABLE IF NOT EXISTS reprise_opening AS SELECT * FROM reprise_change LIMIT 0;
-CREATE TEMPORARY TABLE IF NOT EXISTS reprise_run (transactions_stored BIGINT NOT NULL);
-DELETE FROM reprise_run;
-INSERT INTO reprise_run VALUES (0);";
+const COLUMNS: &str = "world TEXT, \"position\" NUMERIC(20), ordinal BIGINT, time_us BIGINT, table_name TEXT, \
+    op TEXT, before JSON, after JSON, PRIMARY KEY (world, table_name, \"position\", ordinal)";
 
 pub(super) struct SqlWriter<'a> {
     world: &'a str,
@@ -45,7 +38,15 @@ impl<'a> SqlWriter<'a> {
         tables: &'a [String],
         begins_again: bool,
     ) -> io::Result<Self> {
-        writeln!(out, "{PREAMBLE}")?;
+        // The temporary tables have the opening reset, and how many of this run's transactions have been stored.
+        writeln!(
+            out,
+            "CREATE TABLE IF NOT EXISTS reprise_change ({COLUMNS});\n\
+             CREATE TEMPORARY TABLE IF NOT EXISTS reprise_opening ({COLUMNS});\n\
+             CREATE TEMPORARY TABLE IF NOT EXISTS reprise_run (transactions_stored BIGINT NOT NULL);\n\
+             DELETE FROM reprise_run;\n\
+             INSERT INTO reprise_run VALUES (0);"
+        )?;
         Ok(Self {
             world,
             tables,

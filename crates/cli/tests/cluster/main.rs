@@ -73,6 +73,7 @@ mod repairs;
 mod restore_plans;
 #[cfg(debug_assertions)]
 mod restore_seeds;
+mod restore_sequels;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;

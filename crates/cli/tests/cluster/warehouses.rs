@@ -100,9 +100,20 @@ fn a_repeat_from_a_later_snapshot_adds_rows_only_if_some_are_missing() {
 
 #[test]
 fn a_transaction_needs_the_one_before_it_but_not_that_ones_rows() {
-    let (stage, folder, _) = trading_pair();
-    for first in (1..=42).map(|it| it * 500) {
-        stage.run("stock", json!({"first": first, "count": 500}));
+    let folder = TempDir::new().unwrap();
+    let stage = Stage::start(
+        "caravan",
+        &["west"],
+        &[&flag(&folder), "--archive-interval=100ms"],
+    );
+    for ids in [0..20_000, 20_000..21_000] {
+        let file = folder.path().join("cargo.jsonl");
+        std::fs::write(
+            &file,
+            String::from_iter(ids.map(|id| format!("{}\n", json!({"id": id})))),
+        )
+        .unwrap();
+        stage.order(&format!("import cargo {} --world west", file.display()));
     }
     let sql = feed(&stage, &folder, &["--after=0"]) + COUNT;
 
@@ -123,8 +134,14 @@ fn a_feed_that_begins_again_empties_a_table_that_only_another_life_had() {
     let life = stage.order(&format!("restore --world west --dry-run {archive}"))["life"].take();
     stage.order("world delete west --yes");
     publish(&stage, "mischief", "west");
-    stage.run("write", json!({"text": "undone"}));
-    let fill = || duckdb(&folder, &(feed(&stage, &folder, &[]) + &last_op_of("note"))).unwrap();
+    stage.run("bump", json!({"name": "undone"}));
+    let fill = || {
+        duckdb(
+            &folder,
+            &(feed(&stage, &folder, &[]) + &last_op_of("tally")),
+        )
+        .unwrap()
+    };
     assert_eq!(fill(), "insert");
 
     stage.order("world delete west --yes");

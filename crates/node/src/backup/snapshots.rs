@@ -58,15 +58,17 @@ impl SnapshotSender {
         self.offered
             .take_if(|_| self.resting.is_none() && !self.task.is_out());
         let wanted = proven.filter(|_| index > Some(self.done) && self.damage.is_none());
-        if wanted.is_none() && !self.task.is_out() {
-            self.task.problem = None;
-        }
         if self.task.is_out()
             || self
                 .rest_until
                 .is_some_and(|until| !context.has_come(until))
         {
             return;
+        }
+
+        // A loss is found only once, so its alarm must ring even if this copy has just been deposed.
+        if wanted.is_none() {
+            self.task.problem = None;
         }
 
         self.sent_at = context.now();

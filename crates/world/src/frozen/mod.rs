@@ -136,6 +136,7 @@ impl World {
                 receipt_limit_bytes: self.receipt_limit_bytes(),
                 is_carrying: self.is_carrying,
                 carried_accounts: self.carried_accounts.clone(),
+                ancestors: self.ancestors.clone(),
                 session_offset: self.clock.session_offset,
                 accounts: Default::default(),
                 service: self.service.clone(),
@@ -180,6 +181,7 @@ impl World {
             service: header.sections.service,
             is_carrying: header.sections.is_carrying,
             carried_accounts: header.sections.carried_accounts.clone(),
+            ancestors: header.sections.ancestors,
         };
         world.game.relapses = header.sections.relapses;
         world.game.failed_timers = Some(header.sections.failed_timers)

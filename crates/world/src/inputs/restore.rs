@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError};
-use reprise_types::input::Restoration;
+use reprise_types::input::{Ancestor, Restoration};
 use reprise_types::limits::MAX_ACCOUNT_BYTES;
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, Timestamp, probe,
@@ -13,7 +13,7 @@ use reprise_types::{
 
 use crate::game::in_steps;
 use crate::keys::Keys;
-use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
+use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
 use crate::receipt_room::room;
 use crate::sessions::{KeptAccount, Presence, Receipts, Session};
 use crate::{Output, World};
@@ -60,8 +60,10 @@ impl World {
             self.game.failed_timer_steps(step_bytes),
         );
         let outside = self.game.outside.restoration(step_bytes);
+        let ancestors = Some(self.ancestors.clone()).filter(|it| !it.is_empty());
         Some(
             rows.chain(failed)
+                .chain(ancestors.map(Restoration::Ancestors))
                 .chain(outside)
                 .chain(self.account_steps(step_bytes))
                 .chain(carried)
@@ -69,7 +71,22 @@ impl World {
         )
     }
 
-    /// The same for a match, which has none of this world's players, receipts, secrets, webhooks or outbox.
+    /// The worlds whose place this one has taken, the latest last.
+    pub fn ancestors(&self) -> &[Ancestor] {
+        &self.ancestors
+    }
+
+    /// Prepares a replayed state for a world that takes the place of the one with this nonce. With `None` it is
+    /// for a copy, which takes no one's.
+    pub fn bequeath(&mut self, nonce: Option<u64>) {
+        let position = self.position();
+        match nonce {
+            Some(nonce) => self.ancestors.push(Ancestor { nonce, position }),
+            None => self.ancestors.clear(),
+        }
+    }
+
+    /// The steps for a match, which has none of this world's players, receipts, secrets, webhooks or outbox.
     /// It has the rows that their `connect` wrote, so it must see those players leave.
     pub fn template(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
         let (present, accounts) = match Features::at(self.revision()).template_players_leave {
@@ -149,6 +166,7 @@ impl World {
             } => match self.game.begin_restoring(module, *metering, *ceiling_us) {
                 Ok(()) => {
                     self.forget_carried_receipts();
+                    self.ancestors.clear();
                     let is_held = Features::at(self.revision()).reaches_outside;
                     self.game.outside = self.game.outside.cleared(is_held).into();
                     Ok(())
@@ -166,6 +184,9 @@ impl World {
                 discarded,
             } => self.game.restore_failed_timers(form, timers, *discarded),
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
+            Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
+                self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
+            }),
             Restoration::Outside(pieces) => {
                 self.game
                     .put_back_outside(pieces, caller, self.clock.revision)

@@ -1,0 +1,154 @@
+//! What a restore must know of the worlds that came and went before it, and leave for the next.
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
+use crate::restore_plans::{attempt, copy_world, flag, now, publish, wait_for_archives};
+use crate::rig::{NODES, Stage, assert_says, output};
+use crate::sites::refusing;
+
+#[test]
+fn a_world_that_was_deleted_comes_back_if_its_peers_archive_lacks_its_last_message() {
+    let (mut old, folder, _) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    publish(&old, "caravan", "quiet");
+    wait_for_archives(&mut old);
+    copy_world("east", folder.path(), cut.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    for world in ["west", "quiet"] {
+        old.order(&format!("world delete {world} --yes"));
+        copy_world(world, folder.path(), cut.path());
+    }
+    drop(old);
+    let new = Stage::start("caravan", &[], &[]);
+
+    let outcomes = new.order(&format!("restore --all {}", flag(&cut)))["worlds"].take();
+
+    assert_eq!(
+        outcomes,
+        json!({"restored_together": ["east", "west"], "deleted": ["quiet"]})
+    );
+    new.order("outbox release --world west");
+    wait_for_outbox(&new);
+    assert_eq!(
+        [crates(&new, "east"), crates(&new, "west")].concat(),
+        [1, 2, 3, 4, 5, 6]
+    );
+}
+
+#[test]
+fn a_world_that_one_restore_has_undone_is_not_brought_back_by_the_next() {
+    let (mut first, _folder, archive) = trading_pair();
+    let time = now();
+    publish(&first, "caravan", "young");
+    first.order("messages accept west --world young");
+    ship(&first, "young");
+    wait_for_outbox(&first);
+    first.worlds.push("young");
+    wait_for_archives(&mut first);
+    drop(first);
+    let mut second = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    second.order(&format!(
+        "restore --all --at {time} --assume-idle {archive}"
+    ));
+    second.worlds = vec!["west", "east"];
+    wait_for_archives(&mut second);
+    let left_behind = |stage: Stage| {
+        stage.order(&format!("restore --all {archive}"))["worlds"]["left_behind"].take()
+    };
+
+    assert_eq!(left_behind(second), json!(["young"]));
+    assert_eq!(
+        left_behind(Stage::start("caravan", &[], &[])),
+        json!(["young"])
+    );
+}
+
+#[test]
+fn a_restore_that_is_cut_short_once_a_sender_is_finished_finishes_its_receiver() {
+    let (mut old, _folder, archive) = trading_pair();
+    old.order("outbox hold --world west");
+    ship(&old, "east");
+    wait_for_archives(&mut old);
+    drop(old);
+    let new = Stage::start("caravan", &[], &[]);
+    let (restore, broken) = (
+        ["restore", "--all", &archive],
+        refusing("east/settings", &new.urls[0]),
+    );
+    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
+
+    new.order(&restore.join(" "));
+
+    assert_eq!(
+        new.order("setting list --world east")["settings"],
+        json!([])
+    );
+}
+
+#[test]
+fn a_quota_that_a_token_granted_outlives_its_cluster() {
+    let folder = TempDir::new().unwrap();
+    let mut old = Stage::start(
+        "caravan",
+        &[],
+        &[&flag(&folder), "--archive-interval=100ms"],
+    );
+    let issued = old.order("token issue studio --worlds west --quota-mb 2");
+    let module = reprise_builder::bundled_module("caravan").unwrap();
+    let file = tempfile::Builder::new().suffix(".wasm").tempfile().unwrap();
+    std::fs::write(&file, module).unwrap();
+    let mut publish = old.command();
+    publish.args(["publish", "--world=west"]).arg(file.path());
+    output(publish.env("REPRISE_TOKEN", issued["token"].as_str().unwrap())).unwrap();
+    let quota = |stage: &mut Stage| {
+        stage.worlds = vec!["west"];
+        stage.settle();
+        stage.copy(0, "west")["quota_bytes"].take()
+    };
+    let granted = quota(&mut old);
+    old.wait_for_archive();
+    drop(old);
+    let mut new = Stage::start("caravan", &[], &[]);
+
+    new.order(&format!("restore --all {}", flag(&folder)));
+
+    assert_eq!(quota(&mut new), granted);
+}
+
+#[test]
+fn an_export_from_before_two_restores_brings_no_deleted_row_back_but_fills_a_fork() {
+    let (mut stage, folder, archive) = trading_pair();
+    let file = folder.path().join("cargo.jsonl");
+    std::fs::write(&file, attempt(&stage, "export cargo --world west").unwrap()).unwrap();
+    output(
+        stage
+            .command()
+            .args(["sql", "DELETE FROM cargo", "--world=west"]),
+    )
+    .unwrap();
+    for (old, new) in [("west", "west"), ("west", "north")] {
+        stage.wait_for_archive();
+        let life = stage.copy(stage.leader(), old)["archive"]["life"].take();
+        stage.order(&format!("world delete {old} --yes"));
+        stage.order(&format!(
+            "restore --world {old} --life {} --as {new} {archive}",
+            life.as_str().unwrap()
+        ));
+    }
+    stage.worlds = vec!["north"];
+    stage.order(&format!("fork --world north --as copy {archive}"));
+    stage.kill_together(&NODES);
+    stage.restart_all(&NODES);
+    let import = |world| {
+        attempt(
+            &stage,
+            &format!("import cargo {} --world {world}", file.display()),
+        )
+    };
+
+    assert_says(import("north").unwrap_err(), "deleted");
+    import("copy").unwrap();
+}

@@ -1,0 +1,13 @@
+# B2807. A `restore --all` that was cut short while it removed its marks failed at every later run
+
+**Found by** the third outside test of the operator's tools.
+
+**How it showed.** A hub had messages waiting for ten worlds, and had lost its mark. Each later run said that those were live, and never overwritten.
+
+**Cause.** Only the hub tied them to others, and it was no longer in the plan. So they were restored alone, from the start.
+
+**Fix.** A world that has the mark is always among those that are finished together.
+
+**Test.** `restore_sequels::a_restore_that_is_cut_short_once_a_sender_is_finished_finishes_its_receiver`.
+
+**Cost.** None.
