@@ -109,6 +109,17 @@ impl Past {
         Ok(!self.has_input(origin.index, removes)?)
     }
 
+    /// Whether anyone is recorded to have called one of its reducers.
+    pub fn was_played(&self) -> Result<bool> {
+        let first = self.recording.origins()?.first().map(|it| it.index);
+        self.has_input(first.unwrap_or_default(), |input| {
+            matches!(input, Input::Call(_))
+                || input
+                    .keyed()
+                    .is_some_and(|it| it.action.invocation().is_some())
+        })
+    }
+
     /// Whether the log has such an input beyond an entry. Reading a log is far quicker than running it.
     pub(crate) fn has_input(
         &self,

@@ -3,6 +3,7 @@
 mod attempt;
 mod fork;
 pub(crate) mod jobs;
+mod left_behind;
 mod list;
 pub(crate) mod outbox;
 mod outsiders;

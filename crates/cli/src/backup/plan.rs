@@ -106,7 +106,9 @@ pub(super) struct Planned {
     pub reaches_outside: bool,
     /// The run that made the life that it comes from, if that run never finished.
     parent: Option<Attempt>,
-    ancestors: Vec<Ancestor>,
+    pub ancestors: Vec<Ancestor>,
+    /// Whether its recording ends before the time that was asked for, and nothing shows that it was idle since.
+    pub ends_early: bool,
     is_deleted: bool,
     /// The worlds that it has messages for.
     destinations: Vec<String>,
@@ -199,6 +201,15 @@ impl Planner<'_> {
             let left_behind = self.left_behind(&worlds, &absent)?;
             worlds.retain(|it| !left_behind.contains(&it.name));
             (plan.left_out).extend(left_behind.into_iter().map(|it| (it, Outcome::LeftBehind)));
+            self.excuse_lost_clusters(&mut worlds)?;
+        }
+        for world in worlds.extract_if(.., |it| it.ends_early) {
+            let problem = anyhow::anyhow!(
+                "the recording ends before that time, at position {}, and nothing shows that the world was idle. \
+                 If `reprise backups` shows no end that is too early, add --assume-idle",
+                world.asked
+            );
+            plan.failed.insert(world.name, problem);
         }
         (plan.together, plan.alone) = self.divide(worlds, !plan.failed.is_empty());
 
@@ -243,49 +254,7 @@ impl Planner<'_> {
         })
     }
 
-    /// The worlds that have heard from another beyond where its successor, in a later cluster, left its history.
-    fn left_behind(&self, worlds: &[Planned], absent: &Cut) -> Result<BTreeSet<String>> {
-        let mut departures = BTreeMap::<u64, (Position, &Planned)>::new();
-        for world in worlds {
-            for it in world
-                .ancestors
-                .iter()
-                .filter(|it| !absent.contains_key(&it.nonce))
-            {
-                if departures
-                    .get(&it.nonce)
-                    .is_none_or(|other| other.0 < it.position)
-                {
-                    departures.insert(it.nonce, (it.position, world));
-                }
-            }
-        }
-        worlds
-            .iter()
-            .for_each(|it| _ = departures.remove(&it.standing.nonce));
-
-        let cluster = |it: &Planned| anyhow::Ok(self.life_of(it)?.birth()?.map(|it| it.cluster));
-        let mut names = BTreeSet::new();
-        let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
-        for world in worlds.iter().filter(|it| !is_wanted(it)) {
-            for nonce in world.standing.heard.keys() {
-                let is_beyond = |position| world.standing.has_heard_beyond(*nonce, position);
-                let is_left = match departures.get(nonce) {
-                    Some(&(position, successor)) => {
-                        is_beyond(position) && cluster(world)? != cluster(successor)?
-                    }
-                    None => self.departures.get(nonce).copied().is_some_and(is_beyond),
-                };
-                if is_left {
-                    names.insert(world.name.clone());
-                    break;
-                }
-            }
-        }
-        Ok(names)
-    }
-
-    fn life_of(&self, world: &Planned) -> Result<Archive> {
+    pub(super) fn life_of(&self, world: &Planned) -> Result<Archive> {
         let life = Archive::new(self.source.bucket()?, &world.name, world.life);
         Ok(self.source.with_heartbeats(life))
     }
@@ -413,6 +382,12 @@ impl Planner<'_> {
         for (place, world) in lineage.worlds.iter().enumerate().rev() {
             let life = world.present();
             if place > 0 && life.deletion()?.is_some() && Attempt::is_unfinished_in(life)? {
+                ensure!(
+                    !self.source.open_life(life.clone())?.was_played()?,
+                    "life {} was played although its restore was never finished; {}",
+                    life.life(),
+                    lives::ADVICE
+                );
                 eprintln!(
                     "note: life {} of `{name}` is passed over, since its restore was given up",
                     life.life()
@@ -509,14 +484,17 @@ impl Planner<'_> {
 
     fn replay(&self, name: &str, past: Past) -> Result<Box<Planned>> {
         let live = Target::named(name.to_owned(), self.cluster.clone());
-        let state = state_at(&past, self.at, &live).or_else(|error| match error.downcast_ref() {
-            Some(&Unrecorded::LaterTime(end)) if self.assumes_idle => past.state_at(Point::Position(end)),
-            Some(Unrecorded::LaterTime(end)) if self.scope != Scope::One => bail!(
-                "the recording ends before that time, at position {end}, and nothing shows that the world was idle. \
-                 If `reprise backups` shows no end that is too early, add --assume-idle"
-            ),
-            _ => Err(error),
-        })?;
+        let mut ends_early = false;
+        let state =
+            state_at(&past, self.at, &live).or_else(|error| match error.downcast_ref() {
+                Some(&Unrecorded::LaterTime(end))
+                    if self.assumes_idle || self.scope != Scope::One =>
+                {
+                    ends_early = !self.assumes_idle;
+                    past.state_at(Point::Position(end))
+                }
+                _ => Err(error),
+            })?;
         let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
         let parent = Attempt::that_made(&state);
         let former = parent.map(|it| it.life.nonce);
@@ -535,6 +513,7 @@ impl Planner<'_> {
             earlier: None,
             reaches_outside: state.world.can_reach_outside(),
             parent,
+            ends_early,
             ancestors: state.world.ancestors().to_vec(),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),

@@ -5,7 +5,7 @@ use tempfile::TempDir;
 
 use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{attempt, copy_world, flag, now, publish, wait_for_archives};
-use crate::rig::{NODES, Stage, assert_says, output};
+use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
 
 #[test]
@@ -55,6 +55,10 @@ fn a_world_that_one_restore_has_undone_is_not_brought_back_by_the_next() {
     ));
     second.worlds = vec!["west", "east"];
     wait_for_archives(&mut second);
+    let drill = format!("restore --all --dry-run --at {} {archive}", now());
+    wait_until("a drill to a later time to pass", || {
+        attempt(&second, &drill).is_ok()
+    });
     let left_behind = |stage: Stage| {
         stage.order(&format!("restore --all {archive}"))["worlds"]["left_behind"].take()
     };
@@ -89,6 +93,23 @@ fn a_restore_that_is_cut_short_once_a_sender_is_finished_finishes_its_receiver()
 }
 
 #[test]
+fn a_world_that_was_played_is_not_passed_over_because_its_restore_was_never_finished() {
+    let (stage, _folder, archive) = trading_pair();
+    stage.order("world delete west --yes");
+    stage.order("world delete east --yes");
+    let restore = ["restore", "--world=west", "--with=east", &archive];
+    let broken = refusing("east/restore", &stage.urls[0]);
+    output(stage.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
+    ship(&stage, "east");
+    stage.order("world delete west --yes");
+
+    assert_says(
+        attempt(&stage, &restore.join(" ")).unwrap_err(),
+        "was played",
+    );
+}
+
+#[test]
 fn a_quota_that_a_token_granted_outlives_its_cluster() {
     let folder = TempDir::new().unwrap();
     let mut old = Stage::start(
@@ -96,7 +117,7 @@ fn a_quota_that_a_token_granted_outlives_its_cluster() {
         &[],
         &[&flag(&folder), "--archive-interval=100ms"],
     );
-    let issued = old.order("token issue studio --worlds west --quota-mb 2");
+    let issued = old.order("token issue studio --worlds west --write --quota-mb 2");
     let module = reprise_builder::bundled_module("caravan").unwrap();
     let file = tempfile::Builder::new().suffix(".wasm").tempfile().unwrap();
     std::fs::write(&file, module).unwrap();
