@@ -32,6 +32,8 @@ pub(super) const QUIETLY: Output = Output { json: true };
 pub(super) struct Successor {
     pub target: Target,
     pub settings: WorldSettings,
+    /// The old one's nonce, unless this is only a copy of it.
+    pub replaces: Option<u64>,
 }
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
@@ -67,22 +69,22 @@ pub(super) fn restore_alone(
         // A rewind's spare never sends.
         let names = [&state.world.outside().address.name, &created.world];
         if names[0] != names[1] && !names.iter().any(|it| is_temporary(it)) {
-            match is_beside_its_original(state, &created)? {
+            match may_be_listed(names[0], &created.cluster)? {
                 true => state.world.disown_messages(),
                 false => state.world.follow_rename(&address_of(&created)?),
             }
         }
     }
     Attempt::unmark(state);
+    state.world.bequeath(new.replaces);
     let opened_at = fill(state, &created, &new.settings, output)?;
     settings::give_terms(&new.settings, &created)?;
     Ok(opened_at)
 }
 
-/// Whether another world may still have the old name, and so be the one to deliver the messages that wait.
-fn is_beside_its_original(state: &State, new: &Target) -> Result<bool> {
-    let name = &state.world.outside().address.name;
-    match Target::named(name.clone(), new.cluster.clone()).listed() {
+/// Whether another world may still have an old name, and so be the one to deliver the messages that wait.
+pub(super) fn may_be_listed(name: &str, cluster: &Cluster) -> Result<bool> {
+    match Target::named(name.to_owned(), cluster.clone()).listed() {
         Err(refusal) if refusal.is_not_found() => Ok(false),
         Err(refusal) if !refusal.is_forbidden() => Err(refusal.into()),
         _ => Ok(true),
@@ -125,6 +127,7 @@ pub(super) fn restore_together(
             let mut state = old.state()?;
             addresses.rebind(&mut state);
             Attempt::new(old, at, digest).mark(&mut state);
+            state.world.bequeath(new.replaces);
             let opened_at =
                 (old.earlier.is_none()).then(|| fill(&state, created, &new.settings, QUIETLY));
             bar.inc(1);
@@ -215,7 +218,13 @@ pub(super) fn send(
 ) -> Result<Json> {
     let bar = output.bar("restoring", count);
     let take = |step: Restoration| {
-        new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile())
+        match new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile()) {
+            // A node of an earlier release cannot read it, and the world opens without it.
+            Err(it) if it.is_malformed() && matches!(step, Restoration::Ancestors(_)) => {
+                Ok(Json::Null)
+            }
+            answer => answer,
+        }
     };
     let wait =
         |it: ScopedJoinHandle<'_, Result<Json, Refusal>>| it.join().expect("it does not panic");
