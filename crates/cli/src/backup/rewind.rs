@@ -226,19 +226,19 @@ impl Rewind {
     ) -> Result<(Saved, u64)> {
         let kept = reprise_server::read_kept_log(data, &self.target.world, self.target.nonce)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
-        let world = rewind
+        let mut world = rewind
             .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
             .world;
 
+        world.bequeath(self.target.nonce.map(|it| it.0));
         let steps = world
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;
-        let usual = world.default_quota_bytes();
         let settings = settings::of(&self.target)?;
         let saved = Saved {
             position: world.position(),
             spare: format!("rewind-{}-{}", rewind.stop.world.0, world.position().0),
-            quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
+            quota_bytes: settings::own_quota(&world),
             read_copies,
             steps: steps.collect(),
             access: Access::with(settings.testers.as_deref()),
@@ -568,7 +568,7 @@ impl Saved {
         if let Some(outside) = &self.outside {
             let record: Json = outside.record.parse()?;
             let waiting = record["waiting"].clone();
-            let peers = peers::disagreements(new, Some(record));
+            let peers = peers::Records::or_none(&new.cluster).disagreements(new, Some(record));
             text += &format!(
                 "\nits outbox is held, with {waiting} waiting, until `reprise outbox release`"
             );

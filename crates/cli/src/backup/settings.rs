@@ -10,7 +10,7 @@ use crate::api::{Refusal, Request, Target};
 use crate::output::plain;
 
 /// As the directory has them now.
-pub(super) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
+pub(crate) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
     let mut answer = world.send(Request::get("copies"))?;
     Ok(WorldSettings {
         testers: Access::in_answer(&answer).testers(),
@@ -18,6 +18,11 @@ pub(super) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
         template: serde_json::from_value(answer["template"].take()).unwrap_or_default(),
         match_of: match_terms(&answer["match"]),
     })
+}
+
+/// The quota that a world ran under, unless that was its nodes' default.
+pub(super) fn own_quota(world: &reprise_world::World) -> Option<u64> {
+    (world.room().quota_bytes).filter(|&it| Some(it) != world.default_quota_bytes())
 }
 
 fn match_terms(shown: &Json) -> Option<MatchTerms> {
