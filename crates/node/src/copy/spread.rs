@@ -34,8 +34,8 @@ const INVITED_DIVISOR: usize = 64;
 const TOLERATED_DIVISOR: usize = 8;
 /// A primary gathers at most this many players from each voter in one round.
 const GATHERED_PER_ROUND: usize = 64;
-/// It gathers none for this many rounds after it has been slow, and pauses for up to as many while none come.
-const GATHERING_PAUSE_ROUNDS: u32 = 128;
+/// It gathers none for this long after it has been slow, and pauses for up to as long while none come.
+const GATHERING_PAUSE: Duration = Duration::from_secs(10);
 /// A gathered world is spread again once it has one in this many more players than a primary gathers.
 const GATHERED_SLACK_DIVISOR: usize = 4;
 
@@ -90,7 +90,7 @@ impl Spread {
         let own = players_at(context.config().node, delivery, context);
         if is_slow && own > 0 && self.begin_round(context) {
             reached("node: a copy says that it is slow");
-            self.gathering.next_at = now + round * GATHERING_PAUSE_ROUNDS;
+            self.gathering.next_at = now + GATHERING_PAUSE;
             for peer in context.holders() {
                 context.send(peer, Message::Slow);
             }
@@ -171,8 +171,8 @@ impl Gathering {
         } else {
             0
         };
-        let rounds = 2u32.saturating_pow(self.tries).min(GATHERING_PAUSE_ROUNDS);
-        self.next_at = context.wake_after(round(context) * rounds);
+        let pause = round(context).saturating_mul(2u32.saturating_pow(self.tries));
+        self.next_at = context.wake_after(pause.min(GATHERING_PAUSE));
 
         reached("node: a primary gathers a small world's players");
         for (peer, out_of) in counts.into_iter().filter(|it| it.1 > 0) {

@@ -1,7 +1,8 @@
 //! Scenarios in which nodes change their addresses.
 
 use reprise_directory as directory;
-use reprise_types::WorldId;
+use reprise_node::FleetRequest;
+use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::Checked;
@@ -23,6 +24,40 @@ impl Simulation {
             self.until_settled()?;
             self.until_served(world)?;
         }
+        self.finish()
+    }
+
+    /// A new node moves before it has any of the directory, whose primary then becomes one that it was never told of.
+    pub(super) fn joiner_moves_as_the_directory_does(&mut self) -> Checked {
+        let (newcomer, joiner) = (NodeId(4), NodeId(5));
+        let others = [1, 2, 3, 4].map(NodeId);
+        self.play()?;
+        self.admit_a_node()?;
+        self.run_for(ms(5000))?;
+        self.sever(joiner, &others);
+        self.admit_a_node()?;
+        self.readdress(joiner, self.now() + ms(100));
+        self.run_for(ms(1000))?;
+
+        self.drain(NodeId(3))?;
+        self.until("the directory to move", |it| {
+            it.voters(WorldId::DIRECTORY).contains(&newcomer)
+        })?;
+        self.until_settled()?;
+        // Only the newcomer has the latest entries when the primary goes.
+        let primary = self.leading_voter(WorldId::DIRECTORY);
+        if primary != newcomer {
+            let behind = NodeId(3 - primary.0);
+            self.inflict(Fault::Stop(Ending::Crash), behind, self.now() + ms(1200));
+            self.give_order(FleetRequest::CreateWorld, "quiet".into());
+            self.run_for(ms(1000))?;
+            self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(1500));
+            self.run_for(ms(2500))?;
+        }
+        self.mend(joiner, &others);
+        self.until("the new address to be listed", |it| {
+            directory::node(it.directory(), joiner).is_some_and(|row| it.is_at(joiner, &row.peer))
+        })?;
         self.finish()
     }
 

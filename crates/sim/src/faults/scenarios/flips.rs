@@ -76,7 +76,8 @@ impl Simulation {
     pub(super) fn flipped_in_a_quiet_directory(&mut self) -> Checked {
         self.settings.tuning.audit_interval = Tuning::default().audit_interval;
         self.gather()?;
-        self.run_for(self.settings.tuning.audit_interval + ms(100_000))?;
+        // Its log falls quiet once the founding's receipts have expired.
+        self.run_for(ms(1_000_000))?;
         let [_, node, _] = self.cast(WorldId::DIRECTORY);
         self.choose_stray(node, WorldId::DIRECTORY);
         (self.flip(node, WorldId::DIRECTORY, 1 << 40)).expect("it has rows");

@@ -1,5 +1,6 @@
 //! Scenarios in which two sound nodes of three must serve, and three empty ones must not.
 
+use reprise_node::FleetRequest;
 use reprise_types::{LogIndex, NodeId, Revision, WorldId};
 
 use super::script::ms;
@@ -59,6 +60,30 @@ impl Simulation {
         })?;
         self.reboot(rebooted, ms(500));
         self.until_served(world)?;
+        self.finish()
+    }
+
+    /// The directory's two voters differ, and the sound one loses power. The third node must get its seat back to settle that.
+    pub(super) fn directory_is_disputed_on_two_seats(&mut self) -> Checked {
+        self.play()?;
+        self.until_whole()?;
+        let [primary, odd, third] = self.cast(WorldId::DIRECTORY);
+        self.sever(third, &[primary, odd]);
+        self.until("its seat to be given up", |it| {
+            !it.checker
+                .ledger
+                .voters(WorldId::DIRECTORY)
+                .contains(&third)
+        })?;
+        self.mislead_directory(odd);
+        self.give_order(FleetRequest::CreateWorld, "quiet".into());
+        self.until("the mistake", |it| it.is_tainted(odd))?;
+        self.run_for(ms(1000))?;
+
+        self.reboot(primary, ms(300));
+        self.reboot(third, ms(300));
+        self.mend(third, &[primary, odd]);
+        self.until("it to be caught", |it| !it.is_tainted(odd))?;
         self.finish()
     }
 
