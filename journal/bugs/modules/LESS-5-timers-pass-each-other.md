@@ -14,4 +14,4 @@ in a game that follows 495c5681's manual. Order and steps cannot both be kept wi
 
 **Test.** `timers::any_other_timer_waits_for_a_burst_that_was_due_before_it`, and `old_logs_keep_their_order_of_timers`, which shows the old answer under revision 6. The simulator's model has the rule, though no simulated game has so many timers due.
 
-**Cost.** During a burst, one more lookup for each other table with a timer due. Other timers wait for the burst, as they did at efa92482.
+**Cost.** That of [B3001](B3001-tick-waits-behind-its-neighbour.md), which the first form of this fix caused. Other timers wait for the burst, as they did at efa92482.

@@ -266,6 +266,9 @@ pub(crate) fn list_reader(cluster: &Cluster, reader: &Newcomer) -> Result<Member
         row["duty"] != json!(Duty::Votes),
         "it is listed as a node that votes"
     );
+    if reader.duty == Duty::ReadsEveryWorld {
+        check_duty(Duty::deserialize(&row["duty"])?, reader)?;
+    }
     Ok(serde_json::from_value(row.clone())?)
 }
 

@@ -393,3 +393,27 @@ fn a_voter_cannot_be_started_as_a_reader() {
     stage.restart(D).unwrap();
     stage.wait_to_serve(D);
 }
+
+#[test]
+fn a_listed_reader_is_given_no_secrets_for_reading_every_world() {
+    let stage = Stage::with("bank");
+    let port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = port.local_addr().unwrap().to_string();
+    let list = |flags: &[&str]| {
+        let mut command = stage.command();
+        command
+            .args(["cluster", "reader"])
+            .arg(stage.data(A).with_file_name("d.json"));
+        command
+            .arg("--secrets")
+            .arg(stage.data(A).with_file_name("secrets.json"));
+        command.args(["--name", "d", "--join", &stage.urls[A]]);
+        command.args(["--url", &format!("http://{address}"), "--peer", &address]);
+        output(command.args(flags))
+    };
+    find("the reader to be listed", || list(&[]).ok());
+    wait_until("the flag to be refused", || {
+        let refusal = list(&["--every-world"]).unwrap_err();
+        refusal.to_string().contains("joined with --reader")
+    });
+}

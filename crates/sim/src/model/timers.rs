@@ -29,7 +29,7 @@ impl Model {
         let bursts = at_start
             .chunk_by(|a, b| a.table == b.table)
             .filter(|it| passes && it.len() > MAX_ORDERED_TIMERS);
-        let bursts = Vec::from_iter(bursts.map(|it| it[0].table));
+        let mut bursts = Vec::from_iter(bursts.map(|it| it[0].table));
         for step in 0..most {
             // The model meters nothing, so it knows only of the half of a tick that is counted in steps.
             let is_for_all = !Features::at(self.revision).only_ticks_pass_a_burst;
@@ -51,6 +51,9 @@ impl Model {
             else {
                 return;
             };
+            if !is_for_all && !comes_first(&timer) {
+                bursts.clear();
+            }
             let bytes_before = self.state.bytes();
             match timer.period {
                 Some(period) => {

@@ -13,8 +13,8 @@ use reprise_types::{
 use super::{Game, Rules, cost};
 use crate::clock::Clock;
 use crate::limits::{
-    MAX_IDLE_ROW_BYTES, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US, TIMER_PAUSE_FACTOR,
-    TIMERS_WARMED,
+    MAX_IDLE_ROW_BYTES, MAX_ORDERED_TIMERS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US,
+    TIMER_PAUSE_FACTOR, TIMERS_WARMED,
 };
 use crate::{Output, Pause};
 
@@ -42,13 +42,19 @@ pub(super) struct Firing {
     has_relapsed: bool,
 }
 
-/// The first row of a timer table.
+/// A row of a timer table.
 #[derive(Clone, Copy)]
 struct Timer<'a> {
     due: Timestamp,
     table: &'a TimerTable,
-    /// Its key in the index of due times, which ends in its primary key unless that index is unique.
-    key: &'a [u8],
+    place: Place<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Place<'a> {
+    /// A key in the index of due times, which ends in the primary key unless that index is unique.
+    Key(&'a [u8]),
+    Row(&'a [u8]),
 }
 
 impl TimerTable {
@@ -70,6 +76,18 @@ impl TimerTable {
             _ => None,
         };
         tables.filter_map(timer_table).collect()
+    }
+
+    fn due_column(&self, table: &Table) -> u16 {
+        table.indexes[usize::from(self.index.0)].columns[0]
+    }
+
+    fn period(&self, table: &Table, row: &[u8]) -> Option<Duration> {
+        let place = self.period_column?;
+        match table.columns[usize::from(place)].ty {
+            Type::Duration => Some(read(table, row, place)),
+            _ => read(table, row, place),
+        }
     }
 
     /// Looks up the next several rows side by side, which takes little longer than one alone.
@@ -99,6 +117,41 @@ impl Game {
         due.map(|it| (it.table.id, it.table.index))
     }
 
+    /// Empties `bursts` once no tick is left to pass them, since looking for one is costly.
+    fn timer_to_fire(
+        &self,
+        kinds: &[Trigger],
+        bursts: &mut Vec<TableId>,
+        clock: &Clock,
+    ) -> Option<Timer<'_>> {
+        let ready = || (self.first_timers(kinds)).filter(|&it| self.ready_at(it) <= clock.time);
+        // Of those that tie, the first is taken, which has the lowest table id.
+        if !bursts.is_empty() && Features::at(clock.revision).only_ticks_pass_a_burst {
+            let others = ready().filter(|it| !bursts.contains(&it.table.id));
+            let ticks = others.filter_map(|it| self.first_tick(it.table, clock.time));
+            match ticks.min_by_key(|it| it.due) {
+                None => bursts.clear(),
+                tick => return tick,
+            }
+        }
+        ready().min_by_key(|it| (bursts.contains(&it.table.id), it.due))
+    }
+
+    /// A table's first timer that is due, and repeats so often that it would skip periods if it were too late to catch up.
+    fn first_tick<'a>(&'a self, table: &'a TimerTable, now: Timestamp) -> Option<Timer<'a>> {
+        table.period_column?;
+        let declared = self.tables().schema().table(table.id);
+        let rows =
+            (self.tables()).scan(table.id, table.index, &KeyRange::all(), Direction::Forward);
+        let timers = rows.take(MAX_ORDERED_TIMERS);
+        let (due, row) = timers
+            .map(|row| (read(declared, row, table.due_column(declared)), row))
+            .take_while(|&(due, _)| now >= due)
+            .find(|it| (table.period(declared, it.1)).is_some_and(|it| it <= MAX_TIMER_CATCH_UP))?;
+        let place = Place::Row(row);
+        Some(Timer { due, table, place })
+    }
+
     /// Fires the first timer of these kinds, if it is due. A game's tick passes those of the tables in `bursts`.
     /// Its reducer gets the row as it was, and finds it
     /// already deleted or advanced. That step stands even if the reducer fails, or a failing timer
@@ -106,21 +159,11 @@ impl Game {
     pub(crate) fn fire_timer(
         &mut self,
         kinds: &[Trigger],
-        bursts: &[TableId],
+        bursts: &mut Vec<TableId>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Option<Finished>, HostFault> {
-        let ready = self
-            .first_timers(kinds)
-            .filter(|&it| self.ready_at(it) <= clock.time);
-        let passes = |timer: &Timer<'_>| {
-            !bursts.is_empty()
-                && !bursts.contains(&timer.table.id)
-                && (!Features::at(clock.revision).only_ticks_pass_a_burst
-                    || timer.is_tick(&self.store))
-        };
-        // Of those that tie, the first is taken, which has the lowest table id.
-        let Some(timer) = ready.min_by_key(|timer| (!passes(timer), timer.due)) else {
+        let Some(timer) = self.timer_to_fire(kinds, bursts, clock) else {
             return Ok(None);
         };
         let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
@@ -236,48 +279,36 @@ impl Game {
         running.filter_map(|table| {
             let key = self.tables().first_key(table.id, table.index)?;
             let due = Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked");
-            Some(Timer { due, table, key })
+            let place = Place::Key(key);
+            Some(Timer { due, table, place })
         })
     }
 }
 
-impl Timer<'_> {
-    fn row<'a>(&self, table: &Table, store: &'a Store) -> &'a [u8] {
+impl<'a> Timer<'a> {
+    fn row(&self, table: &Table, store: &'a Store) -> &'a [u8] {
         let TimerTable { id, index, .. } = *self.table;
-        let row = match table.indexes[usize::from(index.0)].unique {
-            true => store.get_by(id, index, self.key),
-            false => store.get_by(id, IndexId::PRIMARY, &self.key[size_of::<Timestamp>()..]),
+        let row = match (self.place, table.indexes[usize::from(index.0)].unique) {
+            (Place::Row(row), _) => Some(row),
+            (Place::Key(key), true) => store.get_by(id, index, key),
+            (Place::Key(key), false) => {
+                store.get_by(id, IndexId::PRIMARY, &key[size_of::<Timestamp>()..])
+            }
         };
         row.expect("an index names only rows that exist")
     }
 
     /// Writes the row with its next due time, if it repeats, and says whether it does.
     fn advance(&self, table: &Table, row: &[u8], now: Timestamp, out: &mut Vec<u8>) -> bool {
-        let Some(period) = self.period(table, row) else {
+        let Some(period) = self.table.period(table, row) else {
             return false;
         };
-        let due_column = table.indexes[usize::from(self.table.index.0)].columns[0];
-        let due = row::column(&table.columns, row, due_column);
+        let due = row::column(&table.columns, row, self.table.due_column(table));
         let start = due.as_ptr().addr() - row.as_ptr().addr();
         out.extend_from_slice(&row[..start]);
         next_due(self.due, period, now).pack(out);
         out.extend_from_slice(&row[start + due.len()..]);
         true
-    }
-
-    /// Whether it repeats so often that it would skip periods if it were too late to catch up.
-    fn is_tick(&self, store: &Store) -> bool {
-        let table = store.tables().schema().table(self.table.id);
-        let period = self.period(table, self.row(table, store));
-        period.is_some_and(|it| it <= MAX_TIMER_CATCH_UP)
-    }
-
-    fn period(&self, table: &Table, row: &[u8]) -> Option<Duration> {
-        let place = self.table.period_column?;
-        match table.columns[usize::from(place)].ty {
-            Type::Duration => Some(read(table, row, place)),
-            _ => read(table, row, place),
-        }
     }
 }
 

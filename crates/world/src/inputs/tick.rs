@@ -72,7 +72,7 @@ impl World {
                 self.clock.unfinished_tick = Some(spent);
                 break;
             }
-            match self.fire_timer(kinds, &spent.bursts, out)? {
+            match self.fire_timer(kinds, &mut spent.bursts, out)? {
                 Some(work_us) => spent.add(work_us),
                 None => break,
             }
@@ -90,7 +90,12 @@ impl World {
         Ok(())
     }
 
-    fn fire_timer(&mut self, kinds: &[Trigger], bursts: &[TableId], out: &mut Output) -> Stepped {
+    fn fire_timer(
+        &mut self,
+        kinds: &[Trigger],
+        bursts: &mut Vec<TableId>,
+        out: &mut Output,
+    ) -> Stepped {
         if self.clock.has_halted() {
             return Ok(None);
         }

@@ -102,6 +102,21 @@ fn any_other_timer_waits_for_a_burst_that_was_due_before_it() {
 }
 
 #[test]
+fn a_tick_passes_a_timer_of_its_own_table_that_waits_for_a_burst() {
+    let mut stage = Stage::over(Stage::unpublished().world.at_newest_revision());
+    set_alarms(&mut stage, BURST);
+    set(&mut stage, "set_chime", (1, START + SECOND * 2, None, 1));
+    set(
+        &mut stage,
+        "set_chime",
+        (2, START + SECOND * 3, Some(SECOND), 2),
+    );
+    stage.now = START + SECOND * 3;
+    stage.apply([Input::Tick]);
+    assert_eq!(stage.ran()[..2], ["chime(2)", "alarm(0)"]);
+}
+
+#[test]
 fn old_logs_keep_their_order_of_timers() {
     assert!(!passes(Revision(5), BURST, Some(SECOND)));
     assert!(passes(Revision(6), BURST, None));
