@@ -166,7 +166,7 @@ fn rows_that_compress_have_room_kept_for_the_day_when_they_do_not() {
         while stage.attempt("lay_out", json!({"first": chunks})).status == 200 {
             (chunks, idle_snapshots) = (chunks + 10, 0);
         }
-        let saved = |node| proven_snapshots(&stage.data(node));
+        let saved = |node| proven_snapshots(stage.data(node));
         let before = NODES.map(saved);
         wait_until("a snapshot on each node", || {
             stage.run("chat", json!({"text": "x".repeat(2000)}));

@@ -39,7 +39,8 @@ impl Ballast {
 
 impl Replicator {
     pub(super) fn review_ballast(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        let (ballast, host) = (&mut self.ballast, &mut self.host);
+        let has_no_room = self.disk_room.has_less_than(LEAST_FREE_BYTES);
+        let (ballast, host) = (&mut self.disk_room.ballast, &mut self.host);
         if ballast.wanted_until.is_none() || now < ballast.review_at {
             return;
         }
@@ -66,7 +67,7 @@ impl Replicator {
             reached("node: a deletion may use the ballast");
             effects.push(Effect::UseBallast(is_open));
         }
-        let is_in_use = is_open && self.disk_room.has_less_than(LEAST_FREE_BYTES);
+        let is_in_use = is_open && has_no_room;
         if std::mem::replace(&mut host.fullness.is_on_ballast, is_in_use) != is_in_use {
             self.wake_all();
         }

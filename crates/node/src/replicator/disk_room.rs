@@ -21,6 +21,7 @@ pub(crate) struct DiskRoom {
     free_bytes: Option<u64>,
     measuring: Option<Pending<Option<u64>>>,
     measure_at: Moment,
+    pub(super) ballast: super::ballast::Ballast,
 }
 
 impl DiskRoom {

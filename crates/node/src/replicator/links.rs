@@ -215,36 +215,42 @@ impl Replicator {
                     .extend(copy.on_messages_lost(from, now.steady).then_some(world));
             }
         }
-        match arrival.body.filter(|_| !self.host.has_rival) {
-            Some(Body::World(world, message)) => {
+        if let Some(body) = arrival.body.filter(|_| !self.host.has_rival) {
+            self.on_body(from, body, now, effects);
+        }
+    }
+
+    fn on_body(&mut self, from: NodeId, body: Body, now: Now, effects: &mut Vec<Effect>) {
+        match body {
+            Body::World(world, message) => {
                 if let Some((from, message)) =
                     relay::unwrap((from, world), message, &mut self.host, effects)
                 {
                     self.deliver(from, world, message, now, effects);
                 }
             }
-            Some(Body::AwaitStart(world)) => self.on_start_awaited(world, from, now, effects),
-            Some(Body::Closed(closure)) => self.on_closure(closure),
-            Some(Body::Deleting) => self.ballast.on_told(now.steady),
-            Some(Body::Started(world)) => self.on_started(world, effects),
-            Some(Body::NodeReport(node_report)) => {
+            Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
+            Body::Closed(closure) => self.on_closure(closure),
+            Body::Deleting => self.disk_room.ballast.on_told(now.steady),
+            Body::Started(world) => self.on_started(world, effects),
+            Body::NodeReport(node_report) => {
                 self.controller
                     .on_node_report(from, node_report, &self.host, now.steady)
             }
-            Some(Body::Addresses(addresses)) => {
+            Body::Addresses(addresses) => {
                 for (node, address) in addresses {
                     let earlier = self.told_addresses.insert(node, address.clone());
                     self.host.are_links_stale |= earlier != Some(address);
                 }
             }
-            Some(Body::Ping(ping)) => {
+            Body::Ping(ping) => {
                 self.review_claim(from, &ping, effects);
                 if ping.health.lacks_addresses {
                     self.tell_addresses(from, effects);
                 }
             }
-            Some(Body::Note(note)) => self.on_note(from, note, effects),
-            Some(Body::Part(_)) | None => {}
+            Body::Note(note) => self.on_note(from, note, effects),
+            Body::Part(_) => {}
         }
     }
 

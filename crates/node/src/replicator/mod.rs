@@ -82,7 +82,6 @@ pub struct Replicator {
     calls: Calls,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
-    ballast: ballast::Ballast,
     heartbeat: heartbeat::HeartbeatSender,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
@@ -226,7 +225,6 @@ impl Replicator {
             calls: Calls::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
-            ballast: Default::default(),
             heartbeat: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
@@ -303,7 +301,7 @@ impl Replicator {
             ToReplicator::End { ticket, is_order } => {
                 self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
             }
-            ToReplicator::Deleting => self.ballast.on_asked(now.steady),
+            ToReplicator::Deleting => self.disk_room.ballast.on_asked(now.steady),
             ToReplicator::ForceEnd(ticket) => {
                 self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
             }
