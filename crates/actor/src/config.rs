@@ -196,13 +196,20 @@ pub struct Tuning {
     pub sleep_after: Option<Duration>,
 }
 
+const SPARE_COPIES: usize = 6;
+
 impl Tuning {
     /// Each copy that is awake reserves 8 GiB of a process's addresses, of which there are 128 TiB at most. The rest is
     /// for the heap, for upgrades, and for the worlds that are placed before the directory hears that a node is full.
     pub fn awake_copies_within(address_bytes: u64) -> usize {
         (address_bytes / (9 << 30))
-            .saturating_sub(6)
+            .saturating_sub(SPARE_COPIES as u64)
             .clamp(2, 15_000) as usize
+    }
+
+    /// With those that may have been placed late.
+    pub fn most_awake_copies(&self) -> usize {
+        self.awake_copies + self.awake_copies / 16 + SPARE_COPIES
     }
 }
 

@@ -43,6 +43,8 @@ pub(crate) const MAX_PAUSED_CHUNKED_MESSAGES: usize =
 pub(crate) const MAX_ASSEMBLED_BYTES: usize = MAX_WAITING_CHUNKED_BYTES + (64 << 20);
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
+/// The same for a full disk, if the world has enough others with room.
+pub(crate) const MAX_FULL_DISK_BACKLOG_BYTES: usize = 1 << 20;
 /// Entries that an executor has been given and has not yet run.
 pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
 /// About the entries in one event for an executor. Its results leave between events.

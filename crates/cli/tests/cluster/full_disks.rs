@@ -29,8 +29,9 @@ fn has_run_in_namespace() -> bool {
 }
 
 fn move_to_small_disks(stage: &mut Stage) {
-    stage.kill_together(&NODES);
-    for node in NODES {
+    let nodes = Vec::from_iter(0..stage.urls.len());
+    stage.kill_together(&nodes);
+    for &node in &nodes {
         let files = stage.back_up(node).unwrap();
         run(Command::new("mount")
             .args(["-t", "tmpfs", "-o", "size=280m", "disk"])
@@ -40,12 +41,13 @@ fn move_to_small_disks(stage: &mut Stage) {
             .arg(files.path().join("."))
             .arg(stage.data(node)));
     }
-    stage.restart_all(&NODES);
+    stage.restart_all(&nodes);
 }
 
 fn unmount(mut stage: Stage) {
-    stage.kill_together(&NODES);
-    NODES
+    let nodes = Vec::from_iter(0..stage.urls.len());
+    stage.kill_together(&nodes);
+    nodes
         .iter()
         .for_each(|&node| run(Command::new("umount").arg("--lazy").arg(stage.data(node))));
 }
@@ -252,4 +254,39 @@ fn so_it_can_after_the_nodes_have_been_restarted_on_them() {
     stage.restart_all(&NODES);
 
     delete_junk_and_play_on(stage);
+}
+
+#[test]
+fn a_world_that_plays_on_elsewhere_does_not_spend_the_room_for_a_deletion() {
+    if has_run_in_namespace() {
+        return;
+    }
+    let mut stage = Stage::fleet(4, &["junk", "one", "two", "three"], &[], 600_000);
+    move_to_small_disks(&mut stage);
+    let junks = stage.voters("junk");
+    let game =
+        *(stage.worlds.iter().find(|it| stage.voters(it) != junks)).expect("worlds are spread");
+    let games = stage.voters(game);
+    let of_junk = |is_shared| {
+        *junks
+            .iter()
+            .find(|it| games.contains(it) == is_shared)
+            .unwrap()
+    };
+    let disks = [true, false].map(|it| stage.data(of_junk(it)).to_owned());
+    let elsewhere = *games.iter().find(|it| !junks.contains(it)).unwrap();
+    let ballast = |disk: &PathBuf| disk.join("ballast").metadata().map_or(0, |it| it.len());
+    wait_until("the ballast", || {
+        disks.iter().all(|it| ballast(it) > 8 << 20)
+    });
+
+    let text = json!({"text": "x".repeat(100_000)});
+    for _ in 0..150 {
+        fill(&disks);
+        let mutter = |node| stage.call(node, game, "mutter", &text, None);
+        stage.insist([elsewhere], mutter).success().unwrap();
+    }
+
+    stage.order("world delete junk --yes");
+    unmount(stage);
 }

@@ -14,7 +14,7 @@ use reprise_wal::{Folder, Owner, RecordBody};
 
 use crate::host::Host;
 use crate::host::clock::{Calendars, WorldClock};
-use crate::limits::{MAX_REST, MAX_UNFLUSHED_BYTES};
+use crate::limits::{MAX_FULL_DISK_BACKLOG_BYTES, MAX_REST, MAX_UNFLUSHED_BYTES};
 use crate::peers::InFlightKey;
 use crate::peers::message::{Body, Message};
 
@@ -255,7 +255,12 @@ impl reprise_replication::Host for Context<'_> {
     }
 
     fn is_disk_backlogged(&self) -> bool {
-        self.host.writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
+        let (writes, is_on_ballast) = (&self.host.writes, self.host.fullness.is_on_ballast);
+        // All that a full disk is owed comes before a deletion, so a world that can do without it adds little to that.
+        let is_room_spoken_for = is_on_ballast
+            || writes.is_full() && writes.unflushed_bytes() >= MAX_FULL_DISK_BACKLOG_BYTES;
+        writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
+            || is_room_spoken_for && self.world != WorldId::DIRECTORY && !self.is_out_of_room()
     }
 
     fn is_disk_stalled(&self) -> bool {

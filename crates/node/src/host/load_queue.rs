@@ -37,9 +37,11 @@ pub(crate) struct LoadLimits {
     /// For a copy that has not slept, and so was in memory beside the others before a restart or a rebuild.
     most_bytes: u64,
     copies: usize,
+    /// Likewise for a copy that has not slept.
+    most_copies: usize,
 }
 
-/// What some copies have loaded.
+/// What some copies have loaded, or may.
 #[derive(Clone, Copy, Default)]
 struct Load {
     bytes: u64,
@@ -53,10 +55,10 @@ impl Load {
     }
 
     /// A world that would be alone is always loaded, since nothing could make more room for it.
-    fn admits(self, bytes: u64, room: u64, limits: LoadLimits) -> bool {
+    fn admits(self, bytes: u64, room: Self) -> bool {
         let beside_rows = (self.copies as u64 * COPY_BYTES).saturating_sub(FREE_OVERHEAD_BYTES);
         let taken = self.bytes + beside_rows;
-        self.copies < limits.copies && (taken == 0 || taken + bytes <= room)
+        self.copies < room.copies && (taken == 0 || taken + bytes <= room.bytes)
     }
 }
 
@@ -69,6 +71,7 @@ impl LoadLimits {
             usual_bytes: part(WORLDS_MEMORY_PERCENT),
             most_bytes: part(MOST_LOADED_PERCENT),
             copies: config.tuning.awake_copies,
+            most_copies: config.tuning.most_awake_copies(),
         }
     }
 }
@@ -106,7 +109,7 @@ impl LoadQueue {
         let may_load = self
             .first
             .is_none_or(|first| self.place(world) <= self.place(first))
-            && self.loaded.admits(bytes, self.room(world, limits), limits);
+            && self.loaded.admits(bytes, self.room(world, limits));
         if may_load {
             self.loaded.add(bytes);
             self.stuck_since = None;
@@ -117,10 +120,11 @@ impl LoadQueue {
 
     /// Whether a copy can wake for its upkeep, and leave the worlds that are being played room to grow.
     pub(crate) fn has_spare_room(&self, bytes: u64, limits: LoadLimits) -> bool {
-        self.first.is_none()
-            && self
-                .loaded
-                .admits(bytes, limits.usual_bytes / 8 * 7, limits)
+        let room = Load {
+            bytes: limits.usual_bytes / 8 * 7,
+            copies: limits.copies,
+        };
+        self.first.is_none() && self.loaded.admits(bytes, room)
     }
 
     /// The copy for whose sake the unused ones must go.
@@ -179,11 +183,11 @@ impl LoadQueue {
         let mut turns = Vec::new();
         for (world, bytes) in waiting {
             let room = self.room(world, limits);
-            if all.admits(bytes, room, limits) {
+            if all.admits(bytes, room) {
                 in_use.add(bytes);
                 all.add(bytes);
                 turns.push(world);
-            } else if in_use.admits(bytes, room, limits) {
+            } else if in_use.admits(bytes, room) {
                 self.first = Some(world);
                 turns.extend(unused);
                 break;
@@ -202,12 +206,16 @@ impl LoadQueue {
         total(&self.freeing)
     }
 
-    fn room(&self, world: WorldId, limits: LoadLimits) -> u64 {
-        match self.is_overdue {
-            false => limits.usual_bytes.saturating_sub(self.margin_bytes),
-            true if self.unloaded.contains_key(&world) => limits.usual_bytes,
-            true => limits.most_bytes,
-        }
+    fn room(&self, world: WorldId, limits: LoadLimits) -> Load {
+        let (bytes, copies) = match self.is_overdue {
+            false => (
+                limits.usual_bytes.saturating_sub(self.margin_bytes),
+                limits.copies,
+            ),
+            true if self.unloaded.contains_key(&world) => (limits.usual_bytes, limits.copies),
+            true => (limits.most_bytes, limits.most_copies),
+        };
+        Load { bytes, copies }
     }
 }
 
@@ -221,6 +229,7 @@ mod tests {
         usual_bytes: 75 * GB,
         most_bytes: 90 * GB,
         copies: 15_000,
+        most_copies: 15_500,
     };
 
     /// Worlds are numbered from 0.
@@ -284,6 +293,16 @@ mod tests {
         };
 
         assert_eq!([75 * GB, 1 << 30].map(woken), [15_000, 577]);
+    }
+
+    #[test]
+    fn the_spare_addresses_go_only_to_copies_that_were_running() {
+        let (mut queue, mut claims) = (LoadQueue::default(), vec![InUse(0); 15_000]);
+        claims.extend([Waiting(0); 2]);
+        queue.note(WorldId(15_000), Unloaded::Idle);
+
+        assert!(review(&mut queue, &claims, 0).is_empty());
+        assert_eq!(review(&mut queue, &claims, 10), [15_001]);
     }
 
     #[test]

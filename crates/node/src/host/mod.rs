@@ -107,7 +107,10 @@ pub(crate) struct DiskNeed {
 
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
-        !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()
+        !self.is_leaving
+            && !self.fullness.is_on_ballast
+            && !self.writes.is_stalled()
+            && !self.stutter.is_outpaced()
     }
 
     pub(crate) fn review_activity(&mut self, now: Moment) {

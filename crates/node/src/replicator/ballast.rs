@@ -1,7 +1,8 @@
 //! When the log may use the *ballast*, which is room that the shell keeps so that a full disk can still log a deletion.
 //!
 //! It may for a while after an operator has asked for one, if full disks have stopped a world here. Meanwhile the
-//! node goes on saying that its disk is full, so calls are still refused and do not use the room up.
+//! node goes on saying that its disk is full, so calls are still refused and do not use the room up. Nor do the
+//! worlds that go on elsewhere, whose entries it does not take.
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use reprise_harness::Response;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
@@ -120,43 +121,52 @@ fn say(stage: &Stage, node: usize, world: &str, reducer: &str, text: &str) {
 
 #[test]
 fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaired() {
-    let worlds = ["a", "b", "c", "d", "e", "f"];
+    let worlds = ["a", "b", "c", "d", "e"];
     let mut stage = Stage::start(
         "mischief",
-        &worlds,
+        &[&worlds[..], &["played"]].concat(),
         &["--memory-mb=50", "--sleep-after-ms=1000"],
     );
-    for world in worlds {
-        for step in 0..5 {
-            grow(&stage, world, step).success().unwrap();
+    for pair in worlds.chunks(2) {
+        for world in pair {
+            (0..5).for_each(|step| _ = grow(&stage, world, step).success().unwrap());
         }
-        wait_for_sleep(&stage, world);
+        pair.iter().for_each(|world| wait_for_sleep(&stage, world));
     }
+    grow(&stage, "played", 0).success().unwrap();
+    let began = Instant::now();
     stage.kill(2).unwrap();
     stage.wipe(2).unwrap();
     stage.restart(2).unwrap();
 
     let (stage, mut most) = (&stage, 0);
+    // Only a copy that has waited five seconds may take the room in which the others grow, as on a busy machine.
+    let add_row = |node, world| {
+        let call = |node| stage.call(node, world, "write", &json!({"text": "hi"}), None);
+        let answer = stage.insist([node], call);
+        if answer.status != 200 {
+            assert_says(&answer.body, "nearly full");
+            assert!(began.elapsed().as_secs() >= 5, "{world} is capped");
+        }
+    };
     thread::scope(|scope| {
         let visit = |(place, world)| {
             scope.spawn(move || {
-                // It adds a row, so it fails if waking the others has had this world capped.
-                say(stage, place % NODES.len(), world, "write", "hi");
+                add_row(place % NODES.len(), world);
                 stage.wait_until_ready(2);
                 wait_for_sleep(stage, world);
             })
         };
         let visits = Vec::from_iter(worlds.into_iter().enumerate().map(visit));
         while !visits.iter().all(|it| it.is_finished()) {
-            most = NODES
-                .iter()
-                .map(|&it| megabytes(stage, it, "\"rows\""))
-                .fold(most, u64::max);
-            thread::sleep(std::time::Duration::from_millis(50));
+            add_row(0, "played");
+            let loaded = NODES.map(|it| megabytes(stage, it, "\"rows\""));
+            most = loaded.into_iter().fold(most, u64::max);
+            thread::sleep(Duration::from_millis(50));
         }
     });
-    // A node's worlds have three quarters of its memory.
-    assert!((9..=37).contains(&most), "a node loaded {most} MB of rows");
+    // All would take 49 MiB. A copy that is being repaired may take a node to nine tenths of its 50.
+    assert!((9..=45).contains(&most), "a node loaded {most} MB of rows");
 }
 
 #[test]
