@@ -402,7 +402,10 @@ impl StateManager {
                 context.again();
             }
             return stored.map(|it| match restore.awaited() {
-                Some(_) => restore.load(it, context),
+                Some(_) => {
+                    reached("node: a copy that waits for memory stores a snapshot");
+                    restore.load(it, context)
+                }
                 None => it.label(),
             });
         };

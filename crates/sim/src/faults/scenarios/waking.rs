@@ -81,6 +81,41 @@ impl Simulation {
         Ok(())
     }
 
+    /// One node has room for only one of two worlds that the others go on running, and later gets room for both.
+    pub(super) fn copy_waits_for_memory_in_a_busy_world(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (
+            tuning.sleep_after,
+            tuning.least_loaded_bytes,
+            tuning.snapshot_log_bytes,
+        ) = (None, 0, 2000);
+        self.settings.make_room_for(modules::named("caravan").len());
+        self.gather()?;
+        let worlds = [self.stock("idle-1")?, self.stock("idle-2")?];
+        let node = NodeId(3);
+        let play = |it: &mut Self| {
+            for _ in 0..100 {
+                for name in ["idle-1", "idle-2"] {
+                    // The call fails, and only lengthens the log.
+                    it.ask_caravan(name, call("ship", &json!({"to": "x".repeat(2000)})));
+                }
+                it.run_for(ms(50))?;
+            }
+            Ok(())
+        };
+        let memory_bytes = self.machine(node).memory_bytes;
+
+        play(self)?;
+        self.resize(node, 1);
+        (0..3).try_for_each(|_| play(self))?;
+        self.resize(node, memory_bytes);
+
+        self.until("both copies to be loaded", |it| {
+            worlds.iter().all(|&world| it.copy(node, world).is_some())
+        })?;
+        self.finish()
+    }
+
     /// The sender is awake until its message has an outcome, and the nodes have room for it or the receiver.
     pub(super) fn sender_makes_room_for_its_receiver(&mut self) -> Checked {
         let [_, _, receiver] = self.crowd_sleeping_worlds()?;
