@@ -281,12 +281,18 @@ fn a_world_that_plays_on_elsewhere_does_not_spend_the_room_for_a_deletion() {
     });
 
     let text = json!({"text": "x".repeat(100_000)});
-    for _ in 0..150 {
+    let play = || {
         fill(&disks);
         let mutter = |node| stage.call(node, game, "mutter", &text, None);
         stage.insist([elsewhere], mutter).success().unwrap();
-    }
+    };
+    (0..150).for_each(|_| play());
 
+    let before = ballast(&disks[0]);
     stage.order("world delete junk --yes");
+
+    wait_until("the shared disk to log it", || ballast(&disks[0]) < before);
+    (0..50).for_each(|_| play());
+    assert!(ballast(&disks[0]) > 2 << 20, "the ballast has been spent");
     unmount(stage);
 }
