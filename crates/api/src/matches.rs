@@ -12,6 +12,13 @@ use serde_json::{Value as Json, json};
 use crate::steps::Stepped;
 use crate::{Api, PendingRequest, Step, Wait};
 
+pub(crate) fn unfillable(template: &str) -> Error {
+    ErrorCode::TooLarge.because(format!(
+        "the rows of `{template}` do not fit the match, whose quota is the lesser of its template's and its \
+         token's, or else its nodes are nearly full"
+    ))
+}
+
 impl PendingRequest {
     /// The key of the match that it asks for, if it asks for one.
     pub(crate) fn match_key(&self) -> Option<&str> {
@@ -90,7 +97,15 @@ impl Api<'_> {
     ) -> Result<Option<Invocation>, Error> {
         let (row, tables) = (self.listed_world(pending)?, self.directory.tables());
         // A refusal is not logged, so a player cannot fill the directory's log with them.
-        if directory::check_match(tables, row.id, key, pending.caller)?.is_some() {
+        if directory::check_match(
+            tables,
+            row.id,
+            key,
+            pending.caller,
+            self.directory.revision(),
+        )?
+        .is_some()
+        {
             return Ok(None);
         }
         self.check_template_size(&row)?;

@@ -41,8 +41,10 @@ mod imports;
 mod in_doubt;
 mod inputs;
 mod lives;
+mod lone_restores;
 mod loss_reports;
 mod losses;
+mod lost_directory;
 mod matches;
 mod monitoring;
 mod names;
@@ -71,9 +73,11 @@ mod repairs;
 mod restore_plans;
 #[cfg(debug_assertions)]
 mod restore_seeds;
+mod restore_sequels;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;
+mod retries;
 mod revisions;
 #[cfg(debug_assertions)]
 mod rewinds;
@@ -107,4 +111,5 @@ mod users_files;
 mod verify;
 mod views;
 mod visibility;
+mod warehouses;
 mod writes;

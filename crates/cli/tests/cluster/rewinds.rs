@@ -5,8 +5,8 @@ use serde_json::{Value as Json, json};
 
 use crate::poison::{Poisoning, WORLD};
 use crate::rig::{
-    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw,
-    wait_until,
+    NODES, Newcomer, Stage, assert_says, delayed_request, find, held_request, output, read_status,
+    send_raw, wait_until,
 };
 
 #[test]
@@ -14,11 +14,36 @@ fn the_delete_of_a_rewind_that_was_cut_short_spares_the_rewound_world() {
     let poisoning = Poisoning::by("panic");
     let url = &poisoning.stage.urls[0];
     let mut rewind = poisoning.rewind_command(0);
-    let held = held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/ ");
+    let held = held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?");
     poisoning.rewind(0, &[]).unwrap();
 
     let status = || read_status(&send_raw(url, &held)).ok();
     assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 404);
+
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_rewind_finishes_although_an_earlier_runs_delete_arrives_in_the_middle_of_it() {
+    let poisoning = Poisoning::by("panic");
+    let url = &poisoning.stage.urls[0];
+    let held = held_request(
+        &mut poisoning.rewind_command(0),
+        url,
+        "DELETE /v1/worlds/poisoned/?",
+    );
+    let delete = || {
+        let status = || read_status(&send_raw(url, &held));
+        wait_until("the deletion", || matches!(status(), Ok(200 | 404)));
+    };
+
+    delayed_request(
+        &mut poisoning.rewind_command(0),
+        url,
+        "/v1/worlds/rewind-",
+        delete,
+    )
+    .unwrap();
 
     poisoning.assert_paused_with(&["before"]);
 }
@@ -147,7 +172,7 @@ fn names(stage: &Stage) -> Vec<Json> {
 
 fn cut_short_before_the_deletion(poisoning: &Poisoning) {
     let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
-    held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/ ");
+    held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?");
 }
 
 #[test]
@@ -348,7 +373,7 @@ fn a_rewind_that_is_cut_short_at_each_step_finishes_and_leaves_no_other_world() 
         "-trial/quota",
         "-trial/restore",
         "-trial/?force=true",
-        "DELETE /v1/worlds/poisoned/ ",
+        "DELETE /v1/worlds/poisoned/?",
         "PUT /v1/worlds/poisoned/?",
         "poisoned/restore",
         "DELETE /v1/worlds/poisoned/quota",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Effect, Now, Report};
+use reprise_actor::{Done, Effect, Now, Report};
 use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
@@ -232,7 +232,8 @@ impl Replicator {
             Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
             Body::Closed(closure) => self.on_closure(closure),
             Body::Deleting => self.disk_room.ballast.on_told(now.steady),
-            Body::Started(world) => self.on_started(world, effects),
+            Body::Started(world) => self.end_wait_for(world, || Done::Started, effects),
+            Body::Unfillable(world) => self.end_wait_for(world, || Done::Unfillable, effects),
             Body::NodeReport(node_report) => {
                 self.controller
                     .on_node_report(from, node_report, &self.host, now.steady)

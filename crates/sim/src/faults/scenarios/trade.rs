@@ -8,8 +8,11 @@ use serde_json::json;
 use super::script::ms;
 use crate::caravans::{NAMES, call, is_busy, order};
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
+use crate::faults::Fault;
 use crate::faults::lasting::NEVER;
 use crate::simulation::Simulation;
+use crate::upheavals::{FORK, STALLS, Upheavals};
 
 impl Simulation {
     /// Each primary in turn loses its power, and then a node is drained.
@@ -22,6 +25,52 @@ impl Simulation {
             self.until_settled()?;
         }
         self.drain(self.cast(worlds[0])[0])?;
+        self.finish()
+    }
+
+    /// Most nodes share no world, and so have no link. All of them restart now and then. The fork's original holds
+    /// its outbox until the fork has released its own.
+    pub(super) fn crates_outlast_every_upheaval(&mut self) -> Checked {
+        let [original, _, doomed] = self.open_trade()?;
+        let is_held = |it: &Self, name| it.outside_of(name).is_held;
+        self.ask_caravan_at(self.leading_voter(original), NAMES[0], order(Order::Hold(true)));
+        self.until("the hold", |it| is_held(it, NAMES[0]))?;
+        self.caravans.as_mut().expect("trade has begun").upheavals = Some(Upheavals::default());
+        self.storm.ends = NEVER;
+
+        for turn in 1.. {
+            require!(Promise::Upkeep, turn < 1000, "the upheavals never end");
+            let has_forked = self
+                .caravan(FORK)
+                .is_some_and(|it| it.1.is_published() && !is_held(self, FORK));
+            if !has_forked {
+                self.send_blob(NAMES[0], NAMES[1]);
+            } else if is_held(self, NAMES[0]) {
+                self.run_for(ms(300))?;
+                self.ask_caravan(NAMES[0], order(Order::Hold(false)));
+            }
+            let has_expired = |name| self.caravan(name).is_some_and(|it| self.is_deleted(it.0));
+            if directory::is_deleted(self.directory(), doomed)
+                && STALLS.into_iter().all(has_expired)
+            {
+                break;
+            }
+            let peers = [&NAMES[..], &NAMES, &STALLS].concat();
+            for name in &NAMES[..2] {
+                self.ask_caravan(
+                    name,
+                    call("start", &json!({"peers": peers, "every_ms": 60, "left": 5})),
+                );
+            }
+            if self.dice.one_in(30) || turn == 30 {
+                let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
+                for node in self.settings.node_ids() {
+                    self.inflict(Fault::Stop(ending), node, self.now() + ms(100));
+                }
+                self.run_for(ms(1500))?;
+            }
+            self.run_for(ms(100))?;
+        }
         self.finish()
     }
 
@@ -38,25 +87,6 @@ impl Simulation {
         self.sever(one, &[other]);
         self.run_for(ms(3000))?;
         self.mend(one, &[other]);
-        self.finish()
-    }
-
-    /// Crates are on their way to it as it ends. Each must be in its last state, or have come back.
-    pub(super) fn receiver_is_deleted_under_a_stream_of_crates(&mut self) -> Checked {
-        // A deletion takes a few flushes, in which several messages must be bound.
-        self.settings.sync = ms(15);
-        let worlds = self.open_trade()?;
-        self.until_trade_is_quiet()?;
-        let sender = (0..NAMES.len()).max_by_key(|&it| self.crates_in(NAMES[it]));
-        let sender = sender.expect("there are worlds");
-        let doomed = (sender + 1) % NAMES.len();
-        let stream = json!({"peers": [NAMES[doomed]], "every_ms": 15, "left": 100});
-        self.ask_caravan(NAMES[doomed], order(Order::Hold(true)));
-        self.run_for(ms(500))?;
-        self.ask_caravan(NAMES[sender], call("start", &stream));
-        let lead = self.dice.millis(0..=100);
-        self.run_for(lead)?;
-        self.until_deleted(worlds[doomed])?;
         self.finish()
     }
 
@@ -184,7 +214,7 @@ impl Simulation {
         self.gather()?;
         self.play()?;
         let calm = std::mem::replace(&mut self.storm.ends, NEVER);
-        self.begin_trade(ms(0));
+        self.begin_trade(ms(0), None);
         self.until("trade to begin", |it| {
             NAMES.iter().all(|name| {
                 it.caravan(name)
