@@ -110,10 +110,10 @@ impl Simulation {
         (0..3).try_for_each(|_| play(self))?;
         self.resize(node, memory_bytes);
 
+        self.run_for(ms(5000))?;
         self.until("both copies to be loaded", |it| {
             worlds.iter().all(|&world| it.copy(node, world).is_some())
-        })?;
-        self.finish()
+        })
     }
 
     /// The sender is awake until its message has an outcome, and the nodes have room for it or the receiver.
