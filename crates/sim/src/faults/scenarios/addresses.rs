@@ -1,10 +1,11 @@
 //! Scenarios in which nodes change their addresses.
 
 use reprise_directory as directory;
+use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
-use crate::checks::{Checked, Promise};
+use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::faults::lasting::NEVER;
@@ -26,31 +27,38 @@ impl Simulation {
         self.finish()
     }
 
-    /// A node starts at another address than it joined with, and the directory passes to a voter that it was not told of.
-    pub(super) fn moved_joiner_has_never_heard_of_the_primary(&mut self) -> Checked {
-        let (heir, joiner) = (NodeId(4), NodeId(5));
+    /// A new node moves before it has any of the directory, whose primary then becomes one that it was never told of.
+    pub(super) fn joiner_moves_as_the_directory_does(&mut self) -> Checked {
+        let (newcomer, joiner) = (NodeId(4), NodeId(5));
         let others = [1, 2, 3, 4].map(NodeId);
         self.play()?;
         self.admit_a_node()?;
+        self.run_for(ms(5000))?;
         self.sever(joiner, &others);
-        self.machine(joiner).address = Some("elsewhere".into());
         self.admit_a_node()?;
-        self.drain(others[0])?;
-        self.until("the move", |it| {
-            it.checker.ledger.votes_in(heir, WorldId::DIRECTORY)
+        self.readdress(joiner, self.now() + ms(100));
+        self.run_for(ms(1000))?;
+
+        self.drain(NodeId(3))?;
+        self.until("the directory to move", |it| {
+            it.voters(WorldId::DIRECTORY).contains(&newcomer)
         })?;
         self.until_settled()?;
-        for _ in 0..100 {
-            match self.leading_voter(WorldId::DIRECTORY) {
-                primary if primary == heir => {
-                    self.mend(joiner, &others);
-                    return self.finish();
-                }
-                primary => self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(500)),
-            }
-            self.run_for(ms(1500))?;
+        // Only the newcomer has the latest entries when the primary goes.
+        let primary = self.leading_voter(WorldId::DIRECTORY);
+        if primary != newcomer {
+            let behind = NodeId(3 - primary.0);
+            self.inflict(Fault::Stop(Ending::Crash), behind, self.now() + ms(1200));
+            self.give_order(FleetRequest::CreateWorld, "quiet".into());
+            self.run_for(ms(1000))?;
+            self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(1500));
+            self.run_for(ms(2500))?;
         }
-        Err(Promise::Progress.broken("the new voter never leads"))
+        self.mend(joiner, &others);
+        self.until("the new address to be listed", |it| {
+            directory::node(it.directory(), joiner).is_some_and(|row| it.is_at(joiner, &row.peer))
+        })?;
+        self.finish()
     }
 
     /// Two voters move while each is cut off from the other's news. The third must tell them where to dial.
