@@ -360,10 +360,10 @@ impl Simulation {
             (self.count_crates()?, 0, !caravans.has_lost_one);
         for (realm, world) in self.caravan_histories() {
             if self.is_deleted(realm) && !rows::<u64>(world, "cargo").is_empty() {
-                reached(match is_stocked(world) {
-                    true => "sim: a deleted world's crates are counted",
-                    false => "sim: an expired match's crates are counted",
-                });
+                match is_stocked(world) {
+                    true => reached("sim: a deleted world's crates are counted"),
+                    false => reached("sim: an expired match's crates are counted"),
+                }
             }
             stocked += CRATES * u64::from(is_stocked(world));
             // After an accepted loss, even of nothing, a world cannot be sure what it had sent.
