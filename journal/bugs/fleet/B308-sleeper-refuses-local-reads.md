@@ -1,11 +1,15 @@
-# B308. A sleeping copy refuses the local reads that it owes while its world waits
+# B308. A sleeping copy refused the local reads that it owed while its world waited
 
-**Open.** No fix has been tried. It was found by the outside test of fleets.
+**Found by** the outside test of fleets.
 
-**Kind** broken promise. **Takes** two ordinary faults.
+**How it showed.** A world slept. One voter died and another rebooted, so the world waited. A read of the third with `freshness=local` got 503 for all of 20 s. A world that was awake answered at once.
 
-**Breaks** FLT-19: "Sleep changes no answer". "Copies that kept their seats still answer `freshness=local` reads over HTTP" (`docs/operate/recovery.md`).
+**Cause.** A copy stopped counting as sound when it let go of its state, and became so again only after a quorum's read.
 
-**Shows** A world sleeps. Node c dies and b reboots, so the world waits. Read a with `freshness=local`. Expected the rows. Got 503 for all 20 s. 3 runs of 3. A world that was awake answers at once.
+**Fix.** Sleep leaves a copy sound. A local read wakes it, and waits for the load and not for a quorum.
 
-**Cause** `is_sound` (`crates/node/src/copy/service.rs:127`) is cleared when the state is unloaded, and comes back only after a quorum's read. Read, and borne out by the control.
+**Other ways.** With only the first half, the read that woke the copy still got 503, since each change of a cut-off copy's status turned away all that waited.
+
+**Test.** `sleep::a_sleeping_copy_answers_a_local_read_while_its_world_waits`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# B314. A reader of every world stays empty after a drain and a resume
+# B314. A reader of every world stayed empty after a drain and a resume
 
-**Open.** No fix has been tried. It was found by the outside test of fleets.
+**Found by** the outside test of fleets.
 
-**Kind** broken promise. **Takes** plain use.
+**How it showed.** The reader was ready, and had no copy after 140 s.
 
-**Breaks** `--every-world` gets "a copy of every world". After `node resume`, a node "takes its share again" (`docs/operate/fleet.md`).
+**Cause.** A drain removes a node's read copies, and calling it off added none.
 
-**Shows** Drain such a reader, restart it and resume it. Expected its copies back. It is ready, and has none after 140 s. 2 runs of 2. With only the restart, it serves.
+**Fix.** From revision 7 it gives such a reader a copy of every world, as a join does.
 
-**Cause** `drain` (`crates/directory/src/rules/nodes.rs:132`) removes its read copies, and calling it off adds none. Only a join or a new world does. Read, and borne out by the control.
+**Test.** The world's `directory::a_reader_of_every_world_gets_its_copies_back_when_it_is_resumed`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# B316. An idle world sleeps after fifteen minutes, and not five
+# B316. An idle world slept after fifteen minutes, and not five
 
-**Open.** No fix has been tried. It was found by the outside test of fleets.
+**Found by** the outside test of fleets.
 
-**Kind** broken promise. **Takes** plain use.
+**How it showed.** With the default, two untouched worlds slept after 936 s.
 
-**Breaks** "A world sleeps once it has had no player and no write for five minutes (`--sleep-after-ms`)" (`docs/operate/fleet.md`).
+**Cause.** Any new position counted as use. For ten minutes a primary logs marks of service, and ticks that drop receipts, and each takes a position.
 
-**Shows** With the default, two untouched worlds slept after 936 s, in one run. The script asks for 45 s, and the world is awake after 140 s. 2 runs of 2. With 20 s, it sleeps after 20 s.
+**Fix.** A mark does not count, and nor does a tick that runs no reducer. Receipts stop ageing while the world sleeps.
 
-**Cause** For ten minutes a primary logs `Input::Served` about twice a minute (`crates/node/src/commit/time/receipts.rs`, `mark`). Each takes a position, which `is_idle` counts as use (`crates/node/src/copy/sleep.rs`). Read, and borne out by the control. Falling asleep drops the samples, so this should happen again after each waking.
+**Test.** The scenario `world_sleeps_while_its_receipts_age`.
+
+**Cost.** A sleeping world's snapshot may hold receipts that would have gone a few minutes later.

@@ -1,8 +1,17 @@
-# B2104. An empty match never expires if a hub answers its reports
+# B2104. An empty match never expired if a hub answered its reports
 
-**Open.** The outside test of the fixes found it. It comes from the fix to [B303](B303-expires-while-written.md). A match's timer sent a hub a message each second, and the hub sent one back. With `--expire-after 5` the match was there after 40 s.
+**Found by** the outside test of the fixes. It came from the fix to [B303](B303-expires-while-written.md).
 
-A message does not say what caused it, so an answer looks like a hub's own write. One rule was considered and not built: each message that a timer sends excuses one from that world.
-It would delete a match in use whenever a hub writes less often than the match reports, which is B303 again. An exact rule needs the cause in each stored message, and would still leave broadcasts.
+**How it showed.** A match's timer sent a hub a message each second, and the hub sent one back. With `--expire-after 5` the match was there after 40 s.
 
-B303 lost confirmed writes, and this only keeps a match, so that fix stays. A game can stop such a timer when its last player leaves, or ask for the outcome in place of an answer: outcomes do not count as use.
+**Cause.** Every message counted as use, though a match's own timers never have.
+
+**Fix.** A message is *routine* if a timer sent it, or the reducer of a routine message or outcome did. From revision 7 a parcel of such messages says so, and is no use of a match. That also covers a hub's heartbeat, and chains through a third world.
+
+The mark is neither stored nor hashed, so no format changed. A message that comes out of a snapshot has lost it and counts as use, which only puts an expiry off. Two worlds that answer each other without end, after one client's call, still keep a match.
+
+**Other ways.** Letting each of a timer's messages excuse one answer was considered. It would delete a match in use whenever a hub writes less often than the match reports.
+
+**Test.** The scenario `match_only_gets_routine_messages`, and the world's `messages::an_answer_is_routine_just_if_its_message_was`.
+
+**Cost.** None known.

@@ -10,4 +10,4 @@
 
 **Test.** The scenario `match_only_gets_messages`.
 
-**Cost.** [A match that keeps getting messages](B2104-answered-match-stays.md) does not expire.
+**Cost.** At first [timers' messages kept a match too](B2104-answered-match-stays.md).

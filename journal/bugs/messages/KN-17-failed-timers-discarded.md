@@ -1,5 +1,15 @@
 # KN-17. Failed timers are discarded when their room is full
 
-**Open.** The check of the promises at revision 6 lost 67 of 400 large ones, with an alarm.
+**Open,** and no fix keeps every promise. The check of the promises at revision 6 lost 67 of 400 large ones, with an alarm.
 
-The room is bounded, and [a new failure pushes out the oldest](../../decisions/failed-timers.md). Keeping all would mean counting them towards the quota, or pausing their table once the room is full. No fix has been tried.
+A game may fail a timer to say that there is nothing to do, and never look at the list. It then makes failures without end, while its rows stay the same size. A world cannot tell those from a bug's, since both are errors from a reducer. Its room is finite, so in time it must do one of three things.
+
+| It could | But |
+|---|---|
+| Stop firing that table's timers | They are promised to fire, and never to be refused (TIME-4, TIME-6) |
+| Count the failures towards the quota | That game would in the end have every growing call refused, for rows that it cannot see or delete |
+| Discard some | This is the bug. It rings an alarm, and `reprise history` has the rows if the world is archived |
+
+The argument does not say that 16 MiB is the right size. A room that grew with the quota would lose less in a burst. That was not built: [the collection](../../decisions/failed-timers.md) is written whole in each snapshot and converted in one step of an upgrade, which already stalls for 61 ms when it is full. It would first have to become a table.
+
+`failed_timers::every_failed_timer_of_a_flood_is_kept` shows it.

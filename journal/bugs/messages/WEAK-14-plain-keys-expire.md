@@ -1,5 +1,11 @@
 # WEAK-14. A retry with a plain key runs again once its receipt has gone
 
-**Open.** The guarantees list it as a limit. A key with no date cannot be told from a new one once its receipt is dropped, and receipts cannot be kept without bound. [Keys with dates](../../decisions/late-retries.md) are refused instead. Refusing plain keys would break programs that follow the manual. No fix has been tried.
+**Open,** and no fix exists. The guarantees list it as a limit.
+
+A plain key is any text, and a world may be sent any number of them. Its memory and disk are finite, so two different sets of used keys must in time leave it in the same state. Take a key that is in one set and not in the other. The world gives it one answer in both runs. If it runs, it has run twice in one. If it is refused, a new request has been refused for good in the other, and so in the end would every plain key, which the manual allows.
+
+Keeping more, on disk or in a filter, moves that point and does not remove it. Only a key with an order can be refused by a bounded record, and [keys with dates](../../decisions/late-retries.md) are.
+
+The ways in which a plain key was forgotten before its stated time are fixed: [a leap of the clocks](KN-7-leap-ends-a-keys-day.md) and [a token that is issued again](B2007-key-runs-twice-under-a-new-token.md). One remains, with a warning in the log: an administrator who fills the day's room loses their oldest. The only other course there is to refuse their calls.
 
 `late_retries::a_plain_key_runs_once_however_late_it_is_retried` shows it.
