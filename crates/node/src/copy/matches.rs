@@ -304,10 +304,14 @@ impl WorldCopy {
             return;
         }
         self.wake(context);
-        if !self.is_serving() || self.has_work_pending() {
+        let is_busy = !self.is_serving() || self.has_work_pending();
+        // Its timers' messages must not make it count again.
+        if !is_busy || is_overdue(context.host.directory.tables(), context.world) {
+            self.matches.due_at = Some(since + after + grace);
+        }
+        if is_busy {
             return;
         }
-        self.matches.due_at = Some(since + after + grace);
         // An entry that has yet to run may bring a player.
         let has_run_all =
             self.delivery.progress().index == self.group.last_index() && !self.intake.has_inputs();

@@ -7,7 +7,7 @@ use crate::network::Cut;
 use crate::simulation::Simulation;
 
 impl Simulation {
-    /// A replica's node stays up, and its link to the primary is cut in one direction, either one. Its player vanishes.
+    /// A replica's node stays up, and its links are cut in one direction, either one. Its player vanishes.
     pub(super) fn player_vanishes_behind_a_cut_link(&mut self) -> Checked {
         let world = self.play()?;
         for is_outward in [true, false] {
@@ -21,13 +21,12 @@ impl Simulation {
                 self.run_for(ms(500))?;
             }
             let (player, node, session) = on_a_replica(self).expect("there is one");
-            let primary = self.leading_voter(world);
-            let (from, to) = if is_outward {
-                (node, primary)
-            } else {
-                (primary, node)
-            };
-            self.network.cut(from, to, Cut::Drops, self.now()..NEVER);
+            let peers = self.settings.node_ids().filter(|&it| it != node);
+            let links =
+                Vec::from_iter(peers.map(|it| if is_outward { (node, it) } else { (it, node) }));
+            for &(from, to) in &links {
+                self.network.cut(from, to, Cut::Drops, self.now()..NEVER);
+            }
             self.end_client(player, false, self.now() + ms(100));
 
             self.until("the session to be detached", |it| {
@@ -35,7 +34,7 @@ impl Simulation {
                     .history(world)
                     .is_ok_and(|it| it.model().attached().all(|id| id != session))
             })?;
-            self.network.heal(from, to);
+            links.iter().for_each(|it| self.network.heal(it.0, it.1));
             self.run_for(ms(1000))?;
             self.until_settled()?;
         }

@@ -29,7 +29,8 @@ impl Simulation {
     }
 
     /// Most nodes share no world, and so have no link. All of them restart now and then. The fork's original holds
-    /// its outbox until the fork has released its own.
+    /// its outbox until the fork has released its own. Behind its crates wait more parcels than leave at once, so a
+    /// fork that sent them would have the receiver forget the crates' outcomes.
     pub(super) fn crates_outlast_every_upheaval(&mut self) -> Checked {
         let [original, _, doomed] = self.open_trade()?;
         let is_held = |it: &Self, name| it.outside_of(name).is_held;
@@ -39,6 +40,17 @@ impl Simulation {
             order(Order::Hold(true)),
         );
         self.until("the hold", |it| is_held(it, NAMES[0]))?;
+        let blob = json!({"to": NAMES[1], "reducer": "none", "bytes": 16 << 10});
+        for (reducer, arguments) in [("ship", json!({"to": NAMES[1]})), ("send_blob", blob)] {
+            for _ in 0..20 {
+                self.ask_caravan_at(
+                    self.leading_voter(original),
+                    NAMES[0],
+                    call(reducer, &arguments),
+                );
+                self.run_for(ms(10))?;
+            }
+        }
         self.caravans.as_mut().expect("trade has begun").upheavals = Some(Upheavals::default());
         self.storm.ends = NEVER;
 
@@ -47,10 +59,8 @@ impl Simulation {
             let has_forked = self
                 .caravan(FORK)
                 .is_some_and(|it| it.1.is_published() && !is_held(self, FORK));
-            if !has_forked {
-                self.send_blob(NAMES[0], NAMES[1]);
-            } else if is_held(self, NAMES[0]) {
-                self.run_for(ms(300))?;
+            if has_forked && is_held(self, NAMES[0]) {
+                self.run_for(ms(1500))?;
                 self.ask_caravan(NAMES[0], order(Order::Hold(false)));
             }
             let has_expired = |name| self.caravan(name).is_some_and(|it| self.is_deleted(it.0));
