@@ -24,8 +24,6 @@ const TIMER_SLACK: Duration = Duration::from_secs(2);
 const IMMINENT: Duration = Duration::from_secs(2);
 /// How far a world's time may step by calendars that have only just been read for the first time.
 const UNSETTLED_STEP: Duration = Duration::from_secs(60);
-/// A primary that has been slow gathers no players for so many peer time-outs.
-const GATHERING_PAUSE: u32 = 128;
 
 impl Simulation {
     /// Says whether nothing more is owed.
@@ -42,12 +40,7 @@ impl Simulation {
         let debt = debt.or_else(|| Some((Promise::Progress, self.owed_to_caravans()?)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
-        let mut pause = Duration::ZERO;
-        let spread = || {
-            let debt;
-            (debt, pause) = self.crowded_node()?;
-            Some((Promise::Spread, debt))
-        };
+        let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
         let debt = debt.or_else(upkeep).or_else(spread);
         // This comes last, so that the operator's time is added to no other debt's bound.
         let held = || Some((Promise::Progress, self.owed_to_held_publishers()?));
@@ -57,8 +50,7 @@ impl Simulation {
         let bound = match self.has_served && self.settings.is_fleet() {
             true => UPKEEP_BOUND,
             false => RECOVERY_BOUND,
-        }
-        .max(pause + RECOVERY_BOUND);
+        };
         // What waits for an operator cannot be owed from before they may step in.
         let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
         require!(
@@ -251,9 +243,8 @@ impl Simulation {
         })
     }
 
-    /// Counts sockets, and so does not take the world's word for where its players are. Also returns how long
-    /// the storm may have put that debt off.
-    fn crowded_node(&self) -> Option<(String, Duration)> {
+    /// Counts sockets, and so does not take the world's word for where its players are.
+    fn crowded_node(&self) -> Option<String> {
         let mut worlds = (self.checker.worlds()).filter(|&(_, it)| self.owes_service(it));
         worlds.find_map(|(world, realm)| {
             let is_sound =
@@ -268,12 +259,11 @@ impl Simulation {
             let size: usize = self.settings.node_ids().map(|node| self.players_at(node, realm)).sum();
             if let Some(primary) = self.gatherer(world).filter(|_| size <= self.settings.tuning.gathered_players) {
                 return (voters.contains(&primary) && self.players_at(primary, realm) < total)
-                    .then(|| format!("the voters of {name} have {counts:?} players, and node {primary} should have all"))
-                    .map(|debt| (debt, self.settings.tuning.peer_timeout * GATHERING_PAUSE));
+                    .then(|| format!("the voters of {name} have {counts:?} players, and node {primary} should have all"));
             }
             let excess = counts.iter().max()? - counts.iter().min()?;
             (excess > self.settings.tuning.spare_players)
-                .then(|| (format!("the voters of {name} have {counts:?} players"), Duration::ZERO))
+                .then(|| format!("the voters of {name} have {counts:?} players"))
         })
     }
 
