@@ -11,7 +11,7 @@ use reprise_types::input::Claim;
 use reprise_types::protocol::{
     ClientMessage, Freshness, ServerMessage, Swap, Upgraded, VERSION, Welcome,
 };
-use reprise_types::{Answer, Error, ErrorCode, RequestId, Sequence, wire};
+use reprise_types::{Answer, Error, RequestId, Sequence, wire};
 use witness::SHELVES;
 
 use super::raw_view::RawView;
@@ -334,7 +334,7 @@ impl Player {
 
 /// Lets pass the errors that a fault can explain.
 fn excuse(error: Error) -> Result<()> {
-    if error.code.is_transient() || error.code == ErrorCode::UnknownWorld {
+    if error.code.is_transient() {
         return Ok(());
     }
     Err(error.into())

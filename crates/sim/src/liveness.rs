@@ -116,7 +116,9 @@ impl Simulation {
 
     fn unhealed(&self) -> Option<String> {
         let &Stray { node, world, .. } = self.stray.as_ref()?;
-        let is_unhealed = self.is_astray(node, world) && !self.storm.is_casualty(node);
+        let is_unhealed = self.is_astray(node, world)
+            && !self.storm.is_casualty(node)
+            && !self.lacks_machines(world);
         is_unhealed.then(|| format!("node {node} still has a wrong copy of world {world}"))
     }
 

@@ -364,6 +364,7 @@ impl Simulation {
                 return Ok(());
             }
             Report::Archive { world, ref news } => self.hear_of_archive(node, world, news),
+            Report::OtherFounding { .. } => self.storm.has_two_foundings = true,
             Report::Drained => self.tell_to_stop(node),
             Report::Succeeded { .. } => self.checker.ledger.succeed(node)?,
             Report::Exiting { .. } => self.exit_at(node, at + self.settings.weather.delay),

@@ -38,6 +38,8 @@ struct Device {
     is_full: bool,
     /// What it says that it has left, if that is little.
     free_bytes: Option<u64>,
+    /// Whether it says that nothing is free while it is full, and does not just fail.
+    shows_fullness: bool,
     dice: Dice,
 }
 
@@ -55,6 +57,7 @@ impl Disk {
             has_erred: false,
             is_full: false,
             free_bytes: None,
+            shows_fullness: true,
             dice,
         })))
     }
@@ -120,6 +123,10 @@ impl Disk {
 
     pub(crate) fn set_full(&self, is_full: bool) {
         self.device().is_full = is_full;
+    }
+
+    pub(crate) fn hide_fullness(&self) {
+        self.device().shows_fullness = false;
     }
 
     pub(crate) fn set_free_bytes(&self, bytes: Option<u64>) {
@@ -219,7 +226,9 @@ fn count_down(count: &mut Option<u32>) -> bool {
 impl Folder for Disk {
     fn free_bytes(&self) -> Option<u64> {
         let device = self.device();
-        device.is_full.then_some(0).or(device.free_bytes)
+        (device.is_full && device.shows_fullness)
+            .then_some(0)
+            .or(device.free_bytes)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

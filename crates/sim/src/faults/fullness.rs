@@ -21,7 +21,12 @@ impl Simulation {
         let histories = &self.checker.histories;
         let is_large = |it: &&mut Caller| histories[it.realm].model().game.is_large();
         let mut owners = self.callers.iter_mut().filter(is_large).peekable();
-        if owners.peek().is_some() && !self.dice.one_in(3) {
+        if owners.peek().is_none() {
+            return;
+        }
+        if self.dice.one_in(3) {
+            self.machines.iter().for_each(|it| it.disk.hide_fullness());
+        } else {
             owners.for_each(Caller::forgo_upgrades);
             self.plan_next_resize();
         }

@@ -7,6 +7,7 @@ use reprise_types::{Moment, NodeId, WorldId, probe};
 use super::{Blow, Fault};
 use crate::cluster::{Ending, Machine};
 use crate::disk::Image;
+use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -71,6 +72,17 @@ impl Simulation {
             }
         };
         Blow::lasting([node], format!("node {node} stops ({ending:?}) and {harm}"))
+    }
+
+    /// An image of the first founder's disk may hold a founding that was never synced. Its peers refuse that folder,
+    /// and the operator does as they say.
+    pub(super) fn discard_a_void_founding(&mut self) {
+        let first = FOUNDERS[0];
+        if std::mem::take(&mut self.storm.has_two_foundings) && self.checker.ledger.is_harmed(first)
+        {
+            probe::reached("sim: an operator moves aside a folder of another founding");
+            self.harm_regardless(Fault::Wipe, first);
+        }
     }
 
     /// Whether every world in which the node has a stake has no other harmed copy. A world may be

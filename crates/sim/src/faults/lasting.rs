@@ -200,6 +200,7 @@ impl Simulation {
     /// will never answer. That may come about late, in a world that has only just been founded.
     pub(super) fn write_off_what_holds_worlds_up(&mut self) -> Checked {
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
+        self.discard_a_void_founding();
         let (worlds, sound) = (self.checker.worlds().map(|it| it.0), self.sound_machines());
         let worlds: Vec<WorldId> = worlds.filter(|&it| self.is_stuck(it)).collect();
         let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
@@ -244,7 +245,7 @@ impl Simulation {
     }
 
     /// Whether no message of a node's has arrived anywhere for long enough that its peers miss it.
-    pub(super) fn has_faded(&self, node: NodeId) -> bool {
+    pub(crate) fn has_faded(&self, node: NodeId) -> bool {
         let heard_at = self.machines[node.0 as usize - 1].last_heard_at;
         // Twice the time-out covers a slow clock, and the wait for the next tick.
         self.now() >= heard_at + self.settings.tuning.peer_timeout * 2

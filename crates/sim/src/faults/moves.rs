@@ -7,7 +7,7 @@ use reprise_types::membership::Configuration;
 use reprise_types::{NodeId, WorldId, probe};
 
 use super::lasting::NEVER;
-use super::{Blow, Fault};
+use super::{Blow, Fault, Stray};
 use crate::cluster::{Address, Ending};
 use crate::network::Cut;
 use crate::simulation::Simulation;
@@ -92,10 +92,14 @@ impl Simulation {
             self.settings.is_fleet() && self.is_in_service(node) && self.has_sound_memory();
         (is_allowed && !self.checker.ledger.is_harmed(node) && self.may_harm(node)).then_some(())?;
         probe::reached("sim: a machine is lost for good");
+        self.lose_for_good(node);
+        Blow::sudden([node], format!("node {node} is gone for good"))
+    }
+
+    pub(super) fn lose_for_good(&mut self, node: NodeId) {
         self.fleet.lost.insert(node);
         self.stop(node, Ending::PowerCut);
         self.checker.ledger.harm(node);
-        Blow::sudden([node], format!("node {node} is gone for good"))
     }
 
     /// Ends two of the directory's voters, if some game needs only one of them. It must go on serving.
@@ -142,7 +146,7 @@ impl Simulation {
     }
 
     /// Whether the directory's end has left a world with too few voters, or with one that no one will tell of it.
-    /// So has the loss of all machines but one.
+    /// Or whether lost machines have.
     pub(crate) fn is_stranded(&self, world: WorldId) -> bool {
         let ledger = &self.checker.ledger;
         let has_enough = || {
@@ -150,13 +154,23 @@ impl Simulation {
             informed.retain(|&it| ledger.has_entries(it, world));
             ledger.is_enough(world, &informed)
         };
-        (self.storm.stranded.contains(&world) || self.has_one_machine_left()) && !has_enough()
+        self.storm.stranded.contains(&world) && !has_enough()
+            || self.lacks_machines(world)
             || self.storm.last_world.is_some_and(|last| world > last)
     }
 
-    /// Every entry needs a second disk, and no operator's word can stand in for that.
-    pub(crate) fn has_one_machine_left(&self) -> bool {
-        !self.fleet.lost.is_empty() && self.sound_machines().len() < 2
+    /// Whether lost machines have left too few for any operator's word to help. An entry needs a second disk, and
+    /// two copies that differ need a third. No world is owed more than the directory.
+    pub(crate) fn lacks_machines(&self, world: WorldId) -> bool {
+        let is_disputed = |it: &Stray| {
+            [world, WorldId::DIRECTORY].contains(&it.world) && self.is_astray(it.node, it.world)
+        };
+        !self.fleet.lost.is_empty()
+            && match self.sound_machines().len() {
+                0 | 1 => true,
+                2 => self.stray.as_ref().is_some_and(is_disputed),
+                _ => false,
+            }
     }
 
     /// Whether one of a world's members is gone for good, or has the lasting fault.

@@ -5,7 +5,7 @@
 use reprise_directory as directory;
 use reprise_types::membership::Configuration;
 use reprise_types::{NodeId, WorldId, probe};
-use reprise_wal::{Recovered, RecoveryReason};
+use reprise_wal::Recovered;
 
 use crate::checks::{Checked, Promise, describe_seats, require};
 use crate::liveness::RECOVERY_BOUND;
@@ -14,18 +14,15 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// A life ends only with the machine's memory, with harm to its disk, or by a note. A crash ends none.
     pub(crate) fn watch_new_life(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
-        let is_harmed = self.checker.ledger.is_harmed(node) || self.name_of(node) != node;
-        let has_cause = match recovered.recovery_reason {
-            None => return Ok(()),
-            Some(RecoveryReason::Noted) => true,
-            Some(_) => is_harmed || !self.machine(node).has_mark,
+        let Some(reason) = &recovered.recovery_reason else {
+            return Ok(());
         };
-        self.machine(node).has_mark = false;
+        let had_a_mark = std::mem::take(&mut self.machine(node).has_mark);
+        let (ledger, is_twin) = (&self.checker.ledger, self.name_of(node) != node);
         require!(
             Promise::Progress,
-            has_cause,
-            "node {node} gives up its seats with no cause: {:?}",
-            recovered.recovery_reason
+            !had_a_mark || is_twin || ledger.is_harmed(node) || ledger.has_left_a_note(node),
+            "node {node} gives up its seats with no cause: {reason}"
         );
         Ok(())
     }

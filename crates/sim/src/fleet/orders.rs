@@ -23,6 +23,8 @@ pub(crate) struct Order {
     nonce: Option<WorldNonce>,
     /// Where the node's directory was when it was asked.
     since: Position,
+    /// Whether it declares a machine lost whose last message has only just arrived.
+    is_early: bool,
     /// Whether a wrong directory may have answered it.
     is_doubtful: bool,
 }
@@ -49,6 +51,10 @@ impl Order {
             (ErrorCode::UnknownWorld, _) => return !self.world.is_empty() && world.is_none(),
             (ErrorCode::UnknownNode, _) => return self.subject().is_some() && node.is_none(),
             (_, RequestKind::Fleet(order)) => order,
+            (_, RequestKind::Recover(RecoveryRequest::Lost { .. })) => {
+                return says("is running")
+                    && (self.is_early || node.is_some_and(|it| it.sighting.is_up));
+            }
             _ => return false,
         };
         match (order, node) {
@@ -96,6 +102,7 @@ impl Simulation {
             world: world.to_owned(),
             nonce,
             since: (self.position_at(node, WorldId::DIRECTORY)).unwrap_or_default(),
+            is_early: matches!(kind, RequestKind::Recover(RecoveryRequest::Lost { id: Some(lost), .. }) if !self.has_faded(*lost)),
             is_doubtful: false,
         };
         if let Some(process) = &mut self.machine(node).process {

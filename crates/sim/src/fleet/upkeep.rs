@@ -10,7 +10,7 @@ use crate::simulation::Simulation;
 
 impl Simulation {
     pub(crate) fn owed_to_operator(&self) -> Option<String> {
-        if self.storm.has_felled_directory || self.has_one_machine_left() {
+        if self.storm.has_felled_directory || self.lacks_machines(WorldId::DIRECTORY) {
             return None;
         }
         let is_bound = |node: &NodeId| self.is_in_service(*node) && !self.storm.is_casualty(*node);

@@ -45,6 +45,11 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether a node's latest life has asked for a note to be logged.
+    pub(crate) fn has_left_a_note(&self, node: NodeId) -> bool {
+        self.notes.written.contains(&self.incarnation(node, 0))
+    }
+
     /// A node has been told that it is an heir.
     pub(crate) fn succeed(&mut self, node: NodeId) -> Checked {
         let heir = self.incarnation(node, 0);

@@ -218,6 +218,11 @@ impl Simulation {
     /// The same, with an operator who accepts the loss wherever two copies have been harmed.
     pub(super) fn finish_by_accepting_loss(&mut self) -> Checked {
         self.storm.has_overstepped = true;
+        self.finish_with_an_operator()
+    }
+
+    /// The same, with the operator of a storm.
+    pub(super) fn finish_with_an_operator(&mut self) -> Checked {
         self.agenda
             .at(self.now(), Event::Fault(FaultEvent::Inspect));
         self.finish()
