@@ -258,8 +258,7 @@ impl Gateway {
             position,
             schema: catalog
                 .expect("a world without a module has no sessions")
-                .schema()
-                .for_clients(),
+                .client_schema(),
             nodes: self.directory.urls(world, &self.process.config),
         }));
         if connection.knows_hashes {

@@ -13,7 +13,7 @@ use super::unsent::share;
 fn message(switch: &Switch, is_kept: bool) -> Vec<u8> {
     wire::encode(&ServerMessage::Upgraded(Box::new(Upgraded {
         position: switch.position,
-        schema: switch.catalog.schema().for_clients(),
+        schema: switch.catalog.client_schema(),
         kept: is_kept.then(|| switch.passage.sources()),
     })))
 }

@@ -20,6 +20,7 @@ use crate::{LiveQuery, Query, bad_query};
 #[derive(Debug)]
 pub struct Catalog {
     schema: Arc<Schema>,
+    client_schema: Arc<Schema>,
     /// What the schema's module says about upgrades, which the plan of a publish needs.
     declarations: Option<Arc<Declarations>>,
     /// By table.
@@ -75,6 +76,7 @@ impl Catalog {
             covers: vec![Cover::default(); rules.len()],
             seal: 0,
             declarations: None,
+            client_schema: schema.clone(),
             rules,
             schema,
             shared: RwLock::default(),
@@ -118,6 +120,19 @@ impl Catalog {
             declarations,
             ..self
         }
+    }
+
+    /// The same, with the form of its schema that clients are told.
+    pub fn telling(self, client_schema: Arc<Schema>) -> Self {
+        Self {
+            client_schema,
+            ..self
+        }
+    }
+
+    /// The schema as clients are told it.
+    pub fn client_schema(&self) -> Arc<Schema> {
+        self.client_schema.clone()
     }
 
     /// All that an upgrade from its module is reviewed by, if it has a module.

@@ -70,15 +70,17 @@ pub fn converted_column<'a>(
         }
         _ => false,
     };
+    retyped_column(known, live).filter(|_| schema.reducers.iter().any(takes_known))
+}
+
+/// The first of the `known` columns that the table now has with another type.
+pub fn retyped_column<'a>(known: &'a [Field], live: &Table) -> Option<&'a Field> {
     let is_retyped = |it: &&Field| {
         live.columns
             .iter()
             .any(|now| now.name == it.name && now.ty != it.ty)
     };
-    known
-        .iter()
-        .find(is_retyped)
-        .filter(|_| schema.reducers.iter().any(takes_known))
+    known.iter().find(is_retyped)
 }
 
 /// Whether `new` may hold a number that `old` cannot. The types must pass [`can_read`].

@@ -195,6 +195,13 @@ impl World {
         self.game.declarations()
     }
 
+    /// Its schema as clients are told it.
+    pub fn client_schema(&self) -> Arc<reprise_types::Schema> {
+        self.game
+            .former
+            .with_conversions(&self.tables().schema().for_clients())
+    }
+
     /// The memory that its module declares for itself, beside the rows.
     pub fn declared_memory_bytes(&self) -> u64 {
         self.game.declared_memory_bytes().unwrap_or(0) as u64

@@ -5,5 +5,5 @@
 Leaving `--plain` unmarked was rejected. A spreadsheet would then turn `007` into `7` and `3-4` into a date, and no import could tell. One file cannot serve both readers, and only the spreadsheet loses data.
 Another program can read `--format jsonl`, which has no marks.
 
-**A second reading** kept it. The command's own example sends `--plain` to a designer's spreadsheet, so that is where the marks are needed. It narrowed the break: words such as `Sum` were marked only for the sake of the
-import's search for totals, and no longer are. A file that has any of the new marks now [says so in its header](B2205-old-exports-lose-apostrophes.md), so a program can tell.
+**A second reading** kept it. The command's own example sends `--plain` to a designer's spreadsheet, so that is where the marks are needed.
+A file that has any of the new marks now [says so in its header](B2205-old-exports-lose-apostrophes.md), so a program can tell.

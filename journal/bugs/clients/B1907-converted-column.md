@@ -8,8 +8,12 @@
 
 **Fix.** A client's schema already has the migration functions. All three clients now close with `outdated_client` if one takes a table as their bindings know it, and one of those columns has another type now. The plan uses the same rule.
 
-**Left.** **Open** for a column that keeps its name and its type, and once the function has left the module. Nothing in the schemas then shows the change. Closing clients at every function would break those that are promised to outlast a new column. The script is `converted_column same`.
+At first that lasted only while the module had the function. A world already records the reducers that upgrades take away, so it now adds such a function to the schema that it tells clients, under a name of its own.
 
-**Test.** `a_client_does_not_read_a_column_that_a_migration_function_has_widened` in the conformance suite, and the plan in `crates/types/src/upgrade/review/tests.rs`.
+**Left.** **Open** for a column that keeps its name and its type, and no fix exists without a new declaration. Take two games with the same function, which multiplies `ore` by 1,000 and fills a new column.
+One has changed its units, and the other has made its veins richer. Their modules, rows and clients are the same byte for byte, so the database must treat them alike, even if it watches which values change.
+The second game's clients read the truth, and are promised to outlast a new column. The first must say what it means, and renaming the column does that. An upgrade reducer or an `UPDATE` can change units just as silently.
+
+**Test.** `a_client_does_not_read_a_column_that_a_migration_function_has_widened` in the conformance suite, and the plan in `crates/types/src/upgrade/review/tests.rs`. `cluster/conversions.rs` has the function that has left, and what is open, which is expected to fail.
 
 **Cost.** A client also closes if the function only widened the column.

@@ -6,6 +6,8 @@
 
 use std::borrow::Cow;
 
+use super::totals::is_label;
+
 /// The last column of an export that has no stamps, if its rows would be in doubt without one.
 pub(super) const MARKED_FIELD: &str = "@marked";
 /// The first cell of a row that has only nulls, which would otherwise look like an empty row.
@@ -97,6 +99,7 @@ fn needs_mark(text: &str) -> bool {
         || text.trim() != text
         || is_formula(text)
         || is_spoiled(text)
+        || is_label(text)
         || is_converted(&text.to_lowercase())
 }
 

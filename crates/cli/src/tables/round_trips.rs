@@ -171,12 +171,20 @@ fn rows_that_look_like_totals_come_back() {
 }
 
 #[test]
+fn a_marked_label_loses_its_mark() {
+    assert_eq!(
+        import(&["string"], "c0,@exported\n'Total,'stamp"),
+        [[json!("Total")]]
+    );
+}
+
+#[test]
 fn a_plain_export_has_only_its_tables_columns_unless_a_row_would_be_in_doubt() {
     let file = |text| export(&["string"], &[vec![json!(text)]], false);
 
     assert_eq!(
-        ["Sum", "'tis", "=1", "007"].map(file),
-        ["c0\nSum", "c0\n'tis", "c0\n'=1", "c0,@marked\n'007,yes"]
+        ["Ann", "'tis", "=1", "007"].map(file),
+        ["c0\nAnn", "c0\n'tis", "c0\n'=1", "c0,@marked\n'007,yes"]
     );
 }
 

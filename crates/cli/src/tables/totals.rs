@@ -116,7 +116,7 @@ fn number(value: &Value, ty: &Type) -> Option<f64> {
     }
 }
 
-fn is_label(text: &str) -> bool {
+pub(super) fn is_label(text: &str) -> bool {
     let text = text.trim_end_matches([':', '：', '.', ' ']).to_lowercase();
     LABELS.split(',').any(|it| it == text)
 }

@@ -20,6 +20,7 @@ mod configuration;
 mod conformance;
 mod console;
 mod containers;
+mod conversions;
 mod copied_folders;
 mod damage;
 mod deleted;

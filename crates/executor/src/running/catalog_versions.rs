@@ -27,6 +27,7 @@ impl Running {
     ) -> Result<(), Fault> {
         let catalog = Catalog::new(self.world.tables().schema().clone());
         let catalog = catalog.map_err(|error| self.fault(error))?;
+        let catalog = catalog.telling(self.world.client_schema());
         let catalog = Arc::new(catalog.declaring(self.world.declarations().cloned()));
         self.catalog_version.publishes += 1;
         self.add_predicates(&catalog);

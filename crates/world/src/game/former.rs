@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use reprise_sandbox::HostFault;
-use reprise_types::evolution::{can_call, project_saturating, translate, widen};
+use reprise_types::evolution::{
+    can_call, converted_column, project_saturating, retyped_column, translate, widen,
+};
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Position, Reducer, ReducerId,
-    Revision, Schema, SessionId, Signature, Type, probe, wire,
+    Answer, Bytes, Error, ErrorCode, Features, Field, Identity, Outcome, Position, Reducer,
+    ReducerId, Revision, Schema, SessionId, Signature, Trigger, Type, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -137,6 +139,39 @@ impl FormerReducers {
         Some((form, id, arguments))
     }
 
+    /// The schema with the migration functions that have left its module, if they retyped a column that is still
+    /// there. A client knows by those that it must not read the column.
+    pub(crate) fn with_conversions(&self, schema: &Arc<Schema>) -> Arc<Schema> {
+        let mut told = schema.clone();
+        for (number, form) in self.forms.iter().enumerate() {
+            if let (
+                Trigger::Migration,
+                [
+                    Field {
+                        name,
+                        ty: Type::Struct(took),
+                    },
+                ],
+            ) = (form.trigger, &form.parameters[..])
+                && let Some(table) = schema.table_id(name).map(|id| schema.table(id))
+                && retyped_column(took, table).is_some()
+                && converted_column(took, table, &told).is_none()
+            {
+                // The module may have given the function's name to another.
+                Arc::make_mut(&mut told).reducers.push(Reducer {
+                    name: format!("former_migration_{number}"),
+                    returns: Type::Struct(table.columns.clone()),
+                    ..form.clone()
+                });
+            }
+        }
+        // A client would close at a schema with too many reducers.
+        match Arc::ptr_eq(&told, schema) || told.check().is_ok() {
+            true => told,
+            false => schema.clone(),
+        }
+    }
+
     /// Whether these very bytes may be a call of one of them.
     pub fn could_take(&self, call: &Invocation) -> bool {
         let forms = self.forms.iter().filter(|it| it.name == call.reducer);
@@ -153,8 +188,6 @@ impl FormerReducers {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::{Field, Trigger, Type};
-
     use super::*;
 
     fn schema(name: &str, parameters: &[&str]) -> Schema {
