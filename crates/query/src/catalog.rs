@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::IndexPredicate;
+use reprise_types::input::Ancestor;
 use reprise_types::upgrade::{Declarations, Version};
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Visibility,
@@ -23,6 +24,8 @@ pub struct Catalog {
     client_schema: Arc<Schema>,
     /// What the schema's module says about upgrades, which the plan of a publish needs.
     declarations: Option<Arc<Declarations>>,
+    /// The worlds whose place this one has taken, which an import needs.
+    ancestors: Vec<Ancestor>,
     /// By table.
     rules: Vec<Option<Condition>>,
     /// By table too.
@@ -77,6 +80,7 @@ impl Catalog {
             seal: 0,
             declarations: None,
             client_schema: schema.clone(),
+            ancestors: Vec::new(),
             rules,
             schema,
             shared: RwLock::default(),
@@ -133,6 +137,17 @@ impl Catalog {
     /// The schema as clients are told it.
     pub fn client_schema(&self) -> Arc<Schema> {
         self.client_schema.clone()
+    }
+
+    /// The same catalog, of a world that has taken the place of these.
+    pub fn succeeding(self, ancestors: &[Ancestor]) -> Self {
+        let ancestors = ancestors.to_vec();
+        Self { ancestors, ..self }
+    }
+
+    /// Those.
+    pub fn ancestors(&self) -> &[Ancestor] {
+        &self.ancestors
     }
 
     /// All that an upgrade from its module is reviewed by, if it has a module.

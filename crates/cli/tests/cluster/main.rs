@@ -42,8 +42,10 @@ mod imports;
 mod in_doubt;
 mod inputs;
 mod lives;
+mod lone_restores;
 mod loss_reports;
 mod losses;
+mod lost_directory;
 mod matches;
 mod monitoring;
 mod names;
@@ -72,6 +74,7 @@ mod repairs;
 mod restore_plans;
 #[cfg(debug_assertions)]
 mod restore_seeds;
+mod restore_sequels;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;
@@ -109,4 +112,5 @@ mod users_files;
 mod verify;
 mod views;
 mod visibility;
+mod warehouses;
 mod writes;

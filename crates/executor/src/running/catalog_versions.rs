@@ -28,6 +28,7 @@ impl Running {
         let catalog = Catalog::new(self.world.tables().schema().clone());
         let catalog = catalog.map_err(|error| self.fault(error))?;
         let catalog = catalog.telling(self.world.client_schema());
+        let catalog = catalog.succeeding(self.world.ancestors());
         let catalog = Arc::new(catalog.declaring(self.world.declarations().cloned()));
         self.catalog_version.publishes += 1;
         self.add_predicates(&catalog);

@@ -1,7 +1,8 @@
 //! When the log may use the *ballast*, which is room that the shell keeps so that a full disk can still log a deletion.
 //!
 //! It may for a while after an operator has asked for one, if full disks have stopped a world here. Meanwhile the
-//! node goes on saying that its disk is full, so calls are still refused and do not use the room up.
+//! node goes on saying that its disk is full, so calls are still refused and do not use the room up. Nor do the
+//! worlds that go on elsewhere, whose entries it does not take.
 
 use std::time::Duration;
 
@@ -39,7 +40,8 @@ impl Ballast {
 
 impl Replicator {
     pub(super) fn review_ballast(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        let (ballast, host) = (&mut self.ballast, &mut self.host);
+        let has_no_room = self.disk_room.has_less_than(LEAST_FREE_BYTES);
+        let (ballast, host) = (&mut self.disk_room.ballast, &mut self.host);
         if ballast.wanted_until.is_none() || now < ballast.review_at {
             return;
         }
@@ -66,7 +68,7 @@ impl Replicator {
             reached("node: a deletion may use the ballast");
             effects.push(Effect::UseBallast(is_open));
         }
-        let is_in_use = is_open && self.disk_room.has_less_than(LEAST_FREE_BYTES);
+        let is_in_use = is_open && has_no_room;
         if std::mem::replace(&mut host.fullness.is_on_ballast, is_in_use) != is_in_use {
             self.wake_all();
         }
