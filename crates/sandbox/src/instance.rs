@@ -107,16 +107,17 @@ impl Instance {
         })
     }
 
-    /// How far calls have written beyond what was prepared. Putting that memory back does not free it.
+    /// How far calls have written beyond what was prepared, if that is worth a new machine. Putting that memory back does not free it.
     pub fn touched_bytes(&self) -> usize {
-        (self.machine.as_ref()).map_or(0, |it| it.touched_bytes(self.module.image()))
+        let bytes = (self.machine.as_ref()).map(|it| it.touched_bytes(self.module.image()));
+        bytes
+            .filter(|&it| it > crate::limits::KEPT_TOUCHED_BYTES)
+            .unwrap_or(0)
     }
 
-    /// Frees that memory, if it is worth a new machine. No outcome or charge depends on this.
+    /// Frees that memory. No outcome or charge depends on this.
     pub fn release_touched_memory(&mut self) {
-        if self.touched_bytes() > crate::limits::KEPT_TOUCHED_BYTES {
-            self.machine = None;
-        }
+        self.machine = None;
     }
 
     /// Whether its module could send or receive anything.

@@ -208,7 +208,7 @@ impl World {
         self.game.touched_memory_bytes() as u64
     }
 
-    /// Gives that back, unless it is little. The next call then takes longer.
+    /// Gives that back. The next call then takes longer.
     pub fn release_touched_memory(&mut self) {
         self.game.release_touched_memory();
     }

@@ -261,7 +261,12 @@ fn a_world_that_plays_on_elsewhere_does_not_spend_the_room_for_a_deletion() {
     if has_run_in_namespace() {
         return;
     }
-    let mut stage = Stage::fleet(4, &["junk", "one", "two", "three"], &[], 600_000);
+    let mut stage = Stage::of_size(
+        4,
+        "mischief",
+        &["junk", "one", "two", "three"],
+        &["--", "--repair-grace-ms=600000"],
+    );
     move_to_small_disks(&mut stage);
     let junks = stage.voters("junk");
     let game =

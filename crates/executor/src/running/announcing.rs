@@ -14,6 +14,10 @@ use crate::offenders;
 
 impl Running {
     pub(crate) fn end_turn(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if self.process.is_short_of_memory() && self.world.touched_memory_bytes() > 0 {
+            self.world.release_touched_memory();
+            self.announced = None;
+        }
         self.announce(effects);
         self.rested_at = Some(now);
     }
@@ -57,9 +61,6 @@ impl Running {
         }
 
         self.announced = Some(index);
-        if self.process.is_short_of_memory() {
-            self.world.release_touched_memory();
-        }
         let progress = ToReplicator::Executed(Box::new(Progress {
             generation: self.generation(),
             index,

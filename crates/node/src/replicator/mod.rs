@@ -171,7 +171,7 @@ impl Actor for Replicator {
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
-        self.measure_fullness(now.steady);
+        self.measure_fullness(now.steady, effects);
 
         self.ping(now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());

@@ -254,7 +254,7 @@ impl Game {
     }
 
     pub(crate) fn release_touched_memory(&mut self) {
-        if let Rules::Module(live) = &mut self.rules {
+        if let Rules::Module(live) | Rules::Restoring(live) = &mut self.rules {
             live.instance.release_touched_memory();
         }
     }

@@ -292,7 +292,6 @@ fn a_full_node_takes_back_the_memory_that_calls_have_used() {
     (0..20).for_each(|step| _ = grow(&stage, "rows", step));
 
     wait_until("the module's memory to be given back", || {
-        send("POST worlds/paths/call/spin", b"");
         super::status_megabytes(&stage, 0, "VmRSS:") < before
     });
 }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use reprise_actor::{Effect, ExecutorEvent, ToExecutor};
 use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment, WorldId};
 
@@ -107,7 +108,21 @@ impl Replicator {
         in_use + unused.max(largest_sleeper)
     }
 
-    pub(crate) fn measure_fullness(&mut self, now: Moment) {
+    /// An executor frees what it can at the end of a turn, which an idle one must be given.
+    fn set_short_of_memory(&self, is_short: bool, effects: &mut Vec<Effect>) {
+        self.host.process.set_short_of_memory(is_short);
+        let has_some = |world: &&WorldId| {
+            self.copies
+                .get(world)
+                .is_some_and(|it| it.touched_memory_bytes() > 0)
+        };
+        if is_short {
+            let turn = |&world| Effect::Executor(world, ExecutorEvent::Local(ToExecutor::Continue));
+            effects.extend(self.active.iter().filter(has_some).map(turn));
+        }
+    }
+
+    pub(crate) fn measure_fullness(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if now >= self.host.fullness.measure_at {
             let largest_sleeper = self.largest_sleeper_bytes();
             let rows = self.review_loads(largest_sleeper, now);
@@ -120,7 +135,7 @@ impl Replicator {
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
             // This comes before any cap.
-            (self.host.process).set_short_of_memory(free_bytes < room / WORLD_BYTES_PER_FREE_BYTE);
+            self.set_short_of_memory(free_bytes < room / WORLD_BYTES_PER_FREE_BYTE, effects);
             let receipts = self.active_copies().map(|copy| copy.receipt_bytes()).sum();
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
             let staged = self.active_copies().flat_map(|copy| copy.staged_bytes());
