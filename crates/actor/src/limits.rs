@@ -7,6 +7,9 @@ use reprise_limits::{Overdraft, PoolLimits, Share};
 /// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
+/// How many times the directory is asked in one `Tuning::token_lease`.
+pub const RENEWALS_PER_LEASE: u32 = 7;
+
 /// As a rule, one share of a pool may hold one part in this many of what is free.
 pub const SHARE_DIVISOR: usize = 6;
 /// However full a world's room for receipts is, the guests of an address may hold this much of it.

@@ -52,7 +52,8 @@ use self::schema::{
 };
 pub use self::settings::settings;
 pub use self::tokens::{
-    Grant, covers, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
+    Grant, covers, grant_to, grantee, grants, is_granted, issue_token, quota, revoke_token,
+    set_quota,
 };
 use crate::limits::PREDECESSOR_ROWS;
 

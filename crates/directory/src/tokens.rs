@@ -57,6 +57,11 @@ pub fn grant_to(tables: &Tables, holder: Identity) -> Option<Grant> {
     Some(unpack_grant(row).1)
 }
 
+/// Whether this is the holder of a token that has been issued, and not revoked.
+pub fn is_granted(tables: &Tables, holder: Identity) -> bool {
+    (holder.administrator_number()).is_some_and(|it| tables.get(TOKENS, &key(&it)).is_some())
+}
+
 /// The holder of the token with this name.
 pub fn grantee(tables: &Tables, name: &str) -> Option<Identity> {
     let row = tables.get_by(TOKENS, BY_NAME, &key(name))?;

@@ -8,12 +8,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use reprise_actor::limits::RENEWALS_PER_LEASE;
 use reprise_actor::{Ticket, ToReplicator};
 use reprise_types::probe::planted;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::Gateway;
-use crate::limits::{CLOCK_DRIFT_DIVISOR, RENEWALS_PER_LEASE};
+use crate::limits::CLOCK_DRIFT_DIVISOR;
 
 pub(super) struct Leases {
     length: Duration,

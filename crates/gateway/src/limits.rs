@@ -38,8 +38,6 @@ pub(crate) const PLAN_BYTES_PER_WORK: usize = 64;
 pub(crate) const UNKNOWN_PLAN_BYTES: usize = 256 << 10;
 /// One connection's unanswered changes of view.
 pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
-/// How many times the directory is asked in one `Tuning::token_lease`.
-pub(crate) const RENEWALS_PER_LEASE: u32 = 7;
 /// One node's steady clock is taken to lose no more than one part in this many on another's.
 pub(crate) const CLOCK_DRIFT_DIVISOR: u32 = 14;
 /// A gateway with fewer connections than this needs only part of its copy's notice to close them.

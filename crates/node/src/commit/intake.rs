@@ -18,6 +18,7 @@ use reprise_types::{Moment, NodeId, WorldId, wire};
 use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
 use super::in_flight_inputs::InFlightInputs;
+use super::issued_tokens::UncheckedInputs;
 use super::pace::Pace;
 use super::scheduling::{Ready, Scheduling};
 use super::standby::Company;
@@ -33,6 +34,7 @@ use crate::peers::reports::Mark;
 pub(crate) struct Intake {
     inputs: VecDeque<Proposal>,
     checks: Vec<Check>,
+    unchecked: UncheckedInputs,
     deferred: DeferredInputs,
     pub(crate) in_flight: InFlightInputs,
     /// `None` unless this copy is the primary.
@@ -52,6 +54,7 @@ impl Intake {
     pub(crate) fn clear(&mut self) {
         self.inputs.clear();
         self.checks.clear();
+        self.unchecked.clear();
         self.deferred.clear();
         self.scheduling = None;
     }
@@ -103,7 +106,11 @@ impl Intake {
     ) {
         (self.scheduling).take_if(|it| !group.is_primary() || it.epoch != group.epoch());
         if self.scheduling.is_none() {
+            self.unchecked.clear();
             self.deferred.clear();
+        }
+        if !self.unchecked.is_empty() {
+            self.unchecked.release(&mut self.inputs, context);
         }
         let is_handing_over = group.is_primary() && !group.takes_entries();
         let is_idle = self.inputs.is_empty()
@@ -139,6 +146,9 @@ impl Intake {
         let mut ready = VecDeque::<Ready>::with_capacity(self.inputs.len());
         self.deferred.expire(context.tuning(), context.now());
         for input in self.inputs.drain(..) {
+            let Some(input) = self.unchecked.check(input, context) else {
+                continue;
+            };
             let bytes = input.encoded_bytes().saturating_sub(CALL_ENVELOPE_BYTES);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
             let is_parting = |it: &Proposal| {

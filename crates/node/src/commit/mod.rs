@@ -10,6 +10,7 @@ pub(crate) mod deferred_inputs;
 pub(crate) mod delivery;
 pub(crate) mod in_flight_inputs;
 pub(crate) mod intake;
+mod issued_tokens;
 mod pace;
 mod prompt_rounds;
 pub(crate) mod reads;

@@ -216,7 +216,7 @@ impl Reads {
         let progress = delivery.progress();
         if let Some((began, _)) = self.for_node.take_if(|it| it.1 <= progress.index) {
             let stamp = (context.host.directory.stamp().0, progress.position);
-            context.host.directory_reads.unconfirmed = Some((began, stamp));
+            context.host.directory_reads.on_read(began, stamp);
         }
     }
 }

@@ -12,6 +12,7 @@ use reprise_types::{Epoch, LogIndex, Moment};
 use reprise_world::attempt_of;
 
 use super::delivery::Delivery;
+use super::issued_tokens::may_log;
 use crate::commit::scheduler::{Decision, Grant, Scheduler};
 use crate::host::context::Context;
 use crate::limits::{CALL_ENVELOPE_BYTES, MAX_SCHEDULED_LAG};
@@ -82,7 +83,8 @@ impl Scheduling {
         }));
     }
 
-    /// Encodes the inputs, but for any that has been corrupted. Returns the grants of those that are left.
+    /// Encodes the inputs, but for any that has been corrupted or whose token may have been revoked. Returns the
+    /// grants of those that are left.
     pub(crate) fn encode(
         &mut self,
         ready: impl ExactSizeIterator<Item = Ready>,
@@ -91,7 +93,10 @@ impl Scheduling {
         let mut encoded = Vec::with_capacity(ready.len() * CALL_ENVELOPE_BYTES);
         let mut grants = Vec::with_capacity(ready.len());
         for (proposal, grant) in ready {
-            if proposal.write_intact(&mut encoded) {
+            if !may_log(&proposal, context) {
+                reached("node: an input has outwaited its token");
+                self.on_proposed(vec![grant], None, context.now());
+            } else if proposal.write_intact(&mut encoded) {
                 grants.push(grant);
             } else {
                 reached("node: a corrupted input is dropped");

@@ -3,7 +3,10 @@
 //! A copy that lacks a world may only be behind, however long it has lacked it. A [read](crate::commit::reads) by way
 //! of the directory's primary proves otherwise, and one such read serves all of the node's worlds.
 
-use reprise_types::{Moment, Position};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use reprise_types::{Moment, Position, WorldId};
 
 use super::context::Context;
 
@@ -12,12 +15,54 @@ pub(crate) struct DirectoryReads {
     /// Whether some world is waiting for a read that may not have begun.
     pub is_wanted: bool,
     /// When the last read began, and the era and position that it led to, until a majority's hashes have borne that out.
-    pub unconfirmed: Option<(Moment, (u64, Position))>,
+    unconfirmed: Option<(Moment, (u64, Position))>,
     /// The agreed directory has all that was committed before this.
     current_at: Option<Moment>,
+    /// The last read, until the node's directory snapshot has come as far.
+    unseen: Option<(Moment, (u64, Position))>,
+    /// The last for which it has.
+    seen: Option<(Moment, (u64, Position))>,
+    /// The worlds that get a turn at the next.
+    waiting: BTreeSet<WorldId>,
+}
+
+impl DirectoryReads {
+    pub(crate) fn on_read(&mut self, began: Moment, stamp: (u64, Position)) {
+        // If each read replaced the last, frequent ones might never be confirmed.
+        self.unconfirmed.get_or_insert((began, stamp));
+        self.unseen = Some((began, stamp));
+    }
+
+    /// The worlds whose wait is over, now that the directory snapshot has this stamp.
+    pub(crate) fn take_answered(
+        &mut self,
+        stamp: impl Fn() -> (u64, Position),
+    ) -> BTreeSet<WorldId> {
+        let Some(read) = self.unseen.take_if(|it| it.1 <= stamp()) else {
+            return BTreeSet::new();
+        };
+        self.seen = Some(read);
+        std::mem::take(&mut self.waiting)
+    }
 }
 
 impl Context<'_> {
+    /// Asks for a read, and for a turn when one ends. That may be one that has already begun.
+    pub(crate) fn read_directory(&mut self) {
+        self.host.directory_reads.is_wanted = true;
+        self.host.directory_reads.waiting.insert(self.world);
+    }
+
+    /// The directory snapshot, which need not be agreed, has all that was committed before this.
+    pub(crate) fn directory_read_at(&self) -> Option<Moment> {
+        let (began, stamp) = self.host.directory_reads.seen?;
+        (stamp <= self.host.directory.stamp()).then_some(began)
+    }
+
+    pub(crate) fn has_read_directory_within(&self, time: Duration) -> bool {
+        (self.directory_read_at()).is_some_and(|began| self.now() < began + time)
+    }
+
     /// Whether the agreed directory has all that was committed before `moment`. If not, the copy gets another turn soon.
     pub(crate) fn knows_directory_at(&mut self, moment: Moment) -> bool {
         let (reads, agreed) = (&mut self.host.directory_reads, &self.host.agreed_directory);

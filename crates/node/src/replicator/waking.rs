@@ -90,6 +90,10 @@ impl Replicator {
             if std::mem::take(&mut self.host.directory_reads.is_wanted) {
                 self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::read_for_node);
             }
+            let answered =
+                (self.host.directory_reads).take_answered(|| self.host.directory.stamp());
+            let is_held = |world: &WorldId| self.copies.contains_key(world);
+            self.woken.extend(answered.into_iter().filter(is_held));
             while let Some((world, message)) = self.host.local_messages.pop() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }

@@ -8,6 +8,7 @@ use reprise_directory as directory;
 use reprise_node::{
     FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
 };
+use reprise_types::input::Input;
 use reprise_types::{Error, ErrorCode, Identity, Moment, NodeId, Position, RequestId};
 use serde_json::Value as Json;
 
@@ -38,6 +39,10 @@ pub(crate) struct Administrator {
     pub(crate) unheard_statuses: u32,
     /// The nodes that have told a player that a world is closed.
     pub(crate) turned_away_by: BTreeSet<NodeId>,
+    /// The first call that a gateway has taken from a token's holder.
+    pub(crate) first_call: Option<Input>,
+    /// One that had not been committed when its token's revocation was acknowledged.
+    pub(crate) revoked_call: Option<Input>,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
 }

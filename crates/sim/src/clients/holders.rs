@@ -1,9 +1,12 @@
 //! Players who connect with an issued token. They are checked as any others are, and must be served
 //! until it is revoked, and no longer.
 
+use reprise_node::{ReplicatorEvent, ToReplicator};
+use reprise_types::input::{Batch, Input};
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, ErrorCode, Moment, NodeId};
+use reprise_wal::Entry;
 
 use super::{Player, PlayerEvent};
 use crate::checks::{Checked, Promise, require};
@@ -41,6 +44,31 @@ impl Simulation {
                 revoked_at.is_none(),
                 "node {node} serves player {player}, whose token was revoked at {revoked_at:?}, on a \
                  socket from {opened_at:?}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_holders_calls(&mut self, event: &ReplicatorEvent) {
+        if let ReplicatorEvent::Local(_, ToReplicator::Propose(proposals)) = event
+            && self.administrator.first_call.is_none()
+        {
+            let call = proposals.iter().find(|it| {
+                let payer = it.payer.filter(|it| it.reducer.is_some());
+                payer.is_some_and(|it| it.caller.administrator_number().is_some())
+                    && matches!(it.input().as_deref(), Some(Input::Call(_)))
+            });
+            self.administrator.first_call = call.and_then(|it| Some(it.input()?.into_owned()));
+        }
+    }
+
+    pub(crate) fn watch_revoked_call(&self, entries: &[Entry]) -> Checked {
+        if let Some(call) = &self.administrator.revoked_call {
+            let mut batches = entries.iter().flat_map(|it| Batch::from_entry(&it.data));
+            require!(
+                Promise::Revocation,
+                !batches.any(|it| it.inputs.contains(call)),
+                "a call runs after its token's revocation was acknowledged: {call:?}"
             );
         }
         Ok(())

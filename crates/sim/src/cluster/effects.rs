@@ -32,6 +32,7 @@ impl Simulation {
         match effect {
             Effect::Replicator(mut event) => {
                 self.flip_input(node, &mut event);
+                self.note_holders_calls(&event);
                 self.pass(node, sender, Mail::Replicator(event))
             }
             Effect::Gateway(gateway, event) => {
@@ -218,6 +219,7 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.watch_flipped_inputs(entries)?;
+        self.watch_revoked_call(entries)?;
         self.checker.committed(node, world, *first, entries)?;
         let ages = &mut self.checker.history_mut(world)?.receipt_ages;
         ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
