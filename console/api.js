@@ -6,7 +6,7 @@ const PATIENCE_MS = 3000;
 /** The node that served the page, with any path that a proxy has put before it. */
 export const HOME = new URL("..", location.href).href.replace(/\/$/, "");
 
-/** It lasts as long as the tab does, and is sent to no one but the nodes that the cluster lists. */
+/** It lasts as long as the tab does, and is sent only to the page's own node and to those that vote. */
 export const token = {
   get: () => sessionStorage.getItem(TOKEN),
   set: (text) => sessionStorage.setItem(TOKEN, text),
@@ -80,8 +80,9 @@ export async function askAny(nodes, path, patienceMs, request) {
 }
 
 /** A node's metrics, as a list of `{ name, labels, value }`. */
-export async function scrape(node) {
-  const lines = (await (await get(`${node}/metrics`)).text()).matchAll(/^(\w+)(\{.*\})? (\S+)$/gm);
+export async function scrape(node, request) {
+  const response = await get(`${node}/metrics`, PATIENCE_MS, request);
+  const lines = (await response.text()).matchAll(/^(\w+)(\{.*\})? (\S+)$/gm);
   return [...lines].map(([, name, labels = "", value]) => ({
     name: name.replace(/^reprise_/, ""),
     labels: Object.fromEntries([...labels.matchAll(/(\w+)="([^"]*)"/g)].map((it) => it.slice(1))),

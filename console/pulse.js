@@ -13,6 +13,12 @@ const MOST_SEEDS = 2;
 /** A beat goes on without the lists after this long, so that its rates stay fresh in an outage. */
 const LISTS_WAIT_MS = 500;
 
+/**
+ * Whether a node may be shown the token itself. A reader may have been broken into.
+ * @param {{ duty: string, url: string }} node
+ */
+const isTrusted = ({ duty, url }) => duty === "votes" || url === HOME;
+
 /** One node's metrics at one moment. */
 class Reading {
   at = performance.now() / 1000;
@@ -58,6 +64,18 @@ export class Pulse {
   /** The nodes that refused to give metrics, and so are up. */
   refusing = new Set();
   #listing;
+  /** @type {Record<string, string | null>} By URL, the tokens that are each good on one reader. */
+  #readerTokens = {};
+
+  /**
+   * What a request to a node must add. A reader is shown a token of its own, or none.
+   * @param {{ duty: string, url: string }} node
+   * @returns {RequestInit}
+   */
+  credentials(node) {
+    if (isTrusted(node)) return {};
+    return { headers: { Authorization: `Bearer ${this.#readerTokens[node.url] ?? ""}` } };
+  }
 
   /** Asks again: the copies of one world, or the whole cluster. */
   async beat(focus) {
@@ -68,9 +86,11 @@ export class Pulse {
     const world = this.world(focus);
     const asked = world ? this.holders(world) : this.nodes.slice(0, MOST_SCRAPED);
     const refusing = new Set();
-    const read = async ({ name, url }) => {
+    const read = async (node) => {
+      const { name, url } = node;
       try {
-        return [name, new Reading(await scrape(url), this.readings.get(name))];
+        const samples = await scrape(url, this.credentials(node));
+        return [name, new Reading(samples, this.readings.get(name))];
       } catch (error) {
         if (error instanceof Refusal) refusing.add(name);
         return [name, null];
@@ -82,13 +102,18 @@ export class Pulse {
   }
 
   async #list() {
-    const answering = this.nodes.filter((it) => this.readings.get(it.name)).map((it) => it.url);
+    const trusted = this.nodes.filter(isTrusted);
+    const answering = trusted.filter((it) => this.readings.get(it.name)).map((it) => it.url);
     // Each attempt after a failure starts elsewhere, since the first few nodes may be cut off.
     const start = this.failure ? Math.floor(Math.random() * answering.length) : 0;
     const seeds = [...new Set([...answering.slice(start, start + MOST_SEEDS), HOME])];
     try {
       const lists = [askAny(seeds, "nodes"), askAny(seeds, "worlds")];
       const [{ nodes }, { worlds }] = await Promise.all(lists);
+      if (!nodes.every(isTrusted)) {
+        const made = await askAny(seeds, "reader-tokens").catch(() => undefined);
+        Object.assign(this.#readerTokens, made?.tokens);
+      }
       // A world that has been deleted takes its plots with it, even if another has its name.
       const kept = new Set(worlds.map((it) => it.nonce));
       this.worlds.filter((it) => !kept.has(it.nonce)).forEach((it) => this.trails.delete(it.name));
@@ -128,7 +153,7 @@ export class Pulse {
       return reading?.value("world_serving", name) ? Number(reading.role(name) === "primary") : 2;
     };
     const world = this.world(name);
-    const holders = world ? this.holders(world) : [];
+    const holders = world ? this.holders(world).filter(isTrusted) : [];
     return holders.sort((a, b) => rank(a) - rank(b)).map((node) => node.url);
   }
 

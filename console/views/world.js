@@ -47,7 +47,7 @@ export function world(pulse, name) {
   function update() {
     const listed = pulse.world(name);
     for (const node of listed ? pulse.holders(listed) : []) {
-      const status = ask(node.url, `worlds/${name}/status`);
+      const status = ask(node.url, `worlds/${name}/status`, undefined, pulse.credentials(node));
       const note = (it) => statuses.set(node.name, it);
       const explain = (error) =>
         error instanceof Refusal

@@ -13,7 +13,7 @@ use reprise_directory as directory;
 use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Revision;
 use reprise_types::probe::planted;
-use reprise_types::{Error, ErrorCode, NodeId, Position, WorldId};
+use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, WorldId};
 use reprise_world::World;
 
 use crate::limits::DIRECTORY_AUDIT_BYTES;
@@ -210,6 +210,26 @@ impl DirectorySnapshot {
         members.map(|member| member.url).collect()
     }
 
+    /// Whether a client may be told to go to a node. The owner goes to a reader only by naming it.
+    pub fn may_send(&self, client: Identity, node: NodeId, config: &Config) -> bool {
+        client != Identity::OWNER || node == config.node || !self.is_reader(node)
+    }
+
+    /// Those of a world's [`urls`](Self::urls) that this client may be told to go to.
+    pub fn urls_for(&self, client: Identity, world: WorldId, config: &Config) -> Vec<String> {
+        let nodes = self
+            .servers(world)
+            .filter(|&it| self.may_send(client, it, config));
+        nodes
+            .filter_map(|it| Some(self.member(it, config)?.url))
+            .collect()
+    }
+
+    /// Whether a node never votes. It may then be confined, and must not be sent the owner's token.
+    pub fn is_reader(&self, node: NodeId) -> bool {
+        directory::node(&self.tables, node).is_some_and(|row| row.duty != directory::Duty::Votes)
+    }
+
     /// Whether the fleet controller can reach a node.
     pub fn is_up(&self, node: NodeId) -> bool {
         directory::node(&self.tables, node).is_some_and(|row| row.sighting.is_up)
@@ -238,8 +258,8 @@ pub fn unknown_world(name: &str) -> Error {
 mod tests {
     use reprise_directory::calls;
     use reprise_sandbox::{Compilation, Runtime};
+    use reprise_types::BootId;
     use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
-    use reprise_types::{BootId, Identity};
     use reprise_world::Output;
 
     use super::*;

@@ -49,6 +49,8 @@ pub struct Status {
     pub is_cut_off: bool,
     /// Whether it answers local reads despite that refusal, since no other copy could do more.
     pub serves_local_reads: bool,
+    /// Whether a peer has said that the world is closed. The refusal may be for some other trouble.
+    pub is_closed_elsewhere: bool,
     /// Whether it is asleep, or is still waking. An input or a sync wakes it, and waits for that.
     pub is_asleep: bool,
     /// Whether its executor has a world to read.

@@ -27,15 +27,10 @@ impl Api<'_> {
         world: WorldId,
         pending: &PendingRequest,
     ) -> Result<(), Error> {
-        match self.host.route(world).refusal() {
-            Some(it)
-                if it.message == CLOSED_ELSEWHERE
-                    && !pending.caller.is_owner()
-                    && pending.unchecked.is_some() =>
-            {
-                Err(it)
-            }
-            _ => Ok(()),
+        let is_closed = (self.host.route(world).status()).is_some_and(|it| it.is_closed_elsewhere);
+        match is_closed && !pending.caller.is_owner() && pending.unchecked.is_some() {
+            true => Err(ErrorCode::Unavailable.because(CLOSED_ELSEWHERE)),
+            false => Ok(()),
         }
     }
 

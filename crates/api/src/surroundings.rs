@@ -7,9 +7,13 @@ use reprise_types::{Error, ErrorCode, WorldId};
 use crate::Api;
 
 impl Api<'_> {
-    /// Where to send a request about a world of which this node has no copy.
+    /// Where to send a request about a world of which this node has no copy. Its token goes along, so
+    /// that is never a reader.
     pub(crate) fn any_holder(&mut self, world: WorldId) -> Option<String> {
-        let servers = self.directory.servers(world);
+        let servers = self
+            .directory
+            .servers(world)
+            .filter(|&it| !self.directory.is_reader(it));
         let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.directory.is_up(node));
         let node = *(up.choose(self.random)).or(down.first())?;
         Some(self.directory.member(node, &self.process.config)?.url)

@@ -10,10 +10,8 @@ impl Authenticator {
 
     /// Whether a node made this proof for this address. A confined reader cannot make one.
     pub fn is_vouched_for(&self, address: &str, shown: &[u8]) -> bool {
-        let other = self.also_accepted.as_ref().map(|it| &it.secret);
-        let mut secrets = [&self.secret].into_iter().chain(other);
         blake3::Hash::from_hex(shown)
-            .is_ok_and(|shown| secrets.any(|it| proof(it, address) == shown))
+            .is_ok_and(|shown| self.secrets().any(|it| proof(it, address) == shown))
     }
 }
 

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use reprise_types::Identity;
+
 use crate::Authenticator;
 
 /// The length of a keyed hash, in hexadecimal digits.
@@ -79,10 +81,40 @@ impl Authenticator {
         if let Keys::Confined(checker) = &self.sign_in.keys {
             return checker.is_owners(token);
         }
+        self.secret_of_owner(token).is_some()
+    }
+
+    /// The present one, and any other of a rotation.
+    pub(super) fn secrets(&self) -> impl Iterator<Item = &[u8; 32]> {
+        let other = self.also_accepted.as_ref().map(|it| &it.secret);
+        [&self.secret].into_iter().chain(other)
+    }
+
+    /// The secret that goes with this token, if it is the owner's.
+    fn secret_of_owner(&self, token: &str) -> Option<&[u8; 32]> {
         // Hashes compare in constant time, and strings do not.
         let is_it = |known: &str| blake3::hash(token.as_bytes()) == blake3::hash(known.as_bytes());
         let other = self.also_accepted.as_ref();
-        is_it(&self.admin_token) || other.is_some_and(|it| is_it(&it.admin_token))
+        (is_it(&self.admin_token).then_some(&self.secret)).or_else(|| {
+            other
+                .filter(|it| is_it(&it.admin_token))
+                .map(|it| &it.secret)
+        })
+    }
+
+    /// Whose token this is, and which secret it goes with, if it is an administrator's and this node has the secret.
+    pub(super) fn administrator_and_secret(&self, token: &str) -> Option<(Identity, &[u8; 32])> {
+        if self.is_confined() {
+            return None;
+        }
+        if let Some(secret) = self.secret_of_owner(token) {
+            return Some((Identity::OWNER, secret));
+        }
+        let (claim, signature, hash) = split(token)?;
+        let secret = (self.secrets()).find(|it| keyed_hash(it, claim, signature) == hash);
+        Identity::parse(claim)
+            .filter(|it| it.is_owner())
+            .zip(secret)
     }
 
     /// What a token claims, if this node can tell that the cluster issued it.

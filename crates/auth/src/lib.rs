@@ -7,16 +7,18 @@ mod account;
 mod forwarding;
 mod keys;
 mod need;
+mod reader_tokens;
 mod sealing;
 mod token;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::{Bytes, Error, Identity, Timestamp};
+use reprise_types::{Bytes, Error, Identity, NodeId, Timestamp};
 
 pub use self::keys::{Checker, Keys, Seal, Signer};
 pub use self::need::{Need, only_reads, revoked};
+pub use self::reader_tokens::link_key;
 pub use self::sealing::sealing_key;
 
 /// What a node needs to issue tokens and to check them.
@@ -55,8 +57,10 @@ pub struct SignIn {
     pub issuer: Option<Arc<dyn Issuer>>,
     /// How long such a player may go on reconnecting without showing the studio's token again.
     pub pass_lifetime: Duration,
-    /// This alone differs between nodes.
+    /// This differs between nodes.
     pub keys: Keys,
+    /// This node's id, if it never votes. It then takes the tokens that are made for it alone.
+    pub reader: Option<NodeId>,
 }
 
 impl Default for SignIn {
@@ -66,6 +70,7 @@ impl Default for SignIn {
             issuer: None,
             pass_lifetime: Duration::from_hours(12),
             keys: Keys::None,
+            reader: None,
         }
     }
 }

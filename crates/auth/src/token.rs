@@ -23,8 +23,11 @@ use crate::Authenticator;
 impl Authenticator {
     /// Whether a client who signs in with this may be owed a token that this node cannot make.
     pub fn must_sign_in_elsewhere(&self, token: Option<&str>) -> bool {
-        let is_lasting =
-            |it| self.is_owners(it) || matches!(self.unseal(it), Some((_, Seal::Present)));
+        let is_lasting = |it| {
+            self.is_owners(it)
+                || self.holder_of_reader_token(it).is_some()
+                || matches!(self.unseal(it), Some((_, Seal::Present)))
+        };
         self.is_confined() && !token.is_some_and(is_lasting)
     }
 
@@ -52,6 +55,9 @@ impl Authenticator {
     ) -> Result<Bearer, Error> {
         if self.is_owners(token) {
             return Ok(Bearer::new(Identity::OWNER));
+        }
+        if let Some(holder) = self.holder_of_reader_token(token) {
+            return Ok(Bearer::new(holder));
         }
         let (jwt, guest) = token
             .split_once('~')

@@ -13,7 +13,7 @@ use reprise_actor::{Invitation, Ticket, ToReplicator};
 use reprise_api::Route;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
-use reprise_types::{Error, Moment, NodeId, WorldId};
+use reprise_types::{Error, Identity, Moment, NodeId, WorldId};
 
 use super::Gateway;
 use crate::limits::{LEAST_STAY_TIMEOUTS, PLAYERS_FOR_FULL_NOTICE, SLOW_WAITS_PER_TIMEOUT};
@@ -67,7 +67,12 @@ impl Gateway {
         let take_one = || left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
         let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
         for slot in self.players_of(world) {
-            let stay = self.now.since(self.connections[slot].player().welcomed_at);
+            let player = self.connections[slot].player();
+            // An invitation names readers too.
+            if player.identity == Identity::OWNER {
+                continue;
+            }
+            let stay = self.now.since(player.welcomed_at);
             let draw = self.random.random_range(0..invitation.out_of.max(1));
             if stay >= least_stay && draw < invitation.players && take_one().is_ok() {
                 reached("node: a player is invited to another node");

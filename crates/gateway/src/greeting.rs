@@ -260,7 +260,9 @@ impl Gateway {
                 .expect("a world without a module has no sessions")
                 .schema()
                 .for_clients(),
-            nodes: self.directory.urls(world, &self.process.config),
+            nodes: self
+                .directory
+                .urls_for(identity, world, &self.process.config),
         }));
         if connection.knows_hashes {
             connection.outbox.say(&ServerMessage::TakesHashes);

@@ -39,22 +39,28 @@ impl Gateway {
         for world in changed {
             let urls = self.directory.urls(world, &process.config);
             if !urls.is_empty() && urls != old.urls(world, &process.config) {
-                self.tell_players(world, &ServerMessage::Nodes(urls));
+                self.tell_players(world, urls);
             }
         }
         self.keep_sweeping();
     }
 
-    fn tell_players(&mut self, world: WorldId, message: &ServerMessage) {
+    fn tell_players(&mut self, world: WorldId, urls: Vec<String>) {
+        let owners = self
+            .directory
+            .urls_for(Identity::OWNER, world, &self.process.config);
+        let [owners, others] = [owners, urls].map(ServerMessage::Nodes);
         for slot in self.players_of(world) {
-            self.say(slot, message);
+            let is_owner = self.connections[slot].identity() == Some(Identity::OWNER);
+            self.say(slot, if is_owner { &owners } else { &others });
         }
     }
 
     /// Turns away a client that has come to a node without a copy of its world.
     pub(super) fn send_elsewhere(&mut self, slot: usize, world: WorldId) {
         reached("node: a client is sent to the nodes that hold its world");
-        let urls = self.directory.urls(world, &self.process.config);
+        let client = self.connections[slot].identity().expect("it said hello");
+        let urls = self.directory.urls_for(client, world, &self.process.config);
         self.say(slot, &ServerMessage::Nodes(urls));
         let error = ErrorCode::Unavailable.because("this node has no copy of that world");
         self.close(slot, error);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use reprise_auth::{Checker, Keys, OtherSecrets, Seal, Signer};
+use reprise_auth::{Checker, Keys, OtherSecrets, Seal, Signer, link_key};
 use reprise_node::Member;
-use reprise_types::{ClusterId, NodeId};
+use reprise_types::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::Secrets;
@@ -150,9 +150,4 @@ impl Signer for SigningKey {
     fn sign(&self, claim: &str) -> String {
         hex::encode(self.0.sign(claim.as_bytes()))
     }
-}
-
-/// What a confined reader and its peers prove to each other.
-pub(crate) fn link_key(secret: &[u8; 32], reader: NodeId) -> [u8; 32] {
-    blake3::keyed_hash(secret, format!("link of reader {reader}").as_bytes()).into()
 }

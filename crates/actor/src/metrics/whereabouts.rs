@@ -3,7 +3,7 @@
 use reprise_directory as directory;
 
 use super::Metrics;
-use crate::Config;
+use crate::{Config, Member};
 
 impl Metrics {
     /// The URLs of a world's other voters, if there is such a world and this node has no copy of it. A copy that
@@ -30,6 +30,22 @@ impl Metrics {
     /// The URL that clients are given for this node.
     pub fn own_url(&self, config: &Config) -> Option<String> {
         Some(self.directory()?.member(config.node, config)?.url)
+    }
+
+    /// Every node that this one has heard of, and whether it is a reader.
+    pub fn members(&self, config: &Config) -> Vec<(Member, bool)> {
+        let Some(directory) = self.directory() else {
+            return config
+                .founders
+                .iter()
+                .map(|it| (it.clone(), false))
+                .collect();
+        };
+        let with_duty = |it: Member| {
+            let is_reader = directory.is_reader(it.id);
+            (it, is_reader)
+        };
+        directory.members(config).map(with_duty).collect()
     }
 
     /// Whether the directory lists the node with this URL as up.

@@ -1,6 +1,7 @@
 //! The HTTP API from a client's side, with the retries that its errors ask for.
 
 mod exchange;
+mod reader_tokens;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -477,7 +478,8 @@ impl Cluster {
 
     /// Asks one node, once, and follows no redirect.
     pub(crate) fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
-        self.attempt(url, &uri_of(url, &request.path), request, || false)
+        self.only(url)?
+            .attempt(url, &uri_of(url, &request.path), request, || false)
     }
 
     fn attempt(

@@ -363,7 +363,10 @@ impl Node {
                 also_accepted: secrets.also_accepted,
                 former_sealing_keys: secrets.former_sealing_keys,
                 admin_token: secrets.token,
-                sign_in: self.security.sign_in(secrets.keys)?,
+                sign_in: self.security.sign_in(
+                    secrets.keys,
+                    (self.reader || self.every_world).then_some(node),
+                )?,
             },
             gateways,
             view_actors: self.view_actors.min(gateways),

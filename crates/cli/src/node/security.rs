@@ -14,6 +14,7 @@ use reprise_server::{
     WorldsClaim,
 };
 use reprise_tls::{CertificateFolder, Certified, Trust};
+use reprise_types::NodeId;
 
 const PRIVATE_NETWORKS: &str =
     "127.0.0.0/8,10.0.0.0/8,172.16.0.0/12,192.168.0.0/16,::1/128,fc00::/7";
@@ -185,7 +186,7 @@ impl Security {
         JwtIssuer::start(expected, source)
     }
 
-    pub(super) fn sign_in(&self, keys: Keys) -> Result<SignIn> {
+    pub(super) fn sign_in(&self, keys: Keys, reader: Option<NodeId>) -> Result<SignIn> {
         ensure!(
             self.issuer.len() == 1 || self.issuer_keys.iter().all(|it| self.scope(it).0.is_some()),
             "with several issuers, say whose keys these are: --issuer-keys ISSUER=FILE"
@@ -198,6 +199,7 @@ impl Security {
         let issuer = (!issuers.is_empty()).then(|| Arc::new(Issuers(issuers)) as Arc<dyn Issuer>);
         let lifetime = self.pass_seconds.map(|it| Duration::from_secs(it.into()));
         Ok(SignIn {
+            reader,
             admits_guests: (self.guests).map_or(issuer.is_none(), |it| it == Guests::Allow),
             issuer,
             pass_lifetime: lifetime.unwrap_or(SignIn::default().pass_lifetime),

@@ -68,7 +68,7 @@ fn clients_at_risk(plan: &Plan) -> Result<u64> {
 /// A node's name, and how many of its clients can and cannot translate types.
 fn census(target: &Target, url: String) -> Option<(String, [u64; 2])> {
     let mut target = target.clone();
-    target.cluster.urls = vec![url];
+    target.cluster = target.cluster.only(&url).ok()?;
     let status = target
         .send(Request::get("status").within(CENSUS_TIMEOUT))
         .ok()?;

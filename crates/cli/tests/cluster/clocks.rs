@@ -21,7 +21,7 @@ pub(crate) fn skew(stage: &Stage, node: usize, seconds: i64) {
     write_skew(&skew_file(stage, node), seconds);
 }
 
-fn write_skew(ahead: &Path, seconds: i64) {
+pub(crate) fn write_skew(ahead: &Path, seconds: i64) {
     let behind = ahead.with_extension("skew.behind");
     for (path, length) in [(ahead, seconds), (&behind, -seconds)] {
         let file = File::create(path).unwrap();

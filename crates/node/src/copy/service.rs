@@ -164,6 +164,7 @@ impl Service {
             notice,
             is_cut_off,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
+            is_closed_elsewhere: self.closed_as_of.is_some(),
             is_asleep: sleep.is_resting() && !is_current,
             has_state: delivery.is_running(),
             revision: delivery.revision(),

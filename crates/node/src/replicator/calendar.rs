@@ -1,18 +1,21 @@
 //! Watching this node's calendar: the alarm while a leap is withheld, and an operator's word that ends it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reprise_actor::{Effect, Now, Report};
-use reprise_types::{Error, ErrorCode, Timestamp};
+use reprise_types::{Error, ErrorCode, NodeId, Timestamp};
 
 use super::Replicator;
+use super::confinement::Reach;
 use crate::host::clock::Calendars;
+use crate::peers::Peers;
 use crate::peers::calendar::MAX_STEP;
 
 impl Replicator {
     pub(super) fn review_calendar(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let host = &mut self.host;
-        let peers = host.peers.linked();
+        let peers = believed_peers(&host.peers, &self.readers);
         let readings = peers.filter_map(|it| host.peers.vetted_calendar(it, now.steady));
         host.calendar.observe(now, readings);
 
@@ -33,11 +36,11 @@ impl Replicator {
     pub(super) fn share_calendars(&self, now: Now) {
         let (peers, agreed) = (&self.host.peers, &self.host.process.calendar);
         let read = |peer| peers.calendar(peer, now.steady);
-        agreed.set_date(peers.linked().filter_map(read), now);
+        agreed.set_date(believed_peers(peers, &self.readers).filter_map(read), now);
         let read = |peer| peers.vetted_calendar(peer, now.steady);
         let vetted = Calendars::of(
             self.host.calendar.read(now),
-            peers.linked().filter_map(read),
+            believed_peers(peers, &self.readers).filter_map(read),
         );
         agreed.set_worlds_time(vetted.median, now.steady);
     }
@@ -58,4 +61,12 @@ impl Replicator {
         self.host.calendar.accept(now);
         Ok(withheld)
     }
+}
+
+/// Those whose calendars count. Confined readers could otherwise outvote the rest, and so lift bans or revive tokens.
+fn believed_peers(
+    peers: &Peers,
+    confined: &BTreeMap<NodeId, Reach>,
+) -> impl Iterator<Item = NodeId> {
+    peers.linked().filter(|it| !confined.contains_key(it))
 }

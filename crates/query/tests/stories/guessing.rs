@@ -178,6 +178,20 @@ fn a_query_costs_the_same_however_many_rows_a_rule_hides_or_the_rule_cannot_be_p
     assert_eq!(few, many);
 }
 
+/// What is left of N40.
+#[test]
+#[should_panic(expected = "the cost shows how many are hidden")]
+fn a_query_costs_the_same_however_many_rows_a_personal_rule_hides_that_no_index_serves_whole() {
+    let [few, many] = [1, 1000].map(|count| {
+        let mut game = sea("owner = :caller AND x < cloak", SHIP_INDEXES[1]);
+        game.catalog.check_indexes().unwrap();
+        (0..count).for_each(|id| launch(&mut game, id, 7, ANN));
+        assert_eq!(game.ask(ANN, "SELECT * FROM ship"), json!([]));
+        cost(&game, "SELECT * FROM ship")
+    });
+    assert_eq!(few, many, "the cost shows how many are hidden");
+}
+
 #[test]
 fn under_a_rule_that_is_the_same_for_all_a_query_does_not_show_how_many_rows_are_hidden() {
     let [few, many] = [1, 1000].map(|count| {

@@ -1,6 +1,8 @@
 //! Blanking a call's secrets in its response. That goes into the log, and some services quote the key that
 //! they refuse, with whichever characters they choose to escape.
 
+use std::collections::BTreeSet;
+
 /// Reads the escape that a text begins with, if it does. Appends what it stands for, and returns its length.
 type Unescape = fn(&[u8], &mut Vec<u8>) -> Option<usize>;
 
@@ -21,13 +23,21 @@ pub(super) fn redacted(mut text: Vec<u8>, secrets: &[String]) -> Vec<u8> {
             plain: text.clone(),
             edges: (0..=text.len()).collect(),
         };
-        reading.blank(&mut text, secrets, MAX_LAYERS);
+        let spellings = BTreeSet::from_iter(secrets.iter().flat_map(|it| spellings(it)));
+        reading.blank(&mut text, &spellings, MAX_LAYERS);
     }
     text
 }
 
+/// A secret in UTF-8, as a service that took those bytes for Latin-1 has it, and in Latin-1 if it fits.
+fn spellings(secret: &str) -> impl Iterator<Item = Vec<u8>> {
+    let misread = String::from_iter(secret.bytes().map(char::from));
+    let latin_1: Option<Vec<u8>> = secret.chars().map(|it| u8::try_from(it).ok()).collect();
+    [secret.into(), misread.into()].into_iter().chain(latin_1)
+}
+
 impl Reading {
-    fn blank(&self, text: &mut [u8], secrets: &[String], layers: usize) {
+    fn blank(&self, text: &mut [u8], secrets: &BTreeSet<Vec<u8>>, layers: usize) {
         for secret in secrets {
             for start in memchr::memmem::find_iter(&self.plain, secret) {
                 text[self.edges[start]..self.edges[start + secret.len()]].fill(b'*');
@@ -99,6 +109,20 @@ mod tests {
 
             let expected = format!("5%25 {} %", "*".repeat(quoted.len()));
             assert_eq!(String::from_utf8(text).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn so_is_one_that_a_service_reads_or_writes_as_latin_1() {
+        for quoted in [
+            &b"Schl\xfcssel"[..],
+            b"Schl%FCssel",
+            "SchlÃ¼ssel".as_bytes(),
+            br"Schl\u00c3\u00bcssel",
+        ] {
+            let text = redacted(quoted.into(), &["Schlüssel".into()]);
+
+            assert_eq!(String::from_utf8_lossy(&text), "*".repeat(quoted.len()));
         }
     }
 

@@ -7,11 +7,11 @@
 
 use std::io;
 
+use reprise_auth::link_key;
 use reprise_tls::PeerTls;
 use reprise_types::{ClusterId, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::link_key;
 use crate::settings::random;
 
 /// Of the framing, and of the messages that replicators exchange. A revision may add kinds of message

@@ -180,7 +180,7 @@ fn a_node_without_the_secret_hears_nothing() {
 
 #[test]
 fn a_readers_key_proves_no_other_reader_and_no_node_with_the_secret() {
-    let key = crate::keys::link_key(&[0; 32], SECOND);
+    let key = reprise_auth::link_key(&[0; 32], SECOND);
     for (node, is_confined) in [(SECOND, false), (NodeId(3), true)] {
         let mut first = End::new(FIRST, 0, None);
         let mut thief = End::proving(node, (key, is_confined), Some(&first));

@@ -85,6 +85,11 @@ impl Newcomer {
         self.process = self.command.spawn().unwrap();
     }
 
+    /// For the next time that it starts.
+    pub(crate) fn set_variable(&mut self, name: &str, value: &Path) {
+        self.command.env(name, value);
+    }
+
     /// With another URL after `--join`.
     pub(crate) fn restart_by_way_of(&mut self, url: &str) {
         let mut words = Vec::from_iter(self.command.get_args());

@@ -42,9 +42,15 @@ impl Socket {
     }
 
     fn to(stream: TcpStream, path: &str) -> Self {
+        Self::try_to(stream, path).unwrap()
+    }
+
+    /// `path` follows `/v1/worlds/`.
+    pub(crate) fn try_to(stream: TcpStream, path: &str) -> Result<Self, String> {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         let url = format!("ws://node/v1/worlds/{path}");
-        Self(tungstenite::client(url, stream).unwrap().0)
+        let (socket, _) = tungstenite::client(url, stream).map_err(|it| format!("{it:?}"))?;
+        Ok(Self(socket))
     }
 
     /// The guest who had that welcome comes back with this claim, as a client of this minor version.

@@ -1,12 +1,14 @@
 //! A fork for staging, the live world's players, and the testers whom a studio lets in.
 
 use postgres::NoTls;
-use reprise_types::ErrorCode;
+use reprise_types::protocol::VERSION;
+use reprise_types::{ErrorCode, wire};
 use serde_json::json;
 use tempfile::TempDir;
 
 use super::{ask, refusal};
-use crate::rig::{NODES, Operator, Player, Stage, assert_says, wait_until};
+use crate::rig::{NODES, Operator, Player, Socket, Stage, assert_says, wait_until};
+use crate::seats::NO_REPAIRS;
 
 fn start() -> (TempDir, Operator, Stage) {
     let folder = TempDir::new().unwrap();
@@ -142,4 +144,49 @@ fn a_restore_from_a_data_folder_is_closed_if_the_world_was() {
     });
 
     assert_eq!(statuses, [403, 200]);
+}
+
+#[test]
+fn a_node_that_missed_the_closure_and_has_no_directory_hears_of_it_from_a_peer() {
+    let mut stage = Stage::fleet(6, &["mischief"], &[], NO_REPAIRS);
+    let voters = stage.voters("mischief");
+    let others = Vec::from_iter((0..6).filter(|node| !voters.contains(node)));
+    assert!(others[1] < 3, "the world is on {voters:?}");
+    let late = *voters.iter().max().unwrap();
+    let peers = Vec::from_iter(voters.into_iter().filter(|&it| it != late));
+    let guest = Player::starting_at(&stage, late).token;
+    // So that the node has noted on its disk that it is to have the world.
+    stage.order("world create other");
+    assert_eq!(query_status(&stage, late, &guest, "mischief"), 200);
+
+    stage.kill(late).unwrap();
+    stage.order("world close mischief");
+    for &node in &peers {
+        ask(&stage, node, &stage.token, "GET worlds", "");
+    }
+    stage.kill_together(&others);
+    stage.restart(late).unwrap();
+
+    let read = |stage: &Stage| {
+        let path = "worlds/mischief/sql?freshness=local";
+        let answer = stage.http(late, "POST", path, &guest, b"SELECT * FROM note");
+        answer.unwrap().body.to_string()
+    };
+    wait_until("the node to be told", || {
+        read(&stage).contains("closed to players")
+    });
+    let mut socket = Socket::open(&stage, late);
+    socket.send(wire::encode(&Socket::hello(VERSION, Some(&guest))));
+    assert_eq!(socket.last_words().code, ErrorCode::Unavailable);
+
+    stage.kill_together(&peers);
+    wait_until("the copy to have another trouble", || {
+        let status = stage.status(late, "mischief");
+        status.is_ok_and(|it| {
+            it["refusal"]
+                .as_str()
+                .is_some_and(|it| !it.contains("closed"))
+        })
+    });
+    assert_says(read(&stage), "closed to players");
 }

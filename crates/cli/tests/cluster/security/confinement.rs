@@ -35,7 +35,7 @@ pub(super) fn key_in(digits: &Json) -> [u8; 32] {
     key.unwrap().into()
 }
 
-fn confined(stage: &Stage) -> Newcomer {
+pub(super) fn confined(stage: &Stage) -> Newcomer {
     let prepare = |folder: &Path, flags: &[&str]| make_secrets(stage, folder, flags);
     Newcomer::join_with(stage, "d", &["--reader"], prepare)
 }
@@ -57,7 +57,7 @@ fn query_at(reader: &Newcomer, token: &str) -> u16 {
     })
 }
 
-fn give_copy(stage: &Stage, reader: &Newcomer) {
+pub(super) fn give_copy(stage: &Stage, reader: &Newcomer) {
     stage.order("copy add d --world mischief");
     wait_until("the copy to be listed as ready", || {
         let copies = ask(stage, 0, &stage.token, "GET worlds/mischief/copies", "").body;

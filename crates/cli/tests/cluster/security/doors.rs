@@ -1,210 +1,221 @@
-//! Every way into a world, tried against every guard. A new door belongs in [`DOORS`].
+//! Every way into a world. A new one belongs in [`DOORS`], and is then tried against [every guard](super::guards).
 
-use jsonwebtoken::{Algorithm, get_current_timestamp};
-use postgres::NoTls;
-use reprise_client::{Client, Config};
+use std::net::TcpStream;
+
+use postgres::{NoTls, Portal, Transaction};
 use reprise_harness::Cluster;
+use reprise_types::input::{Claim, Invocation};
+use reprise_types::protocol::{ClientMessage, MINOR, ServerMessage, VERSION};
+use reprise_types::{Answer, Data, Error, ErrorCode, Sequence, SessionId, wire};
 use serde_json::json;
 
-use super::ask;
-use super::sign_in::{Key, Studio};
-use crate::clocks::{DAY, allow_skew, skew};
-use crate::rig::{NODES, Newcomer, Player, Stage, assert_says, find, finish, wait_until};
+use crate::rig::{Socket, find};
+use crate::signatures::next;
 
-const WORLD: &str = "vale";
+pub(super) const WORLD: &str = "vale";
 const QUERY: &str = "SELECT * FROM ban";
+/// What each door that writes adds to the world.
+pub(super) const WRITTEN_BYTES: u32 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Door {
+pub(super) enum Door {
     Session,
+    /// Back into a session that was opened earlier.
+    Resume,
     Call,
     Query,
     Schema,
     Match,
     Postgres,
+    /// The rows of a query that was begun earlier.
+    Cursor,
 }
 
-const DOORS: [Door; 6] = [
+pub(super) const DOORS: [Door; 8] = [
     Door::Session,
+    Door::Resume,
     Door::Call,
     Door::Query,
     Door::Schema,
     Door::Match,
     Door::Postgres,
+    Door::Cursor,
 ];
 
+/// Why someone has not got through.
+#[derive(Debug, PartialEq)]
+pub(super) enum Stopped {
+    Refused(String),
+    /// By a 429, or by having their connection closed unread.
+    Throttled,
+    /// The node cannot say yet.
+    Unanswered,
+}
+
+impl From<Error> for Stopped {
+    fn from(error: Error) -> Self {
+        match error.code {
+            ErrorCode::Throttled => Self::Throttled,
+            code if code.is_transient() => Self::Unanswered,
+            _ => Self::Refused(error.to_string()),
+        }
+    }
+}
+
+impl From<postgres::Error> for Stopped {
+    fn from(error: postgres::Error) -> Self {
+        match error
+            .as_db_error()
+            .map(|it| (it.code().code(), it.message()))
+        {
+            None => Self::Throttled,
+            Some((_, said)) if said.contains("from this address") => Self::Throttled,
+            Some((code, said)) if code.starts_with("28") || code == "42501" => {
+                Self::Refused(said.to_owned())
+            }
+            Some(_) => Self::Unanswered,
+        }
+    }
+}
+
+/// One door of one node, and what a caller has there from an earlier visit.
+pub(super) struct Entrance {
+    pub(super) door: Door,
+    node: Cluster,
+    session: Option<SessionId>,
+    /// Numbers the attachments and the calls.
+    knocks: u64,
+    cursor: Option<(Transaction<'static>, Portal)>,
+}
+
 impl Door {
-    /// Why the holder of a token is turned away at the node with this URL, if they are.
-    fn knock(self, cluster: &Cluster, url: &str, token: &str) -> Result<(), String> {
-        let http = |method, path: &str, body: &str| {
-            let (node, path) = (
-                cluster.at(vec![url.to_owned()]),
-                format!("worlds/{WORLD}/{path}"),
-            );
-            let answer = node.http(0, method, &path, token, body.as_bytes()).ok()?;
-            match answer.status {
-                200 => Some(Ok(())),
-                429 | 503 | 504 => None,
-                _ => Some(Err(answer.body.to_string())),
-            }
-        };
-        find("a final answer", || match self {
-            Self::Session => {
-                match finish(Client::connect(Config::new([url]).token(token), WORLD)) {
-                    Err(error) if error.code.is_transient() => None,
-                    entered => Some(entered.map(drop).map_err(|it| it.to_string())),
-                }
-            }
-            Self::Call => http("POST", "call/wave", ""),
-            Self::Query => http("POST", "sql", QUERY),
-            Self::Schema => http("GET", "schema", ""),
-            Self::Match => http("PUT", &format!("matches/{}", rand::random::<u64>()), ""),
-            Self::Postgres => {
-                let login = format!("postgres://player@{}/{WORLD}", url.replace("http://", ""));
-                let connected = login
-                    .parse::<postgres::Config>()
-                    .unwrap()
-                    .password(token)
-                    .connect(NoTls);
-                let Err(error) = connected.and_then(|mut it| it.simple_query(QUERY)) else {
-                    return Some(Ok(()));
-                };
-                let is_final = |code: &str| code.starts_with("28") || code == "42501";
-                let refusal = error
-                    .as_db_error()
-                    .filter(|it| is_final(it.code().code()))?;
-                Some(Err(refusal.message().to_owned()))
-            }
+    pub(super) fn speaks_http(self) -> bool {
+        !matches!(self, Self::Postgres | Self::Cursor)
+    }
+
+    pub(super) fn writes(self) -> bool {
+        matches!(
+            self,
+            Self::Session | Self::Resume | Self::Call | Self::Match
+        )
+    }
+
+    pub(super) fn at(self, cluster: &Cluster, url: &str) -> Entrance {
+        Entrance {
+            door: self,
+            node: cluster.at(vec![url.to_owned()]),
+            session: None,
+            knocks: 0,
+            cursor: None,
+        }
+    }
+}
+
+impl Entrance {
+    pub(super) fn url(&self) -> &str {
+        &self.node.urls[0]
+    }
+
+    /// Why the holder of a token is turned away, if they are.
+    pub(super) fn knock(&mut self, token: &str) -> Result<(), String> {
+        find("a final answer", || match self.knock_once(token) {
+            Ok(()) => Some(Ok(())),
+            Err(Stopped::Refused(reason)) => Some(Err(reason)),
+            Err(Stopped::Throttled | Stopped::Unanswered) => None,
         })
     }
-}
 
-struct Scene {
-    stage: Stage,
-    /// A node that has no copy, and passes requests on.
-    porter: Newcomer,
-    studio: Studio,
-    key: Key,
-}
-
-impl Scene {
-    fn set() -> Self {
-        let key = Key::new("key", Algorithm::ES256);
-        let studio = Studio::open(&key);
-        let mut stage = Stage::start(
-            "mischief/curfew",
-            &[WORLD],
-            &["--issuer", &studio.url, "--audience=game"],
-        );
-        allow_skew(&mut stage);
-        stage.order("world template vale --per-player 100 --expire-after 600");
-        let porter = Newcomer::join(
-            &stage,
-            "d",
-            &["--reader", "--issuer", &studio.url, "--audience=game"],
-        );
-        Self {
-            stage,
-            porter,
-            studio,
-            key,
-        }
-    }
-
-    fn jwt(&self, claims: serde_json::Value) -> String {
-        self.key.sign(&self.studio.url, claims)
-    }
-
-    fn expired(&self) -> String {
-        self.jwt(json!({"exp": get_current_timestamp() - 600}))
-    }
-
-    fn banned_for_an_hour(&self) -> String {
-        let token =
-            self.jwt(json!({"sub": "bob", "exp": get_current_timestamp() + 9 * DAY as u64}));
-        let bob = Player::connect(&self.stage.guest_at(0).token(&token), WORLD);
-        self.stage.run(
-            "banish",
-            json!({"who": bob.identity.to_string(), "seconds": 3600}),
-        );
-        token
-    }
-
-    fn issued(&self, name: &str, worlds: &str) -> String {
-        let (stage, grant) = (&self.stage, json!({"worlds": [worlds], "write": true}));
-        let issued = ask(
-            stage,
-            0,
-            &stage.token,
-            &format!("POST tokens/{name}"),
-            &grant.to_string(),
-        );
-        issued.body["token"].as_str().unwrap().to_owned()
-    }
-
-    /// Every door of every node lets the token in, or else gives this reason.
-    #[track_caller]
-    fn expect(&self, token: &str, reason: Option<&str>) {
-        let direct = NODES
-            .into_iter()
-            .flat_map(|node| DOORS.map(|door| (door, &*self.stage.urls[node])));
-        let passed_on = DOORS.into_iter().filter(|&it| it != Door::Postgres);
-        for (door, url) in direct.chain(passed_on.map(|door| (door, self.porter.url()))) {
-            match (door.knock(&self.stage, url, token), reason) {
-                (Ok(()), None) => {}
-                (Err(said), Some(reason)) => {
-                    assert_says(format!("{door:?} at {url}: {said}"), reason)
-                }
-                (answer, _) => panic!("{door:?} at {url} answers {answer:?}, and not {reason:?}"),
+    /// A resume and a cursor go on from the last knock that got through. A cursor keeps that knock's token.
+    pub(super) fn knock_once(&mut self, token: &str) -> Result<(), Stopped> {
+        self.knocks += 1;
+        let id = rand::random::<u32>();
+        match self.door {
+            Door::Session | Door::Resume => self.call_in_session(token, id),
+            Door::Call => {
+                let arguments = json!({"id": id, "bytes": WRITTEN_BYTES});
+                self.http(token, "POST", "call/wave", &arguments.to_string())
             }
+            Door::Query => self.http(token, "POST", "sql", QUERY),
+            Door::Schema => self.http(token, "GET", "schema", ""),
+            Door::Match => self.http(token, "PUT", &format!("matches/{id}"), ""),
+            Door::Postgres => Ok(self.log_in(token)?.batch_execute(QUERY)?),
+            Door::Cursor => self.fetch(token),
         }
     }
-}
 
-#[test]
-fn every_door_has_every_guard() {
-    let scene = Scene::set();
-    let (good, revoked) = (scene.jwt(json!({})), scene.issued("gone", "vale*"));
-    scene.expect(&good, None);
-    scene.stage.order("token revoke gone");
-
-    for (token, reason) in [
-        (
-            format!("{}.00", reprise_types::Identity::guest(1)),
-            "did not issue",
-        ),
-        (scene.expired(), "expired"),
-        (scene.jwt(json!({"worlds": ["frost"]})), "not for `vale`"),
-        (scene.issued("other", "frost"), "not for `vale`"),
-        (revoked, "revoked"),
-        (scene.banned_for_an_hour(), "you are banned"),
-    ] {
-        scene.expect(&token, Some(reason));
+    fn http(&self, token: &str, method: &str, path: &str, body: &str) -> Result<(), Stopped> {
+        let path = format!("worlds/{WORLD}/{path}");
+        let answer = self.node.http(0, method, &path, token, body.as_bytes());
+        let answer = answer.map_err(|_| Stopped::Throttled)?;
+        match answer.status {
+            200 => Ok(()),
+            429 => Err(Stopped::Throttled),
+            503 | 504 => Err(Stopped::Unanswered),
+            _ => Err(Stopped::Refused(answer.body.to_string())),
+        }
     }
 
-    scene.stage.order("world close vale");
-    for node in NODES {
-        ask(&scene.stage, node, &scene.stage.token, "GET worlds", "");
+    fn call_in_session(&mut self, token: &str, id: u32) -> Result<(), Stopped> {
+        let stream = TcpStream::connect(self.url().trim_start_matches("http://")).unwrap();
+        let socket = Socket::try_to(stream, &format!("{WORLD}/connect?minor={MINOR}"));
+        let mut socket = socket.map_err(|_| Stopped::Throttled)?;
+        let open = Claim::Open { nonce: id.into() };
+        socket.send(wire::encode(&ClientMessage::Hello {
+            version: VERSION,
+            token: Some(token.to_owned()),
+            claim: self.session.map_or(open, Claim::Resume),
+            attachment: self.knocks,
+        }));
+        let session = next(&mut socket, |message| match message {
+            ServerMessage::Welcome(welcome) => Some(Ok(welcome.session)),
+            ServerMessage::Closing(error) => Some(Err(error)),
+            _ => None,
+        })?;
+        self.session = (self.door == Door::Resume).then_some(session);
+
+        socket.send(wire::encode(&ClientMessage::Call {
+            sequence: Sequence(self.knocks),
+            acknowledged: Sequence(self.knocks - 1),
+            invocation: Invocation {
+                reducer: "wave".into(),
+                arguments: (id, WRITTEN_BYTES).to_packed().into(),
+            },
+        }));
+        next(&mut socket, |message| match message {
+            ServerMessage::Reply { answer, .. } => Some(match answer {
+                Answer::Ran(it) => it
+                    .result
+                    .map(drop)
+                    .map_err(|it| Stopped::Refused(it.message)),
+                Answer::NeverRuns(error) | Answer::Refused(error) => Err(error.into()),
+            }),
+            ServerMessage::Closing(error) => Some(Err(error.into())),
+            _ => None,
+        })
     }
-    scene.expect(&good, Some("closed to players"));
-}
 
-#[test]
-fn one_wrong_calendar_lifts_no_ban_and_revives_no_token() {
-    let scene = Scene::set();
-    let (stage, banned) = (&scene.stage, scene.banned_for_an_hour());
-    NODES.iter().for_each(|&node| stage.wait_until_ready(node));
-    let replica = (stage.leader() + 1) % NODES.len();
+    fn log_in(&self, token: &str) -> Result<postgres::Client, postgres::Error> {
+        let login = format!(
+            "postgres://player@{}/{WORLD}",
+            self.url().replace("http://", "")
+        );
+        login
+            .parse::<postgres::Config>()?
+            .password(token)
+            .connect(NoTls)
+    }
 
-    skew(stage, replica, DAY);
-    scene.expect(&banned, Some("you are banned"));
-    let good = scene.jwt(json!({}));
-    wait_until("a good token to be taken there", || {
-        Door::Query
-            .knock(stage, &stage.urls[replica], &good)
-            .is_ok()
-    });
-
-    skew(stage, replica, -DAY);
-    scene.expect(&scene.expired(), Some("expired"));
+    fn fetch(&mut self, token: &str) -> Result<(), Stopped> {
+        let (mut transaction, portal) = match self.cursor.take() {
+            Some(cursor) => cursor,
+            None => {
+                let mut transaction = Box::leak(Box::new(self.log_in(token)?)).transaction()?;
+                let portal = transaction.bind(QUERY, &[])?;
+                (transaction, portal)
+            }
+        };
+        assert_eq!(transaction.query_portal(&portal, 1)?.len(), 1);
+        self.cursor = Some((transaction, portal));
+        Ok(())
+    }
 }

@@ -13,6 +13,7 @@ mod node_links;
 mod options;
 mod outside;
 mod probes;
+mod reader_tokens;
 mod restoration;
 mod routes;
 mod seats;
@@ -71,6 +72,7 @@ pub(crate) type Pass = OwnedRwLockReadGuard<()>;
 /// What a request asks for, once all of it has been read.
 enum Route {
     Probe(Probe),
+    ReaderTokens,
     /// One of the console's files.
     File(HttpResponse),
     History(Box<HistoryRequest>),
@@ -237,7 +239,7 @@ impl Front {
             *request.method_mut() = hyper::Method::GET;
         }
         let is_shared = console::is_shared(&request);
-        let visit = self.client_of(&mut request, connection);
+        let visit = self.client_of(&request, connection);
         let answer = match (visit, self.destination(&request)) {
             (Err(error), _) => Err(error),
             (Ok(visit), None) => self.answer(request, &visit).await,
@@ -267,6 +269,7 @@ impl Front {
         }
         match route {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
+            Route::ReaderTokens => self.reader_tokens(&mut request, visit).await,
             Route::File(response) => Ok(response),
             Route::History(asked) => self.history(*asked, visit).await,
             Route::Connect(handshake) => {
@@ -283,6 +286,9 @@ impl Front {
     async fn route(&self, request: &mut HttpRequest, visit: &Visit) -> Result<Route, Error> {
         if let Some(probe) = Probe::of(request) {
             return Ok(Route::Probe(probe));
+        }
+        if (request.method(), request.uri().path()) == (&hyper::Method::GET, "/v1/reader-tokens") {
+            return Ok(Route::ReaderTokens);
         }
         if let Some(response) = console::serve(request) {
             return Ok(Route::File(response));

@@ -17,8 +17,17 @@ export const banish = reducer({
   args: { who: t.identity, seconds: t.u32 },
   owner: true,
   run(tx, { who, seconds }) {
+    tx.endSessions(who, "you are banned");
     bans.upsert({ who, until: tx.time + BigInt(seconds) * 1_000_000n });
   },
 });
 
-export const wave = reducer({ run() {} });
+export const flags = table("flag", { columns: { id: t.u32, cloth: t.string }, key: "id" });
+
+/** Takes up so much of the quota. */
+export const wave = reducer({
+  args: { id: t.u32, bytes: t.u32 },
+  run(_, { id, bytes }) {
+    flags.upsert({ id, cloth: "x".repeat(bytes) });
+  },
+});
