@@ -33,3 +33,6 @@ And it gave them a worse attack: fill the rooms with small views, and ask for mo
 | 64 GiB | 100 of 1 MiB | 271 (the first at 45) | 4,900 | 62 |
 
 Taking back small views too would let a newcomer close the crowd behind a school's address. Guests who fill a node look just like an honest crowd, so any rule that closes them for a newcomer closes that crowd for a hostile one. To refuse the newcomer does less harm.
+
+**Second reading.** It holds that some number of addresses fills the rooms, and that taking memory back hands them a worse attack. It does not hold for the number in the test: a share of the reserve that was fixed at 1 MiB would let over a thousand in.
+But that would refuse the view of 8 MiB which `fifty_addresses_leave_room_for_a_large_view` requires, and thinner shares of what is free only trade one of those figures for the other. So nothing was changed.

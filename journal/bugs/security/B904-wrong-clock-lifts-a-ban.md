@@ -8,6 +8,6 @@
 
 **Not chosen.** The world's last time alone. An idle world logs nothing, so its bans would never run out for readers.
 
-**Tests.** `security::doors::one_wrong_calendar_lifts_no_ban_and_revives_no_token`, and the unit test in `actor/src/calendar.rs`.
+**Tests.** `security::guards::one_wrong_calendar_lifts_no_ban_and_revives_no_token`, and the unit test in `actor/src/calendar.rs`.
 
 **Cost.** A second sort of a few readings at each round of pings. A node that has reached no two peers since it started judges tokens by its own calendar, having nothing to outvote it with.

@@ -6,7 +6,9 @@
 
 **Cause.** A voter believed `X-Forwarded-For` only from `--trusted-proxies`, and so charged the forwarding node's address.
 
-**Fix.** That node adds a keyed hash of the address, by the cluster's secret, and the voter believes an address that has one. The header is removed on arrival, since a webhook's headers reach the module. Trusting the nodes' addresses instead would trust every program on their machines.
+**Fix.** That node adds a keyed hash of the address, by the cluster's secret, and the voter believes an address that has one. The hash goes in `Proxy-Authorization`, which every release keeps from a webhook's reducer. Trusting the nodes' addresses instead would trust every program on their machines.
+
+At first it had a header of its own, which the voter removed. The outside check of memory and access read that a voter of 495c5681 would not, so that during an upgrade a module could learn a proof that never expires. That was mended from reading, and not run with the old binary.
 
 **Test.** `strangers::a_request_that_a_node_passes_on_counts_against_its_client_and_not_against_the_node`.
 

@@ -6,10 +6,12 @@
 
 **Fix.** From revision 7, a node tells each peer whose directory is behind which of its worlds are closed, once a second. A copy that would let in anyone whom that word shuts out turns all players away as `unavailable`, until its directory has caught up. Testers go to another node. `restore --data` takes the testers from the folder's directory, and closes a world that this does not list.
 
+At first a request knew of that word only by the text of the copy's refusal, which any other trouble replaced. The outside check of stops and guards read that, and the copy's status now has a field for it.
+
 **Not chosen.** A lease for players, as issued tokens have. It would stop every open world whenever the directory is down.
 
 **What cannot be had.** A node that reaches no peer who knows cannot tell a closed world from an open one, and must serve the open one.
 
-**Tests.** The scenario `world_is_closed_behind_a_nodes_back`, with the planted bug `keep-a-closure-quiet`, and `security::closed_worlds::a_restore_from_a_data_folder_is_closed_if_the_world_was`. The first half has not been shown on real nodes.
+**Tests.** The scenario `world_is_closed_behind_a_nodes_back`, with the planted bug `keep-a-closure-quiet`, and `security::closed_worlds::a_restore_from_a_data_folder_is_closed_if_the_world_was`. On real nodes the first half is `a_node_that_missed_the_closure_and_has_no_directory_hears_of_it_from_a_peer`.
 
 **Cost.** A message a second for each closed world and peer that is behind. A world that is restored by its id needs `--open`.

@@ -10,3 +10,6 @@ With fewer than three readings there is no telling which is wrong, and a node go
 **Test.** `a_node_whose_calendar_is_wrong_issues_and_judges_passes_by_the_others` in `security/sign_in.rs`.
 
 **Cost.** If most calendars are behind, a node whose own is right takes an expired pass, as those nodes do. A sort of a few readings at each round of pings. A studio's JWT, and a pass that is sent over HTTP, were judged by the node's own calendar until [B904](B904-wrong-clock-lifts-a-ban.md).
+
+**Second reading.** Every place that judges a token or a webhook's signature now takes the agreed date: a hello, an HTTP request, a PostgreSQL statement and a cursor. `security/guards.rs` tries an expired token at each door of a node that is a day behind.
+One gap was left, and is closed: confined readers' calendars counted ([KN-24](KN-24-reader-is-shown-the-owners-token.md)). A node that has never reached two peers, or a cluster in which most calendars are wrong, has nothing better to go by.

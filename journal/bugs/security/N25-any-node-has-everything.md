@@ -47,7 +47,18 @@ players to a voter first, shows no history, and cannot ask for another primary o
 ## What is left to try
 
 - A voter could be confined until it gets a seat in the directory. That would only make an intruder wait, and needs passes that name the node which made them.
-- The owner's token could be shown to readers less often. `recover`, `node lost` and the console ask every node, and a 307 may name a reader.
-- A confined reader can still disturb: it can lie about its revision or its calendar, and flood its peers and the directory's log.
+- What a confined reader can still see and do is in [KN-24](KN-24-reader-is-shown-the-owners-token.md).
 
 `tests/known-bugs/promises/any_node_has_everything.py` shows what is open, and is expected to fail.
+
+## Second reading
+
+The first three arguments hold. The fourth holds only because any node that votes may be given a seat in the directory, which is a choice. So a fix exists for all but the directory's own nodes, and it needs a new design. **None of it is built.**
+
+1. **Two kinds of voter.** The operator names at least four *core* nodes, which alone have `secrets.json`, and among which the directory repairs itself. Every other node has its own key, as a confined reader does, and may vote in game worlds.
+2. **Links between such nodes.** Two of them share no secret, so each shows a certificate for its id that a core node has signed. Each message is screened by the directory's list of copies, and a copy without a seat may not end or abandon its world.
+3. **Passes name their maker.** Such a node signs passes and guests' tokens with its own key, and they are good only in the worlds that it holds. A guest who goes on to another world has to trade theirs at a core node.
+4. **Worlds' secrets, the archive and messages.** Each world gets its own sealing key, and credentials for its own prefix of the archive. A parcel is believed only from a voter of the world that sent it.
+5. **Administrators** show such a node only a token that is made for it, as they now do a reader.
+
+It would give a cluster of three nothing, since each node there is a core node. It changes the peers' handshake, the tokens and the archive's set-up, and a guest could no longer change worlds while the core is down.

@@ -92,3 +92,12 @@ The prices and surcharges below are those of [the first scheduler](../../decisio
 | What a reducer returns or says goes to its caller | That is the promised outcome. A reducer may read every row, and only the game knows which of its answers are secrets |
 | A token that only reads runs `connect` and `disconnect` | MODULES.md promises them for each session, and games count sessions by them. The token chooses no reducer and no argument, and the module's own code decides what they write. Over HTTP or PostgreSQL's protocol it has no session |
 | Any web page may read the answer to a `GET` | A token is never a cookie, so a browser adds none, and a page gets only what its own token allows. Without one that is the probes, which are promised to anyone |
+
+## Second reading
+
+- **The five open items have no proof that they cannot be fixed,** and claim none. Three have attempts that failed by throttling honest players. The 128 ms need calls that can be put off once logged, and a guest's standing needs a field in the sessions: both are new replicated state.
+  Closing views in laps could be done, at the price that is named above. None loses data or answers wrongly, and no small rule was found for any.
+- **"A flood from one address, behind a proxy" is out of date.** `--trusted-proxies` now applies the limits to the address that the proxy names, and `security::guards` tries that at every door that speaks HTTP. The row holds only for a proxy that is not listed.
+- **"Players learn the names and columns of private tables" is a choice,** and no impossibility: a welcome could keep their numbers and blank their names. It breaks no promise.
+- **The compiler's jail** would stop an attack on the compiler's own process, though not one through its output, so it would stop less than it seems to, and not nothing.
+- The other rows hold. Each rests on a promise, or on a hostile request that is the same as an honest one.

@@ -24,3 +24,7 @@ No rule for sharing memory closes this. Each result is owed to a retry for ten m
 one in lets the other in, until the memory is gone. To keep results on disk would only move the limit there.
 
 **Test.** `tests/known-bugs/security/keyed_receipts.py`, whose guests come through a trusted proxy, is expected to fail.
+
+**Second reading.** The argument holds: a receipt cannot be dropped, and a new address's first call cannot be told from an honest one. Two things in it say too much.
+Guests behind a proxy that is in `--trusted-proxies` do have an address now. Only those behind one that is merely in `--trusted-networks` have none.
+And it does not show that ten addresses must be enough for sessions. Keeping room for the largest result as each session opens would raise that number, but would turn away an honest crowd at one address that holds nothing. So that was not built.

@@ -55,7 +55,10 @@ impl UncheckedInputs {
 
         let retry = context.tuning().input_retry;
         self.0.retain(|it| !context.has_come(it.0 + retry));
-        if self.0.last().map(|it| it.0) > context.directory_read_at() {
+        // To ask gives the directory a turn, so if that asked in each of its turns, they would never end.
+        if self.0.last().map(|it| it.0) > context.directory_read_at()
+            && !context.awaits_directory_read()
+        {
             context.read_directory();
         }
     }

@@ -53,6 +53,10 @@ impl Context<'_> {
         self.host.directory_reads.waiting.insert(self.world);
     }
 
+    pub(crate) fn awaits_directory_read(&self) -> bool {
+        self.host.directory_reads.waiting.contains(&self.world)
+    }
+
     /// The directory snapshot, which need not be agreed, has all that was committed before this.
     pub(crate) fn directory_read_at(&self) -> Option<Moment> {
         let (began, stamp) = self.host.directory_reads.seen?;
