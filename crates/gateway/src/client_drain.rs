@@ -57,21 +57,26 @@ impl Gateway {
         let Some(member) = self.directory.member(to, config) else {
             return;
         };
-        // Only a copy that serves invites, though the directory may be unable to record that it does.
-        let mut urls = self.directory.urls(world, config);
-        if !urls.contains(&member.url) {
-            urls.push(member.url.clone());
-        }
-        let message = ServerMessage::invitation(member.url, urls);
+        let invite = |mut urls: Vec<String>| {
+            // Only a copy that serves invites, though the directory may be unable to record that it does.
+            if !urls.contains(&member.url) {
+                urls.push(member.url.clone());
+            }
+            ServerMessage::invitation(member.url.clone(), urls)
+        };
+        let others = invite(self.directory.urls(world, config));
+        let owners = (self.directory.may_send(Identity::OWNER, to, config))
+            .then(|| invite(self.directory.urls_for(Identity::OWNER, world, config)));
         // More than were asked for could tip the balance the other way.
         let take_one = || left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
         let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
         for slot in self.players_of(world) {
             let player = self.connections[slot].player();
-            // An invitation names readers too.
-            if player.identity == Identity::OWNER {
-                continue;
-            }
+            let message = match (player.identity == Identity::OWNER, &owners) {
+                (false, _) => &others,
+                (true, Some(owners)) => owners,
+                (true, None) => continue,
+            };
             let stay = self.now.since(player.welcomed_at);
             let draw = self.random.random_range(0..invitation.out_of.max(1));
             if stay >= least_stay && draw < invitation.players && take_one().is_ok() {

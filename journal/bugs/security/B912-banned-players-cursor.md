@@ -11,3 +11,6 @@
 **The test.** `a_banned_players_open_cursor_stops_giving_rows`, in `cluster/psql.rs`.
 
 **What it cost.** A player's `SELECT 1` now reaches the world.
+
+**What that left.** The table of doors and guards found that a check was trusted for a second, in which a banned player could fetch every row. Each of a player's fetches after the first is now checked, at the cost of a request to the world.
+The first still counts as part of its query, for a second. The test is `security::guards::every_door_turns_away_a_token_that_was_good_when_it_last_came`.

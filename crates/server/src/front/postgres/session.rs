@@ -75,6 +75,7 @@ struct Portal {
     _charge: Charge,
     /// When the token was last known to be good.
     checked_at: Instant,
+    has_given_rows: bool,
 }
 
 /// Only a broken connection ends the session.
@@ -366,6 +367,7 @@ impl<'a> Session<'a> {
         Ok(Portal {
             arguments: kept,
             checked_at,
+            has_given_rows: false,
             statement,
             layout: Layout {
                 types: types.collect(),
@@ -383,7 +385,10 @@ impl<'a> Session<'a> {
         if !portal.overflowing.is_empty() {
             return Err(self.widen(&portal));
         }
-        if portal.rows.len() > 0 && portal.checked_at.elapsed() > PORTAL_LEASE {
+        // A revocation waits out the lease, and a ban does not.
+        let is_new_request = std::mem::replace(&mut portal.has_given_rows, true)
+            && !self.reader.bearer.identity.is_owner();
+        if portal.rows.len() > 0 && (is_new_request || portal.checked_at.elapsed() > PORTAL_LEASE) {
             portal.checked_at = Instant::now();
             self.reader.check().await?;
         }

@@ -33,7 +33,11 @@ impl Simulation {
     pub(super) fn crates_outlast_every_upheaval(&mut self) -> Checked {
         let [original, _, doomed] = self.open_trade()?;
         let is_held = |it: &Self, name| it.outside_of(name).is_held;
-        self.ask_caravan_at(self.leading_voter(original), NAMES[0], order(Order::Hold(true)));
+        self.ask_caravan_at(
+            self.leading_voter(original),
+            NAMES[0],
+            order(Order::Hold(true)),
+        );
         self.until("the hold", |it| is_held(it, NAMES[0]))?;
         self.caravans.as_mut().expect("trade has begun").upheavals = Some(Upheavals::default());
         self.storm.ends = NEVER;
