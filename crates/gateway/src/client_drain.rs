@@ -82,7 +82,7 @@ impl Gateway {
             if stay >= least_stay && draw < invitation.players && take_one().is_ok() {
                 reached("node: a player is invited to another node");
                 self.bring_up_to_date(slot, world);
-                self.say(slot, &message);
+                self.say(slot, message);
             }
         }
     }

@@ -12,6 +12,7 @@ use serde_json::Value as Json;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
+use super::peers::Records;
 use super::plan::{Outcome, Plan, Planned, Planner, Scope};
 use super::transfer::{self, QUIETLY, Successor, is_live, vacant};
 use super::{outbox, report, rewind, settings};
@@ -59,6 +60,9 @@ pub(crate) struct Restore {
     /// data folders cannot show that
     #[arg(long)]
     assume_idle: bool,
+    /// Go ahead even if a world that is not restored keeps its side of messages that this undoes
+    #[arg(long)]
+    accept_loss: bool,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
@@ -106,9 +110,20 @@ impl Restore {
             max_rollback: self.max_rollback,
             jobs: self.jobs,
             spares,
+            departures: match outcomes.is_empty() || wanted.is_empty() {
+                true => Default::default(),
+                false => Records::of(&self.target.cluster)?.departures(),
+            },
             assumes_idle: self.assume_idle,
         };
         let mut plan = planner.plan(&wanted, output)?;
+        let planned = Vec::from_iter(wanted.into_iter().map(|it| it.0));
+        if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
+            let worlds = Vec::from_iter(plan.alone.iter().chain(&plan.together));
+            output.during("comparing with the other worlds", || {
+                planner.check_outsiders(&worlds, &planned)
+            })?;
+        }
         outcomes.append(&mut plan.left_out);
         let failure = |name| (name, anyhow::anyhow!(STRANGER));
         plan.failed.extend(strangers.into_iter().map(failure));
@@ -171,6 +186,15 @@ impl Restore {
             );
         }
         Ok(())
+    }
+
+    /// Whether the new worlds take no other's place, since they are closed or stand beside their originals.
+    fn makes_copies(&self) -> Result<bool> {
+        let old = &self.target.world;
+        let is_renamed = self.name.as_ref().is_some_and(|it| it != old);
+        Ok(self.closed
+            || !self.testers.is_empty()
+            || is_renamed && transfer::may_be_listed(old, &self.target.cluster)?)
     }
 
     fn successor_of(&self, old: &str) -> Target {
@@ -316,7 +340,13 @@ impl Restore {
             old.settings = settings::under_another_name(old.settings.clone());
         }
         let settings = old.settings.clone();
-        Ok(Successor { target, settings })
+        let nonce = old.past.recording.nonce().map(|it| it.0);
+        let replaces = if self.makes_copies()? { None } else { nonce };
+        Ok(Successor {
+            target,
+            settings,
+            replaces,
+        })
     }
 
     /// A restored world is closed if the one that it comes from is, or the one whose name it takes.

@@ -7,6 +7,7 @@ use reprise_archive::Lull;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
+use reprise_types::probe::planted;
 use reprise_types::settings::WorldSettings;
 use reprise_types::{LogIndex, Moment, NodeId, Position, Timestamp};
 
@@ -290,6 +291,7 @@ pub(super) fn is_gone(
     let slot = (context.world.0 % u64::from(ABSENCE_SLOTS)) as u32;
     let latest = since + context.tuning().drop_stopped_after;
     let silent_since = context.host.peers.silent_since(seat.node);
+    let silent_since = silent_since.or(planted("drop-a-stopped-voter").then_some(since));
     let given_up_at = silent_since.unwrap_or(latest).max(since + timeout);
     let due = given_up_at + timeout / 2 * slot / ABSENCE_SLOTS;
     if !context.has_come(due) {

@@ -155,12 +155,11 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
-        let refusal = refusal.map(as_error);
         let status = Status {
             role,
             epoch: group.epoch(),
             primary: group.primary(),
-            refusal,
+            refusal: refusal.map(as_error),
             notice,
             is_cut_off,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,

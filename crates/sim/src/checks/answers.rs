@@ -57,6 +57,10 @@ impl SessionCalls {
         self.calls.insert(call, made);
     }
 
+    pub(crate) fn invocation(&self, call: Sequence) -> Option<&Invocation> {
+        Some(&self.calls.get(&call)?.invocation)
+    }
+
     pub(crate) fn settled(
         &mut self,
         call: Sequence,

@@ -9,10 +9,10 @@ use serde_json::Value as Json;
 
 use super::stopwatch::Skewed;
 use super::{Address, Internal, Mail};
-use crate::backups::is_restorers;
+use crate::backups::{Backups, is_restorers};
 use crate::checks::{Checked, Promise, require};
 use crate::faults::{Cue, is_rewinders};
-use crate::fleet::{INIT, OPERATOR};
+use crate::fleet::{INIT, is_operators};
 use crate::simulation::Simulation;
 use crate::trace::Phase;
 
@@ -147,19 +147,16 @@ impl Simulation {
         id: RequestId,
         answer: Result<Json, Error>,
     ) -> Checked {
-        let has_wrong_directory =
-            id == OPERATOR && self.is_doubtful_answer(node) || self.is_unreliable(node, 0);
+        let has_wrong_directory = self.is_unreliable(node, 0);
         match answer {
             _ if id == INIT => Self::init_answered(answer),
             _ if self.administrator.has_sent(id) && has_wrong_directory => Ok(()),
             _ if self.administrator.has_sent(id) => self.administered(id, answer),
             // A wrong directory may refuse anything. Whoever must have an answer asks again.
-            Err(_) if has_wrong_directory && (id == OPERATOR || is_restorers(id)) => Ok(()),
+            Err(_) if has_wrong_directory && is_restorers(id) => Ok(()),
             _ if is_restorers(id) => self.step_answered(id, answer),
             _ if is_rewinders(id) => self.rewinder_answered(id, answer),
-            Ok(answer) if id == OPERATOR && !has_wrong_directory => self.order_answered(&answer),
-            Ok(_) if id == OPERATOR => Ok(()),
-            Err(error) if id == OPERATOR => self.order_refused(&error),
+            _ if is_operators(id) => self.order_answered(node, id, answer),
             _ => self.respond(node, id, answer),
         }
     }
@@ -188,6 +185,7 @@ impl Simulation {
         let wait = if is_answered {
             self.settings.weather.delay * 2
         } else {
+            self.machine(node).silent_peers.insert(peer);
             KNOCK_TIMEOUT
         };
         let mail = Mail::Replicator(ReplicatorEvent::Knocked { peer, is_answered });
@@ -273,8 +271,11 @@ impl Simulation {
         let now = machine.clock.steady(self.now());
         let is_absent = |peer: &NodeId| {
             let since = machine.link_down_since.get(&peer.to_string()).copied();
-            (since.unwrap_or(Some(Default::default())))
-                .is_some_and(|it| now >= it + self.settings.tuning.drop_absent_after)
+            let patience = match machine.silent_peers.contains(peer) {
+                true => self.settings.tuning.drop_absent_after,
+                false => self.settings.tuning.drop_stopped_after,
+            };
+            (since.unwrap_or(Some(Default::default()))).is_some_and(|it| now >= it + patience)
         };
         self.settings.node_ids().filter(is_absent).collect()
     }
@@ -298,6 +299,15 @@ impl Simulation {
         if let Some(process) = &mut self.machine(node).process {
             process.has_clock_alarm = *report != Report::ClockTrusted;
         }
+    }
+
+    fn explains_failed_snapshot(&self, node: NodeId, problem: &str) -> bool {
+        let is_archives =
+            problem.starts_with("the archive cannot lend") && problem.contains("timed out");
+        is_archives && self.backups.as_ref().is_some_and(Backups::has_outages)
+            || self.storm.may_spoil_snapshots()
+            || self.rot.is_on(node)
+            || self.stray.is_some()
     }
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
@@ -338,10 +348,12 @@ impl Simulation {
                 self.trace.note(at, &[node], text);
                 return self.watch_refusal(node, world, shortfall);
             }
-            Report::SnapshotFailed { .. } => {
-                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
-                let has_cause = is_spoiled || self.stray.is_some();
-                require!(Promise::NoBreakdown, has_cause, "{text}");
+            Report::SnapshotFailed { ref problem, .. } => {
+                require!(
+                    Promise::NoBreakdown,
+                    self.explains_failed_snapshot(node, problem),
+                    "{text}"
+                );
             }
             Report::Saved {
                 world, position, ..

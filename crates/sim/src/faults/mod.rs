@@ -27,12 +27,13 @@ mod rot;
 mod scenarios;
 mod snapshot_rot;
 mod twins;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_types::input::Input;
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId, Position, WorldId};
 
 pub(crate) use self::binaries::Binary;
 use self::kinds::FAULTS;
@@ -124,12 +125,14 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
+    /// Where each forfeit world was once all of its voters had committed again.
+    revival_lines: BTreeMap<WorldId, Position>,
     /// Whether a cluster with fewer than three founders has come to have three voters for every world.
     has_grown: bool,
     /// The clock of a node that was a world's only voter, without the errors that it has had since.
     former_lone_clocks: BTreeMap<(WorldId, NodeId), Clock>,
-    /// Whether a node that may vote has had too little memory.
-    has_filled_a_voter: bool,
+    /// The nodes that have had too little memory or disk.
+    pub(crate) crowded: BTreeSet<NodeId>,
     /// Inputs as they were once a bit had flipped in them.
     flipped_inputs: Vec<Input>,
     /// The node on which a bit flips in every publish, so that the primary drops it.
@@ -163,9 +166,10 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
+            revival_lines: BTreeMap::new(),
             has_grown: false,
             former_lone_clocks: BTreeMap::new(),
-            has_filled_a_voter: false,
+            crowded: BTreeSet::new(),
             flipped_inputs: Vec::new(),
             spoils_publishes: None,
         }
@@ -201,10 +205,6 @@ impl Storm {
             }
     }
 
-    pub(crate) fn is_stranded(&self, world: WorldId) -> bool {
-        self.stranded.contains(&world) || self.last_world.is_some_and(|last| world > last)
-    }
-
     /// Whether the mix has anything that could make a snapshot fail.
     pub(crate) fn may_spoil_snapshots(&self) -> bool {
         use Fault::{Damage, DiskError, DiskFull, RollBack};
@@ -233,7 +233,7 @@ impl Simulation {
                 self.end_flipped_processes();
                 return self.calm_down();
             }
-            FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            FaultEvent::Inspect => return self.write_off_what_holds_worlds_up(),
             // But for the rot, which is to be the last fault, the run would have ended by now.
             FaultEvent::Last(_) | FaultEvent::Overstep(..) if self.rot.has_begun() => {}
             FaultEvent::Last(node) => self.inflict_for_good(node),
