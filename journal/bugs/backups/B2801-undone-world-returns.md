@@ -11,6 +11,8 @@ An undone world that heard from no other is not told apart from one that was onl
 
 **What the seeded test then found.** Such a world's archive ends with its cluster, so every later `restore --all --at TIME` failed for want of proof that it had been idle.
 A cluster now counts as lost once another has taken over one of its worlds, and its worlds need no such proof.
+Seed 18 also found a fault in the first form of this fix: a restore that was run again took a world which it had yet to open for one that was left behind. Histories that are still being restored no longer count
+(`a_world_that_an_unfinished_restore_has_yet_to_open_is_not_left_behind`).
 
 **Test.** `restore_sequels::a_world_that_one_restore_has_undone_is_not_brought_back_by_the_next`, and `restore_seeds`.
 

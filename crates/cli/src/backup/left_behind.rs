@@ -12,13 +12,13 @@ use super::plan::{Planned, Planner};
 impl Planner<'_> {
     /// The worlds that have heard from another beyond where its successor, in a later cluster, left its history.
     pub(super) fn left_behind(&self, worlds: &[Planned], absent: &Cut) -> Result<BTreeSet<String>> {
+        // A restore that was never finished has left no one behind yet, and the plan takes the others back to agree.
+        let mut open = BTreeSet::from_iter(worlds.iter().map(|it| it.standing.nonce));
+        open.extend(absent.keys());
+
         let mut departures = BTreeMap::<u64, (Position, &Planned)>::new();
         for world in worlds {
-            for it in world
-                .ancestors
-                .iter()
-                .filter(|it| !absent.contains_key(&it.nonce))
-            {
+            for it in &world.ancestors {
                 if departures
                     .get(&it.nonce)
                     .is_none_or(|other| other.0 < it.position)
@@ -27,14 +27,11 @@ impl Planner<'_> {
                 }
             }
         }
-        worlds
-            .iter()
-            .for_each(|it| _ = departures.remove(&it.standing.nonce));
 
         let mut names = BTreeSet::new();
         let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
         for world in worlds.iter().filter(|it| !is_wanted(it)) {
-            for nonce in world.standing.heard.keys() {
+            for nonce in world.standing.heard.keys().filter(|it| !open.contains(it)) {
                 let is_beyond = |position| world.standing.has_heard_beyond(*nonce, position);
                 let is_left = match departures.get(nonce) {
                     Some(&(position, successor)) => {

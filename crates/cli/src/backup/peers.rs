@@ -87,7 +87,7 @@ impl Records {
     pub(super) fn has(&self, name: &str, nonce: u64) -> bool {
         self.0
             .get(name)
-            .is_some_and(|it| it["nonce"] == nonce.to_string())
+            .is_some_and(|it| plain(&it["nonce"]).parse() == Ok(nonce))
     }
 
     /// Where each history was left by the world that has taken its place.

@@ -104,7 +104,21 @@ impl DirectoryLoss {
         Ok(self)
     }
 
-    pub(super) fn json(&self) -> Json {
+    /// As JSON, and as lines that each follow a line break.
+    pub(super) fn describe(loss: &Result<Self>) -> (Json, String) {
+        match loss {
+            Ok(loss) => (loss.json(), loss.text()),
+            Err(problem) => (
+                json!({"problem": format!("{problem:#}")}),
+                format!(
+                    "\na world that was made after what the directory keeps is given up, and one that was closed \
+                     after that is open; they cannot be named, since {problem:#}"
+                ),
+            ),
+        }
+    }
+
+    fn json(&self) -> Json {
         let unlisted = self
             .unlisted
             .iter()
@@ -116,8 +130,7 @@ impl DirectoryLoss {
         })
     }
 
-    /// Each line follows a line break.
-    pub(super) fn text(&self) -> String {
+    fn text(&self) -> String {
         let unlisted = self.unlisted.iter().map(|(name, life)| {
             format!(
                 "\nthe directory gives up the world {name}, unless that was deleted by force; \

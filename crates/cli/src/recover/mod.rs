@@ -314,11 +314,11 @@ impl Recover {
         }
         let losses = Value::from_iter(accounts.iter().map(|(name, it)| (name, it.json())));
         let mut json = json!({"worlds": revived, "stopped": stopped, "losses": losses, "dry_run": self.dry_run});
-        json["directory"] = match &directory {
-            None => Value::Null,
-            Some(Ok(loss)) => loss.json(),
-            Some(Err(problem)) => json!({"problem": format!("{problem:#}")}),
-        };
+        let (shown, given_up) = directory
+            .as_ref()
+            .map(DirectoryLoss::describe)
+            .unwrap_or_default();
+        json["directory"] = shown;
         output.show(&json, || {
             let mut text = String::from_iter(accounts.iter().map(|(name, it)| it.text(name) + "\n"));
             text += &match (revived.is_empty(), stopped.is_empty()) {
@@ -334,15 +334,7 @@ impl Recover {
             if accounts.contains_key(DIRECTORY_NAME) {
                 text += "\na node that joined after what the directory keeps was not asked, and may have more";
             }
-            text += &match &directory {
-                None => String::new(),
-                Some(Ok(loss)) => loss.text(),
-                Some(Err(problem)) => format!(
-                    "\na world that was made after what the directory keeps is given up, and one that was closed \
-                     after that is open; they cannot be named, since {problem:#}"
-                ),
-            };
-            text + &lacks
+            text + &given_up + &lacks
         })?;
         ensure!(
             self.dry_run || held_back.is_empty(),

@@ -4,7 +4,9 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
-use crate::restore_plans::{attempt, copy_world, flag, now, publish, wait_for_archives};
+use crate::restore_plans::{
+    attempt, copy_world, cut_at_the_first_message, flag, now, publish, wait_for_archives,
+};
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
 
@@ -67,6 +69,29 @@ fn a_world_that_one_restore_has_undone_is_not_brought_back_by_the_next() {
     assert_eq!(
         left_behind(Stage::start("caravan", &[], &[])),
         json!(["young"])
+    );
+}
+
+#[test]
+fn a_world_that_an_unfinished_restore_has_yet_to_open_is_not_left_behind() {
+    let cut = cut_at_the_first_message("west", "east");
+    let new = Stage::start(
+        "caravan",
+        &["north"],
+        &[&flag(&cut), "--archive-interval=100ms"],
+    );
+    new.wait_for_archive();
+    let (restore, broken) = (
+        ["restore", "--all", &flag(&cut)],
+        refusing("east/restore", &new.urls[0]),
+    );
+    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
+
+    let outcomes = new.order(&restore.join(" "))["worlds"].take();
+
+    assert_eq!(
+        outcomes,
+        json!({"restored_together": ["east", "west"], "live": ["north"]})
     );
 }
 
