@@ -1,9 +1,10 @@
 //! Sending HTTP callers elsewhere at once, when this node has lost touch with their world.
 
-use reprise_actor::RequestKind;
+use reprise_actor::{RequestKind, Status, Ticket};
 use reprise_types::{Error, ErrorCode, WorldId};
 
 use crate::Api;
+use crate::steps::serves;
 use crate::{PendingRequest, Wait};
 
 impl Api<'_> {
@@ -15,7 +16,7 @@ impl Api<'_> {
         let status = self.host.known_route(world).and_then(|it| it.status());
         let pending_requests = self.requests.pending.iter();
         let given_up = pending_requests
-            .filter(|(_, it)| !status.is_some_and(|status| crate::steps::serves(status, &it.kind)))
+            .filter(|(_, it)| !status.is_some_and(|status| serves(status, &it.kind)))
             .filter_map(|(&ticket, it)| Some((ticket, it.give_up(world, &refusal)?)));
         for (ticket, error) in given_up.collect::<Vec<_>>() {
             let pending = self
@@ -25,6 +26,29 @@ impl Api<'_> {
                 .expect("it was just seen");
             self.fail(pending.requester, error);
         }
+    }
+
+    /// While its world waits, a copy that a local read has woken can reach no quorum, and needs none. Returns whether
+    /// this is such a read, which goes on once the copy is awake.
+    pub(crate) fn follow_waking_copy(&mut self, ticket: Ticket) -> bool {
+        let pending = &self.requests.pending[&ticket];
+        let Wait::Sync(world) = pending.wait else {
+            return false;
+        };
+        let has_time =
+            self.now.since(pending.began_at) < self.process.config.tuning.request_timeout;
+        let status = self.host.known_route(world).and_then(|it| it.status());
+        let is_served = |it: &&Status| it.serves_local_reads && serves(it, &pending.kind);
+        let Some(status) = status
+            .filter(is_served)
+            .filter(|_| has_time && pending.world == Some(world))
+        else {
+            return false;
+        };
+        if !status.is_asleep {
+            self.proceed_with(ticket);
+        }
+        true
     }
 
     /// Whether this node's copy has been removed and runs no more, so that no outcome can come of waiting.

@@ -33,6 +33,15 @@ pub(crate) struct Deletion {
 }
 
 impl Api<'_> {
+    /// The final receipts that have come with an order, if the directory can keep any.
+    pub(crate) fn check_receipts(&self, receipts: Option<&Bytes>) -> Result<Option<Bytes>, Error> {
+        if receipts.is_some_and(|it| it.len() > 2 * MAX_FINAL_RECEIPTS_BYTES) {
+            return Err(ErrorCode::TooLarge.because("`receipts` is longer than any world's"));
+        }
+        let are_kept = Features::at(self.directory.revision()).keeps_final_receipts;
+        Ok(receipts.filter(|_| are_kept).cloned())
+    }
+
     pub(crate) fn delete(
         &mut self,
         ticket: Ticket,
@@ -41,12 +50,6 @@ impl Api<'_> {
         idle_at: Option<Position>,
         receipts: Option<Bytes>,
     ) -> Stepped {
-        if receipts
-            .as_ref()
-            .is_some_and(|it| it.len() > 2 * MAX_FINAL_RECEIPTS_BYTES)
-        {
-            return Err(ErrorCode::TooLarge.because("`receipts` is longer than any world's"));
-        }
         if !self.knows_the_fleet(pending) {
             return Ok(self.await_fleet(ticket, pending));
         }
@@ -80,8 +83,6 @@ impl Api<'_> {
         let seen = self.host.known_route(world).map(|it| it.position());
         let reach = deletion.reach.max(seen.unwrap_or_default());
         if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
-            let receipts =
-                receipts.filter(|_| Features::at(self.directory.revision()).keeps_final_receipts);
             let delete = Action::Invoke(directory::delete_world_with(
                 world,
                 reach,

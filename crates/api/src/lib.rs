@@ -51,7 +51,7 @@ use reprise_types::{
     Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Timestamp, Type,
     WorldId, WorldNonce,
 };
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 use self::deletion::Deletion;
 use self::naming::Arrivals;
@@ -389,22 +389,18 @@ impl Api<'_> {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
             (Done::Outside(position, it), _) => self.on_outside(ticket, pending, position, &it),
-            (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(json!(it))),
             (Done::ClockAccepted(leap), _) => {
-                let answer = leap.map(|it| serde_json::json!({"leap_s": it.as_secs()}));
+                let answer = leap.map(|it| json!({"leap_s": it.as_secs()}));
                 self.respond(pending.requester, answer);
             }
-            (Done::Founded(it), _) => {
-                self.respond(pending.requester, it.map(|()| serde_json::json!({})))
-            }
+            (Done::Founded(it), _) => self.respond(pending.requester, it.map(|()| json!({}))),
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(pending.requester, answer);
             }
             (Done::Started, _) => self.on_started(&pending),
-            (Done::Unfillable, _) => {
-                self.fail(pending.requester, matches::unfillable(&pending.name))
-            }
+            (Done::Unfillable, _) => self.on_unfillable(&pending),
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
             (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
             (Done::Synced | Done::Watching(_) | Done::Spoilt(..), _) => {
@@ -483,7 +479,9 @@ impl Api<'_> {
     pub fn sweep_requests(&mut self) -> bool {
         self.end_disallowed_requests();
         for ticket in self.requests.pending.keys().copied().collect::<Vec<_>>() {
-            if let Err(error) = self.prod(ticket) {
+            if !self.follow_waking_copy(ticket)
+                && let Err(error) = self.prod(ticket)
+            {
                 let pending = self
                     .requests
                     .pending
@@ -538,16 +536,6 @@ impl Api<'_> {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))
             }
             &mut Wait::Sync(world) => {
-                // While its world waits, a copy that this request has woken can reach no quorum, and needs none.
-                if let Some(status) = self.host.route(world).status()
-                    && status.serves_local_reads
-                    && steps::serves(status, &pending.kind)
-                {
-                    if !status.is_asleep {
-                        self.proceed_with(ticket);
-                    }
-                    return Ok(());
-                }
                 let refusal = self.host.route(world).refusal();
                 let is_impatient =
                     now.since(pending.ready_at) >= timeout / UNSERVED_TIMEOUT_DIVISOR;

@@ -12,13 +12,6 @@ use serde_json::{Value as Json, json};
 use crate::steps::Stepped;
 use crate::{Api, PendingRequest, Step, Wait};
 
-pub(crate) fn unfillable(template: &str) -> Error {
-    ErrorCode::TooLarge.because(format!(
-        "the rows of `{template}` do not fit the match, whose quota is the lesser of its template's and its \
-         token's, or else its nodes are nearly full"
-    ))
-}
-
 impl PendingRequest {
     /// The key of the match that it asks for, if it asks for one.
     pub(crate) fn match_key(&self) -> Option<&str> {
@@ -144,6 +137,15 @@ impl Api<'_> {
         }
         self.tell_replicator(row.id, ToReplicator::AwaitStart(ticket));
         Ok(Step::Wait(Wait::Start(row.id)))
+    }
+
+    pub(crate) fn on_unfillable(&mut self, pending: &PendingRequest) {
+        let error = ErrorCode::TooLarge.because(format!(
+            "the rows of `{}` do not fit the match, whose quota is the lesser of its template's and its \
+             token's, or else its nodes are nearly full",
+            pending.name
+        ));
+        self.fail(pending.requester, error);
     }
 
     pub(crate) fn describe_match(

@@ -76,7 +76,7 @@ impl Api<'_> {
                 idle_at,
                 ref receipts,
             }) => {
-                let receipts = receipts.clone();
+                let receipts = self.check_receipts(receipts.as_ref())?;
                 return self.delete(ticket, pending, is_forced, idle_at, receipts);
             }
             RequestKind::Fleet(_) if self.must_ask_template(pending) => {}
