@@ -258,9 +258,10 @@ impl Gateway {
             position,
             schema: catalog
                 .expect("a world without a module has no sessions")
-                .schema()
-                .for_clients(),
-            nodes: self.directory.urls(world, &self.process.config),
+                .client_schema(),
+            nodes: self
+                .directory
+                .urls_for(identity, world, &self.process.config),
         }));
         if connection.knows_hashes {
             connection.outbox.say(&ServerMessage::TakesHashes);

@@ -21,6 +21,7 @@ use crate::{LiveQuery, Query, bad_query};
 #[derive(Debug)]
 pub struct Catalog {
     schema: Arc<Schema>,
+    client_schema: Arc<Schema>,
     /// What the schema's module says about upgrades, which the plan of a publish needs.
     declarations: Option<Arc<Declarations>>,
     /// The worlds whose place this one has taken, which an import needs.
@@ -78,6 +79,7 @@ impl Catalog {
             covers: vec![Cover::default(); rules.len()],
             seal: 0,
             declarations: None,
+            client_schema: schema.clone(),
             ancestors: Vec::new(),
             rules,
             schema,
@@ -122,6 +124,19 @@ impl Catalog {
             declarations,
             ..self
         }
+    }
+
+    /// The same, with the form of its schema that clients are told.
+    pub fn telling(self, client_schema: Arc<Schema>) -> Self {
+        Self {
+            client_schema,
+            ..self
+        }
+    }
+
+    /// The schema as clients are told it.
+    pub fn client_schema(&self) -> Arc<Schema> {
+        self.client_schema.clone()
     }
 
     /// The same catalog, of a world that has taken the place of these.

@@ -198,6 +198,13 @@ impl World {
         self.game.declarations()
     }
 
+    /// Its schema as clients are told it.
+    pub fn client_schema(&self) -> Arc<reprise_types::Schema> {
+        self.game
+            .former
+            .with_conversions(&self.tables().schema().for_clients())
+    }
+
     /// The memory that its module declares for itself, beside the rows.
     pub fn declared_memory_bytes(&self) -> u64 {
         self.game.declared_memory_bytes().unwrap_or(0) as u64
@@ -208,7 +215,7 @@ impl World {
         self.game.touched_memory_bytes() as u64
     }
 
-    /// Gives that back, unless it is little. The next call then takes longer.
+    /// Gives that back. The next call then takes longer.
     pub fn release_touched_memory(&mut self) {
         self.game.release_touched_memory();
     }

@@ -155,15 +155,15 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
-        let refusal = refusal.map(as_error);
         let status = Status {
             role,
             epoch: group.epoch(),
             primary: group.primary(),
-            refusal,
+            refusal: refusal.map(as_error),
             notice,
             is_cut_off,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
+            is_closed_elsewhere: self.closed_as_of.is_some(),
             is_asleep: sleep.is_resting() && !is_current,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
