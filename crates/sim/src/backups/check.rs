@@ -96,7 +96,7 @@ impl Simulation {
             .find_map(|(world, realm)| {
                 let cannot_help = |&voter: &NodeId| {
                     let is_gone = self.storm.is_casualty(voter) || !self.is_in_service(voter);
-                    is_gone || backups.forgetful.contains(&(voter, world))
+                    is_gone || backups.has_given_up(voter, world)
                 };
                 let is_excused = |index| {
                     let lacks = |it: &NodeId| {

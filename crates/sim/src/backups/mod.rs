@@ -108,6 +108,15 @@ impl Backups {
         self.outages.push(Outage { during, node, odds });
     }
 
+    pub(crate) fn with_backlog(mut self, bytes: u64) -> Self {
+        self.settings.backlog_bytes = bytes;
+        self
+    }
+
+    pub(crate) fn has_given_up(&self, node: NodeId, world: WorldId) -> bool {
+        self.forgetful.contains(&(node, world))
+    }
+
     pub(crate) fn has_outages(&self) -> bool {
         !self.outages.is_empty()
     }

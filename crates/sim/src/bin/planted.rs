@@ -22,6 +22,7 @@ const DIRECTED: &[(&str, &str)] = &[
         "full-disk-skips-the-archive",
         "full_disks_beside_a_working_archive",
     ),
+    ("archive-leaves-gap-open", "archive_outage_leaves_a_gap"),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),
@@ -87,6 +88,9 @@ const DIRECTED: &[(&str, &str)] = &[
     ("trust-old-listing", "log_lost_far_from_the_directory"),
     ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),
 ];
+
+/// The bugs that the random game is the likeliest to bring out. Their storms play no other.
+const RANDOM: &[&str] = &["indexes-are-free", "join-misses-other-side"];
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -175,7 +179,8 @@ impl Hunter {
     /// Prints how the hunt went, and returns whether the bug was caught.
     fn catch(&self, bug: &str) -> Result<bool> {
         let directed = DIRECTED.iter().filter(|it| it.0 == bug);
-        let scenario = Vec::from_iter(directed.map(|it| format!("--scenario={}", it.1)));
+        let mut scenario = Vec::from_iter(directed.map(|it| format!("--scenario={}", it.1)));
+        scenario.extend(RANDOM.contains(&bug).then(|| "--workload=random".into()));
         let options = [&self.options[..], &scenario].concat();
         let Some((seed, promise)) = self.first_failure(bug, &options)? else {
             println!("{bug:<32} ESCAPED");

@@ -1,4 +1,4 @@
-//! Every disk fills, or every disk is lost.
+//! Every disk fills or is lost, or the archive is down for long.
 
 use super::script::ms;
 use crate::backups::Backups;
@@ -20,6 +20,22 @@ impl Simulation {
 
     pub(super) fn full_disks_beside_a_hung_archive(&mut self) -> Checked {
         self.fill_disks(Some(0))
+    }
+
+    /// The archive is down until every copy has given up some entries. A snapshot must bridge them, long before one is due.
+    pub(super) fn archive_outage_leaves_a_gap(&mut self) -> Checked {
+        self.backups = Some(Backups::reliable(ms(100), self.dice.fork()).with_backlog(1 << 10));
+        let world = self.play_with_snapshots()?;
+        let outage = self.now()..self.now() + ms(20_000);
+        (self.backups.iter_mut()).for_each(|it| it.fail(outage.clone(), 1));
+        self.until("the archive to work again", |it| it.now() > outage.end)?;
+        require!(
+            Promise::Backup,
+            (self.backups.iter())
+                .all(|it| FOUNDERS.iter().all(|&node| it.has_given_up(node, world))),
+            "some copy has kept more entries than its backlog holds"
+        );
+        self.finish()
     }
 
     /// With `odds`, the archive takes nothing until the disks have room again. It must have no gap either way.

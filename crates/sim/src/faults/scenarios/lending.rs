@@ -112,7 +112,7 @@ impl Simulation {
     }
 
     /// Has a game played until every voter has trimmed its log.
-    fn play_with_snapshots(&mut self) -> Checked<WorldId> {
+    pub(super) fn play_with_snapshots(&mut self) -> Checked<WorldId> {
         self.settings.tuning.snapshot_log_bytes = 1000;
         let world = self.play()?;
         self.callers.iter_mut().for_each(|it| it.set_idle(true));
