@@ -301,13 +301,17 @@ impl Simulation {
         }
     }
 
-    fn explains_failed_snapshot(&self, node: NodeId, problem: &str) -> bool {
-        let is_archives =
-            problem.starts_with("the archive cannot lend") && problem.contains("timed out");
-        is_archives && self.backups.as_ref().is_some_and(Backups::has_outages)
-            || self.storm.may_spoil_snapshots()
-            || self.rot.is_on(node)
-            || self.stray.is_some()
+    fn watch_failed_snapshot(&self, node: NodeId, problem: &str) -> Checked {
+        let is_archives = problem.starts_with("the archive cannot lend")
+            && problem.contains("timed out")
+            && self.backups.as_ref().is_some_and(Backups::has_outages);
+        let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
+        require!(
+            Promise::NoBreakdown,
+            is_archives || is_spoiled || self.stray.is_some(),
+            "a snapshot fails on node {node}: {problem}"
+        );
+        Ok(())
     }
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
@@ -349,11 +353,7 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { ref problem, .. } => {
-                require!(
-                    Promise::NoBreakdown,
-                    self.explains_failed_snapshot(node, problem),
-                    "{text}"
-                );
+                self.watch_failed_snapshot(node, problem)?
             }
             Report::Saved {
                 world, position, ..
