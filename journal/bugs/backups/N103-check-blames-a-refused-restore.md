@@ -16,7 +16,7 @@ Other runs are as they were: seeds 0 to 39 have the same trace hash.
 
 A first version looked only at the step that opens the world. It passed the scenario, and the seed still failed.
 
-A loss that took the step that begins a restore, or none of its rows, is not provided for, and could still be blamed on the product. No seed is known to do that.
+The same now holds if the loss took the step that begins the restore (KN-70), which `restore_loses_its_beginning` plays. No seed is known to do that.
 
 **Test.** `a_restore_that_lost_rows_to_an_accepted_loss_is_refused_and_then_begun_again`, with a scenario for each of the two steps that check the hash. Both fail without the fix.
 The seed no longer takes this path, so it was rerun at `b3cc7303` with the fix applied. It passes there, and fails if the second try leaves out a step of rows.

@@ -15,7 +15,7 @@
 | `bad_query` after any upgrade | That an upgrade since then has changed a table which the SQL names. For a view, that is any of the client's live queries |
 | Any disconnection, and any refusal after an accepted loss | The same as of any other |
 | Any passing refusal, whatever it said | That an upgrade, a full disk, a wrong copy or a poison input which it blames has happened |
-| A cap on any world, once any voter had been short of room | That the node has had a copy of that world. A full disk now also reports no free bytes, without which B103 could not show |
+| A cap on any world, once any voter had been short of room | That the node has had a copy of that world. A full disk now also reports no free bytes, without which B103 could not show. It does not where a large game may be upgraded, since the model does not know the room that takes |
 
 The club also has a `disconnect` that reads the account, which the model requires to succeed.
 

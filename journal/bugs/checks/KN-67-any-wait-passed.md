@@ -25,6 +25,6 @@ A world that was founded on machines that were gone still owes nothing. It never
 **A rule that the check lacked.** Two seats prove nothing if one is harmed and the other has rebooted, so they wait for the third node that the directory wants. The simulator did not know that, and seeds 920000433 and 920000951 failed.
 In each, one machine was lost for good, a second was wiped, and then every node lost power. The nodes said which one to declare lost, and the operator now does.
 
-**A wrong guess.** The first check on lives failed 18 of 1,800 seeds. A life that has synced nothing, as on a full disk, leaves no mark, and has no seat to lose.
+**A wrong guess.** The first check on lives failed 18 of 1,800 seeds. A life that has synced nothing, as on a full disk, leaves no mark, and has no seat to lose. The second failed one of 1,500, in which a node left a note and then died as it started.
 
 **Test.** The planted bug `drop-a-stopped-voter` is B201 as it was found, and is caught.

@@ -26,7 +26,8 @@ because a player asked for more than 32 comparisons that no index serves, and wa
 
 They found [N42](../clients/N42-revoked-client-never-closes.md).
 
-**How far that goes.** A second history has no model, so its events are not checked, nor a refusal's reason. Storms take no entry from the directory, and restore under another name.
+**How far that goes.** A second history has no model, so its events are taken from a replay of its log. They are checked in each update that lies within one history. If an input ran several transactions, its events need not come, but no others may.
+Its refusals are judged [as any are](KN-66-any-refusal-passed.md). Storms take no entry from the directory, and restore under another name.
 The model weighs only keys of varying size, and a game that meets caps is not upgraded.
 An HTTP caller hears nothing from a world whose loss was accepted, but for one repeated key. Storms still leave no lasting fault beside a hole in a log, and owe no new revision beside one.
 

@@ -219,6 +219,17 @@ fn a_scrub_has_a_damaged_segment_written_again() {
 }
 
 #[test]
+fn a_scrub_reads_the_disk_and_not_the_cache() {
+    let (disk, ..) = logged(200);
+    let (log, _) = open(&disk);
+    let (name, byte) = disk.find(150);
+
+    disk.flip_under_the_cache(&name, byte);
+
+    assert_eq!(log.scrub().flatten().count(), 1);
+}
+
+#[test]
 fn a_segment_that_is_removed_during_a_scrub_is_not_taken_for_damage() {
     let (disk, ..) = logged(1);
     let (mut log, _) = open(&disk);

@@ -154,6 +154,12 @@ impl Disk {
             }
         }
     }
+
+    /// Flips a bit on the disk, and leaves the cache as it was.
+    pub(crate) fn flip_under_the_cache(&self, name: &str, byte: usize) {
+        let state = &mut *self.state();
+        state.inodes[state.names[name]].durable[byte] ^= 1;
+    }
 }
 
 impl Folder for Disk {
@@ -235,6 +241,17 @@ impl File for Handle {
         state.room = state.room.map(|room| room - (inode.cached.len() - before));
         let is_whole = taken.len() == bytes.len();
         (is_whole.then_some(())).ok_or(io::ErrorKind::StorageFull.into())
+    }
+
+    /// As on Linux, what is dirty stays.
+    fn evict(&self, offset: u64, length: u64) {
+        let inode = &mut self.0.state().inodes[self.1];
+        let range = offset as usize..(offset + length) as usize;
+        if inode.dirty.is_empty()
+            && let Some(bytes) = inode.durable.get(range.clone())
+        {
+            inode.cached[range].copy_from_slice(bytes);
+        }
     }
 
     /// As on Linux, a sync that fails forgets what was dirty.
