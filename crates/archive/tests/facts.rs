@@ -23,13 +23,18 @@ fn the_latest_settings_count_whichever_process_records_them_and_in_whatever_orde
     for is_closed in [false, true] {
         let (older, newer) = (facts(9, !is_closed), facts(10, is_closed));
         for order in [[&older, &newer], [&newer, &older]] {
-            let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(7));
+            let bucket = Arc::new(MemoryBucket::default());
+            let archive = Archive::new(bucket.clone(), "w", Timeline::first(7));
 
             for facts in order {
                 archive.record(facts, &Facts::default()).unwrap();
             }
 
             assert_eq!(archive.settings().unwrap().testers.is_some(), is_closed);
+            let has_mark = bucket
+                .contents()
+                .contains_key(&archive.path("access/closed"));
+            assert_eq!(has_mark, is_closed);
         }
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct DirectoryLoss {
     kept: BTreeMap<String, WorldId>,
     /// The settings of those that the archive has from beyond what the directory keeps.
     changed: BTreeMap<String, WorldSettings>,
+    /// Those of them that were closed, and may not be now.
+    to_close: Vec<String>,
     /// Those that have been closed again.
     closed: Vec<String>,
     /// The worlds that it does not keep.
@@ -42,6 +44,7 @@ impl DirectoryLoss {
             cluster: founding.context("the nodes do not say which cluster they are")?,
             kept: worlds.map(|(id, name)| (name.to_owned(), id)).collect(),
             changed: BTreeMap::new(),
+            to_close: Vec::new(),
             closed: Vec::new(),
             unlisted: BTreeMap::new(),
         };
@@ -55,6 +58,8 @@ impl DirectoryLoss {
             })
         })?;
         loss.changed = changed.into_iter().flatten().collect();
+        let closed = loss.changed.iter().filter(|it| it.1.testers.is_some());
+        loss.to_close = closed.map(|it| it.0.clone()).collect();
         Ok(loss)
     }
 
@@ -72,23 +77,25 @@ impl DirectoryLoss {
         })
     }
 
+    pub(super) fn has_worlds_to_close(&self) -> bool {
+        !self.to_close.is_empty()
+    }
+
     /// Closes each world whose closing was lost, since it may hold what players must not see. It may be repeated.
     pub(super) fn close_again(&mut self, cluster: &Cluster) {
-        self.changed.retain(|name, lost| {
-            let world = Target::named(name.clone(), cluster.clone());
-            let Ok(mut now) = settings::of(&world) else {
-                return true;
-            };
-            if lost.testers.is_some()
-                && lost.testers != now.testers
-                && Access::with(lost.testers.as_deref())
-                    .give_to(&world)
-                    .is_ok()
-            {
-                now.testers.clone_from(&lost.testers);
-                self.closed.push(name.clone());
+        self.to_close.retain(|name| {
+            let (world, lost) = (
+                Target::named(name.clone(), cluster.clone()),
+                &self.changed[name],
+            );
+            if let Err(refusal) = Access::with(lost.testers.as_deref()).give_to(&world) {
+                return !refusal.is_not_found();
             }
-            now != *lost
+            if settings::of(&world).is_ok_and(|it| it == *lost) {
+                self.changed.remove(name);
+            }
+            self.closed.push(name.clone());
+            false
         });
     }
 

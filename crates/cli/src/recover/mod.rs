@@ -118,14 +118,17 @@ impl Recover {
             }
             let backups =
                 backups.get_or_insert_with(|| Backups::open(self.archive.as_deref(), &survey));
-            if let Some(Ok(loss)) = &mut progress.directory
-                && progress.revived.contains(DIRECTORY_NAME)
-                && survey.judge(WorldId::DIRECTORY) == Verdict::Serves
-            {
-                loss.close_again(&self.cluster);
-            }
             let revived = progress.revived.len();
             (progress.stopped, progress.is_waiting) = (BTreeMap::new(), false);
+            if let Some(Ok(loss)) = &mut progress.directory
+                && progress.revived.contains(DIRECTORY_NAME)
+            {
+                if survey.judge(WorldId::DIRECTORY) == Verdict::Serves {
+                    loss.close_again(&self.cluster);
+                }
+                // No later run would know of them.
+                progress.is_waiting = loss.has_worlds_to_close();
+            }
             let is_shown = |it: &(WorldId, &str)| it.0 == WorldId::DIRECTORY || self.concerns(it.1);
             for (world, name) in survey.worlds().filter(is_shown) {
                 let stopped = Stopped {

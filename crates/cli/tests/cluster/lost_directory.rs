@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::outside::{crates, trading_pair};
-use crate::restore_plans::publish;
+use crate::restore_plans::{attempt, publish};
 use crate::rig::files::files;
 use crate::rig::{NODES, find, wait_until};
 
@@ -42,6 +42,13 @@ fn recover_names_a_world_that_the_directory_gives_up_and_closes_a_closed_one_aga
     assert_eq!(done["directory"]["closed_again"], json!(["east"]));
     assert_eq!(stage.listed("east")["closed"], true);
     let life = done["directory"]["unlisted"]["north"].as_str().unwrap();
-    stage.order(&format!("restore --world north --life {life} {archive}"));
+    wait_until("the others to serve, and the world to be restored", || {
+        attempt(
+            &stage,
+            &format!("restore --world north --life {life} {archive}"),
+        )
+        .inspect_err(|_| _ = attempt(&stage, "recover --accept-loss"))
+        .is_ok()
+    });
     assert_eq!(crates(&stage, "north"), [7]);
 }

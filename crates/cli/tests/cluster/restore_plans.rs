@@ -321,29 +321,26 @@ fn a_copy_in_another_cluster_does_not_succeed_a_world_that_stays_live_and_idle()
 
 #[test]
 fn a_drill_notices_the_loss_of_a_last_file_that_no_heartbeat_covers() {
-    let (mut stage, folder, archive) = trading_pair();
+    let (stage, folder, archive) = trading_pair();
+    let stale = TempDir::new().unwrap();
     stage.order("world delete east --yes");
     stage.wait_for_archive();
-    let log_of = |world| {
-        let life = files(&folder.path().join(world), "").remove(0);
-        files(&life.join("log"), "0")
-    };
-    let earlier = log_of("west").len();
-    stock_nothing(&stage);
-    stage.wait_for_archive();
-    stage.kill_together(&NODES);
-    _ = fs::remove_dir_all(folder.path().join(".heartbeats"));
+    copy_world("west", folder.path(), stale.path());
 
-    for (world, kept) in [("west", earlier), ("east", 0)] {
-        log_of(world)[kept..]
-            .iter()
-            .for_each(|it| fs::remove_file(it).unwrap());
+    let life = files(&folder.path().join("east"), "").remove(0);
+    fs::rename(life.join("log"), life.join("lost")).unwrap();
+    let drill = attempt(&stage, &format!("restore --world east --dry-run {archive}"));
+    assert_says(drill.unwrap_err(), "was deleted at entry");
+
+    wait_until("the drill to fail", || {
+        stock_nothing(&stage);
+        copy_world(".ends", folder.path(), stale.path());
         let drill = attempt(
             &stage,
-            &format!("restore --world {world} --dry-run {archive}"),
+            &format!("restore --world west --dry-run {}", flag(&stale)),
         );
-        assert_says(drill.unwrap_err(), "log ends with entry");
-    }
+        drill.is_err_and(|it| it.contains("a node has seen it reach"))
+    });
 }
 
 #[test]

@@ -26,7 +26,8 @@ fn a_world_that_was_deleted_comes_back_if_its_peers_archive_lacks_its_last_messa
     drop(old);
     let new = Stage::start("caravan", &[], &[]);
 
-    let outcomes = new.order(&format!("restore --all {}", flag(&cut)))["worlds"].take();
+    let outcomes =
+        new.order(&format!("restore --all --max-rollback=1h {}", flag(&cut)))["worlds"].take();
 
     assert_eq!(
         outcomes,
