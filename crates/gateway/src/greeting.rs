@@ -259,7 +259,9 @@ impl Gateway {
             schema: catalog
                 .expect("a world without a module has no sessions")
                 .client_schema(),
-            nodes: self.directory.urls(world, &self.process.config),
+            nodes: self
+                .directory
+                .urls_for(identity, world, &self.process.config),
         }));
         if connection.knows_hashes {
             connection.outbox.say(&ServerMessage::TakesHashes);
