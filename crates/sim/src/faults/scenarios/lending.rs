@@ -1,5 +1,7 @@
 //! Scenarios in which a copy needs a snapshot, and the peers that have one have reason not to lend it.
 
+use std::time::Duration;
+
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
@@ -47,8 +49,9 @@ impl Simulation {
         let mut earlier = self.checker.history(world)?.position();
         for _ in 0..100 {
             let target = self.checker.history(world)?.position();
-            self.machine(behind).disk_stalled_until = self.now() + ms(300);
-            self.run_for(ms(303))?;
+            let stall = ms(1000);
+            self.machine(behind).disk_stalled_until = self.now() + stall;
+            self.run_for(stall + Duration::from_micros(1))?;
             if (self.copy(behind, world)).is_some_and(|it| it.position() >= earlier) {
                 return self.finish();
             }

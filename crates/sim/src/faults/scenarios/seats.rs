@@ -63,26 +63,35 @@ impl Simulation {
         self.finish()
     }
 
-    /// The directory's two voters differ, and the sound one loses power. The third node must get its seat back to settle that.
+    /// The directory's two voters differ. The third node must get its seat back to settle that.
     pub(super) fn directory_is_disputed_on_two_seats(&mut self) -> Checked {
         self.play()?;
         self.until_whole()?;
-        let [primary, odd, third] = self.cast(WorldId::DIRECTORY);
-        self.sever(third, &[primary, odd]);
+        let [primary, replica, third] = self.cast(WorldId::DIRECTORY);
+        let (odd, sound) = *self.dice.pick(&[(primary, replica), (replica, primary)]);
+        self.sever(third, &[primary, replica]);
         self.until("its seat to be given up", |it| {
-            !it.checker
-                .ledger
-                .voters(WorldId::DIRECTORY)
-                .contains(&third)
+            let voters = it.checker.ledger.voters(WorldId::DIRECTORY);
+            !voters.contains(&third)
         })?;
+        // The call that goes wrong may be the one that lists the new seats.
+        let wait = *self.dice.pick(&[0, 1000, 12_000]);
+        self.run_for(ms(wait))?;
         self.mislead_directory(odd);
-        self.give_order(FleetRequest::CreateWorld, "quiet".into());
-        self.until("the mistake", |it| it.is_tainted(odd))?;
-        self.run_for(ms(1000))?;
+        self.insist(
+            || FleetRequest::CreateWorld,
+            "quiet",
+            |it| it.is_tainted(odd),
+        )?;
+        let wait = *self.dice.pick(&[0, 20, 1000]);
+        self.run_for(ms(wait))?;
 
-        self.reboot(primary, ms(300));
-        self.reboot(third, ms(300));
-        self.mend(third, &[primary, odd]);
+        for node in [sound, third] {
+            if self.dice.one_in(2) {
+                self.reboot(node, ms(300));
+            }
+        }
+        self.mend(third, &[primary, replica]);
         self.until("it to be caught", |it| !it.is_tainted(odd))?;
         self.finish()
     }
