@@ -162,17 +162,33 @@ fn a_row_with_a_flipped_bit_is_never_served() {
     }
 }
 
-/// WEAK-7. The only copy that can run the input runs it wrongly.
-#[test]
-#[should_panic(expected = "the wrong row has spread")]
-fn the_mistake_of_the_one_copy_that_can_run_an_input_does_not_spread() {
-    let words = |node: usize| ["split:0", "panic", "panic"][node].to_owned();
-    let (stage, text) = (Stage::sabotaged(&["split"], words), "{split:0}{panic}");
+/// The only copy that can run an input has this fault in running it.
+fn assert_does_not_spread(fault: &str) {
+    let stage = Stage::sabotaged(&["split"], |node| {
+        [fault, "panic", "panic"][node].to_owned()
+    });
+    let text = format!("{{{fault}}}{{panic}}");
 
     stage.run("write", json!({"text": text}));
     stage.settle();
 
-    assert_eq!(stage.notes(1), ["before", text], "the wrong row has spread");
+    assert_eq!(
+        stage.notes(1),
+        ["before", &text],
+        "the wrong row has spread"
+    );
+}
+
+#[test]
+fn a_passing_mistake_of_the_one_copy_that_can_run_an_input_does_not_spread() {
+    assert_does_not_spread("split:0");
+}
+
+/// WEAK-7.
+#[test]
+#[should_panic(expected = "the wrong row has spread")]
+fn a_lasting_mistake_of_the_one_copy_that_can_run_an_input_does_not_spread() {
+    assert_does_not_spread("stuck:0");
 }
 
 /// The client would put its rows right in the end by itself, so it must also have been made to.
@@ -303,7 +319,7 @@ fn the_archive_gives_the_rows_after_a_wrong_event_of_the_one_copy_that_could_run
     wait_until("a first snapshot in the archive", || {
         backups(&stage)["backups"][0]["snapshots"].as_u64() >= Some(1)
     });
-    for (node, word) in NODES.into_iter().zip(["split:0", "panic", "panic"]) {
+    for (node, word) in NODES.into_iter().zip(["stuck:0", "panic", "panic"]) {
         stage.terminate(node).unwrap();
         stage.set_variable(node, "REPRISE_SABOTAGE", word);
         stage.restart(node).unwrap();
@@ -311,7 +327,7 @@ fn the_archive_gives_the_rows_after_a_wrong_event_of_the_one_copy_that_could_run
     stage.settle();
     stage.wait_for_archive();
 
-    stage.run("shout", json!({"text": "{split:0}{panic}"}));
+    stage.run("shout", json!({"text": "{stuck:0}{panic}"}));
     for text in ["first", "second"] {
         stage.run("write", json!({"text": text}));
         stage.settle();

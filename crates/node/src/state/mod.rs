@@ -42,7 +42,7 @@ use reprise_snapshot::{Label, Proof, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId};
+use reprise_types::{LogIndex, Moment, NodeId};
 
 use self::archive_fetch::ArchiveFetch;
 use self::audit::Auditor;
@@ -81,6 +81,10 @@ pub(crate) struct StateManager {
     /// The world has gone on to a revision that this process cannot run.
     is_outdated: bool,
     suspicion: Option<Divergence>,
+    /// An entry that a peer has stopped at, and when this copy must have found a second that can run it.
+    unwitnessed: Option<(LogIndex, Moment)>,
+    /// The last such entry that two copies have run, or this one twice.
+    witnessed: LogIndex,
     /// The entry of the last snapshot that came from a peer.
     fetched: Option<LogIndex>,
     /// The write of the latest entries to be put back in the log, until it is durable.
@@ -155,6 +159,8 @@ impl StateManager {
             stopped_at: None,
             is_outdated: false,
             suspicion: None,
+            unwitnessed: None,
+            witnessed: LogIndex(0),
             fetched: None,
             fetched_entries: None,
             asking_for_entries: Retry::default(),
@@ -328,7 +334,14 @@ impl StateManager {
                 ) {
                     (true, _) => {}
                     (false, Proof::Proven) => self.saver.want(first),
-                    (false, Proof::Unproven) => self.saver.want_unproven(first),
+                    (false, Proof::Unproven) if first <= self.witnessed => {
+                        self.saver.want_unproven(first)
+                    }
+                    (false, Proof::Unproven) => {
+                        self.saver.want(first);
+                        let deadline = context.now() + context.tuning().node_lost;
+                        self.unwitnessed.get_or_insert((first, deadline));
+                    }
                 }
             }
             (SnapshotMessage::WantPiece { index, number }, _) => self
@@ -356,6 +369,7 @@ impl StateManager {
     ) -> Option<Label> {
         self.fetched_entries
             .take_if(|write| context.is_flushed(*write));
+        self.replay_if_unwitnessed(delivery, context);
         self.lend(sources, delivery, context);
         if self.restore.is_none() {
             self.snapshot_store.scrub(context);

@@ -3,7 +3,7 @@
 //!
 //! `REPRISE_SABOTAGE` gives a process some words, such as `abort,split:a`. A call whose arguments
 //! hold one of them in braces, as in `{abort}`, then sets off the fault. The word `flip:N` flips
-//! the stored bit that N picks; see [`Store::flip_bit`].
+//! the stored bit that N picks; see [`Store::flip_bit`]. `stuck:X` goes wrong as `split:X` does, but every time.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +26,7 @@ pub(super) fn strike(arguments: &[u8], store: &mut Store) -> Option<Vec<u8>> {
         "panic" => panic!("sabotaged"),
         "overflow" => Some(vec![recurse(0)]),
         // Only once, as with a stray bit, so that a replay gets it right.
-        _ if HAS_SPLIT.swap(true, Ordering::Relaxed) => None,
+        _ if !word.starts_with("stuck:") && HAS_SPLIT.swap(true, Ordering::Relaxed) => None,
         _ if word.starts_with("flip:") => {
             store.flip_bit(word["flip:".len()..].parse().ok()?);
             None
