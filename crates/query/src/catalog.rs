@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::IndexPredicate;
+use reprise_types::input::Ancestor;
 use reprise_types::upgrade::{Declarations, Version};
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Visibility,
@@ -20,8 +21,11 @@ use crate::{LiveQuery, Query, bad_query};
 #[derive(Debug)]
 pub struct Catalog {
     schema: Arc<Schema>,
+    client_schema: Arc<Schema>,
     /// What the schema's module says about upgrades, which the plan of a publish needs.
     declarations: Option<Arc<Declarations>>,
+    /// The worlds whose place this one has taken, which an import needs.
+    ancestors: Vec<Ancestor>,
     /// By table.
     rules: Vec<Option<Condition>>,
     /// By table too.
@@ -75,6 +79,8 @@ impl Catalog {
             covers: vec![Cover::default(); rules.len()],
             seal: 0,
             declarations: None,
+            client_schema: schema.clone(),
+            ancestors: Vec::new(),
             rules,
             schema,
             shared: RwLock::default(),
@@ -118,6 +124,30 @@ impl Catalog {
             declarations,
             ..self
         }
+    }
+
+    /// The same, with the form of its schema that clients are told.
+    pub fn telling(self, client_schema: Arc<Schema>) -> Self {
+        Self {
+            client_schema,
+            ..self
+        }
+    }
+
+    /// The schema as clients are told it.
+    pub fn client_schema(&self) -> Arc<Schema> {
+        self.client_schema.clone()
+    }
+
+    /// The same catalog, of a world that has taken the place of these.
+    pub fn succeeding(self, ancestors: &[Ancestor]) -> Self {
+        let ancestors = ancestors.to_vec();
+        Self { ancestors, ..self }
+    }
+
+    /// Those.
+    pub fn ancestors(&self) -> &[Ancestor] {
+        &self.ancestors
     }
 
     /// All that an upgrade from its module is reviewed by, if it has a module.

@@ -234,6 +234,8 @@ features! {
     overdue_matches_make_way: 7,
     /// A match's primary tells whoever waits for it that the template's rows do not fit.
     matches_tell_of_no_room: 7,
+    /// A match that has outlived its template is given to those who ask a later template of that name for its key.
+    templates_inherit_matches: 7,
     /// A reader of every world gets its copies back when its drain is called off.
     resumed_readers_get_copies: 7,
 
@@ -243,6 +245,8 @@ features! {
     archives_facts: 7,
     /// A world that takes the place of a match becomes that match.
     restores_matches: 7,
+    /// A restored world knows the worlds whose place it has taken.
+    knows_ancestors: 7,
     /// A world that is half restored takes no publish, and a world at its limit on settings can be marked as part
     /// of an unfinished restore.
     guards_unfinished_restores: 7,

@@ -75,6 +75,8 @@ pub(crate) struct Host {
     pub calendar: VettedCalendar,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
+    /// The archive's heartbeats, which are read at most once an interval however many worlds begin.
+    pub heartbeats: reprise_archive::HeartbeatCache,
     /// The entries that copies have taken back from the archive.
     pub borrowed: Backlog,
     pub deletions: Deletions,
@@ -107,7 +109,10 @@ pub(crate) struct DiskNeed {
 
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
-        !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()
+        !self.is_leaving
+            && !self.fullness.is_on_ballast
+            && !self.writes.is_stalled()
+            && !self.stutter.is_outpaced()
     }
 
     pub(crate) fn review_activity(&mut self, now: Moment) {

@@ -1,6 +1,6 @@
 //! A constant means what was written, in a query and in a write, or it is refused.
 
-use reprise_query::{Argument, Budget, SqlType};
+use reprise_query::{Argument, Budget, Execution, SqlType};
 use reprise_types::evolution::parse_type;
 use reprise_types::write::{Effect, Expression};
 use reprise_types::{Identity, Schema, TableId, Visibility, json, row};
@@ -162,6 +162,35 @@ fn an_update_stores_what_a_report_shows() {
         "gold = 1::int precision",
     ] {
         assert!(stored(&game, refused).is_err(), "{refused}");
+    }
+}
+
+#[test]
+fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_stores() {
+    let game = game();
+    let plan = |change: &str| {
+        let sql = format!("UPDATE t SET {change}");
+        let (span, arguments) = (
+            0..sql.len(),
+            vec![Argument {
+                text: "50".into(),
+                ty: None,
+            }],
+        );
+        game.catalog
+            .write(&sql, &[Execution { span, arguments }], Identity::OWNER)
+    };
+    for unclear in ["rating * ($1 / 100)", "gold / $1", "gold * $1 / 100"] {
+        let refusal = plan(&format!("rating = {unclear}")).unwrap_err();
+        assert!(refusal.message.contains("::float8"), "{refusal}");
+    }
+    for clear in [
+        "rating = rating * $1 / 100",
+        "rating = $1::float8 / 100",
+        "rating = gold / $1::int",
+        "gold = gold * $1 / 100",
+    ] {
+        plan(clear).unwrap();
     }
 }
 
