@@ -90,15 +90,7 @@ impl Api<'_> {
     ) -> Result<Option<Invocation>, Error> {
         let (row, tables) = (self.listed_world(pending)?, self.directory.tables());
         // A refusal is not logged, so a player cannot fill the directory's log with them.
-        if directory::check_match(
-            tables,
-            row.id,
-            key,
-            pending.caller,
-            self.directory.revision(),
-        )?
-        .is_some()
-        {
+        if directory::check_match(tables, row.id, key, pending.caller)?.is_some() {
             return Ok(None);
         }
         self.check_template_size(&row)?;

@@ -74,7 +74,6 @@ pub fn check_match(
     source: WorldId,
     key: &str,
     creator: Identity,
-    revision: Revision,
 ) -> Result<Option<WorldId>, Error> {
     let forbid = |problem| Err(ErrorCode::Forbidden.because(problem));
     let (Some(row), Some(terms)) = (super::world(tables, source), template(tables, source)) else {
@@ -96,12 +95,7 @@ pub fn check_match(
     let Some(namesake) = super::find(tables, &name) else {
         return check_room(tables, &terms, creator).map(|()| None);
     };
-    // A restore or a rewind gives a template another id.
-    let is_orphan = |it: &Match| {
-        Features::at(revision).templates_inherit_matches
-            && super::world(tables, it.template).is_none()
-    };
-    match match_of(tables, namesake.id).is_some_and(|it| it.template == source || is_orphan(&it)) {
+    match match_of(tables, namesake.id).is_some_and(|it| it.template == source) {
         true => Ok(Some(namesake.id)),
         false => forbid("another world has the name that this match would; choose another key"),
     }
@@ -130,7 +124,7 @@ pub(super) fn create(
 ) -> Result<WorldId, Refusal> {
     let tables = store.tables();
     if let Some(world) =
-        check_match(tables, source, &key, creator, revision).map_err(|it| Refusal(it.message))?
+        check_match(tables, source, &key, creator).map_err(|it| Refusal(it.message))?
     {
         return Ok(world);
     }

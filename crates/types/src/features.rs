@@ -205,7 +205,7 @@ features! {
     template_players_leave: 7,
     /// A match turns away for good a client whose session was in an earlier world of its name.
     matches_refuse_earlier_sessions: 7,
-    /// A parcel says whether only timers have caused it, and is then no use of a match.
+    /// A parcel says which world's timers have caused it. If that is a match, the parcel is no use of it.
     routine_parcels: 7,
     /// The end of a followed upgrade is retained, like the receipt of its publish.
     retains_followed_upgrades: 7,
@@ -234,8 +234,6 @@ features! {
     overdue_matches_make_way: 7,
     /// A match's primary tells whoever waits for it that the template's rows do not fit.
     matches_tell_of_no_room: 7,
-    /// A match that has outlived its template is given to those who ask a later template of that name for its key.
-    templates_inherit_matches: 7,
     /// A reader of every world gets its copies back when its drain is called off.
     resumed_readers_get_copies: 7,
 

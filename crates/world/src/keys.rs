@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
+use reprise_types::input::RequestHashes;
 use reprise_types::{
     Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Outcome, Position,
     Reader, Schema, Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
@@ -88,6 +89,15 @@ impl KeyedReceipt {
             date: None,
             sent: None,
         }
+    }
+
+    /// Whether this is a retry of its request. One value may be spelt in several ways.
+    pub(crate) fn is_for(&self, request: RequestHashes) -> bool {
+        let is_packed_alike = request.packed == Some(self.action);
+        self.sent.as_ref().map_or(is_packed_alike, |sent| {
+            sent.digest == request.digest
+                || (is_packed_alike && sent.signature == request.signature)
+        })
     }
 
     /// Whether its request was refused for not fitting the module, and so was never packed.

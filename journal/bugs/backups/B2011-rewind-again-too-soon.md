@@ -8,6 +8,6 @@
 
 **Fix.** It does, if the world has gone by the time that it fails.
 
-**Test.** None in the repository's harness. The script `rewind_again_too_soon.py` shows it.
+**Test.** `rewinds::a_rewind_finishes_although_an_earlier_runs_delete_arrives_in_the_middle_of_it`.
 
 **Cost.** None.

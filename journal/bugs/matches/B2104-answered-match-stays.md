@@ -6,12 +6,12 @@
 
 **Cause.** Every message counted as use, though a match's own timers never have.
 
-**Fix.** A message is *routine* if a timer sent it, or the reducer of a routine message or outcome did. From revision 7 a parcel of such messages says so, and is no use of a match. That also covers a hub's heartbeat, and chains through a third world.
+**Fix.** A message that a timer sends is marked with that timer's world, and so is whatever its reducer or its outcome's sends. From revision 7 a parcel carries the mark, and is no use of a match whose own mark it has. That covers chains through a third world too.
 
-The mark is neither stored nor hashed, so no format changed. A message that comes out of a snapshot has lost it and counts as use, which only puts an expiry off. Two worlds that answer each other without end, after one client's call, still keep a match.
+The mark is neither stored nor hashed, so no format changed. A message that comes out of a snapshot has lost it and counts as use, which only puts an expiry off. Two worlds that answer each other without end, after one client's call, still keep a match. So do a hub's heartbeat, and matches whose timers send to each other.
 
-**Other ways.** Letting each of a timer's messages excuse one answer was considered. It would delete a match in use whenever a hub writes less often than the match reports.
+**Other ways.** The first version excused every world's timers, which was [B3103](B3103-match-expires-under-shipments.md). Letting each of a timer's messages excuse one answer was considered. It would delete a match in use whenever a hub writes less often than the match reports.
 
-**Test.** The scenario `match_only_gets_routine_messages`, and the world's `messages::an_answer_is_routine_just_if_its_message_was`.
+**Test.** `matches::a_match_expires_although_a_hub_answers_all_that_its_timer_sends`, and the world's `messages::an_answer_has_the_first_cause_that_its_message_had`.
 
 **Cost.** None known.

@@ -6,8 +6,10 @@
 
 **Cause.** A match names its template by id, and a restore or a rewind gives the template another.
 
-**Fix.** From revision 7, a match whose template has gone is given to whoever asks a later template of that name for its key. It does not count towards that template's limits.
+**Fix.** When a restore or a rewind makes a world a template again, it gives it the matches of that name whose template has gone.
 
-**Test.** `matches::a_key_gives_the_same_match_after_its_template_has_been_replaced`.
+**Other ways.** The first version had the directory give them to any later template, which was [B3106](B3106-namesake-gives-an-old-match.md).
 
-**Cost.** None.
+**Test.** `restored_settings::a_restored_template_has_the_old_ones_living_matches_and_a_namesake_does_not`.
+
+**Cost.** One request for each such match.

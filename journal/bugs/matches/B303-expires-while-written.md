@@ -10,4 +10,4 @@
 
 **Test.** The scenario `match_only_gets_messages`.
 
-**Cost.** At first [timers' messages kept a match too](B2104-answered-match-stays.md).
+**Cost.** At first [answers to a match's own timers kept it too](B2104-answered-match-stays.md).

@@ -6,9 +6,9 @@
 
 **Cause.** Receipts belong to an identity, and each issued token has a new one. That number must be random, or a revoked token would come back to life.
 
-**Fix.** 24 bits of the number are now a hash of the token's name, and 40 stay random. From revision 7 a receipt answers any token with the same 24 bits, and so does a horizon. The receipt of a UUIDv7 answers every administrator, since no two requests share such a key by accident. That covers a rotation to another name, and tokens that an earlier release issued.
+**Fix.** 24 bits of the number are now a hash of the token's name, and 40 stay random. From revision 7 a receipt answers the same request from any token with the same 24 bits, and so does a horizon. The receipt of a UUIDv7 answers the same request from every administrator, since no two callers come by such a key by chance. That covers a rotation to another name, and tokens that an earlier release issued.
 
-A plain key under another name still counts as new, and so does one that was first sent with an earlier release's token. Nothing tells that from two backends that both count from 1.
+A plain key under another name still counts as new, since nothing tells that from two backends that both count from 1. So does [one that was first sent with an earlier release's token](B3102-older-token-has-no-heir.md).
 
 **Other ways,** not built. One space of keys for all administrators would drop one of those two backends' calls. Sealing the same identity again during a rotation would let a thief of the owner's old token get a lasting one that no list shows.
 

@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 
 use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
-use crate::output::plain;
+use crate::output::{list, plain};
 
 /// As the directory has them now.
 pub(crate) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
@@ -58,18 +58,8 @@ pub(super) fn give_terms(settings: &WorldSettings, new: &Target) -> Result<()> {
         template,
         match_of,
     } = settings;
-    if let Some(MatchTerms {
-        template,
-        creator,
-        expire_after_s,
-    }) = match_of
-    {
-        let template = template.iter().map(|it| format!("&template={it}"));
-        let template = String::from_iter(template);
-        put_as_owner(
-            new,
-            &format!("match?creator={creator}&expire_after_s={expire_after_s}{template}"),
-        )?;
+    if let Some(terms) = match_of {
+        put_as_owner(new, &adoption(terms))?;
     }
     if let Some(TemplateTerms {
         max_matches,
@@ -79,12 +69,44 @@ pub(super) fn give_terms(settings: &WorldSettings, new: &Target) -> Result<()> {
     }) = template
     {
         let limits = format!("max_matches={max_matches}&per_player={per_player}");
-        put_as_owner(
-            new,
-            &format!("template?{limits}&guests={guests}&expire_after_s={expire_after_s}"),
-        )?;
+        let path = format!("template?{limits}&guests={guests}&expire_after_s={expire_after_s}");
+        if put_as_owner(new, &path)? {
+            adopt_matches(new)?;
+        }
     }
     Ok(())
+}
+
+/// A match knows its template by an id, which the world that takes that one's place does not have.
+fn adopt_matches(template: &Target) -> Result<()> {
+    let listed = template.cluster.send(&Request::get("worlds"))?;
+    for world in list(&listed["worlds"]) {
+        let name = plain(&world["name"]);
+        if name.starts_with(&format!("{}--", template.world))
+            && let Some(mut terms) = match_terms(&world["match"]).filter(|it| it.template.is_none())
+        {
+            terms.template = Some(template.world.clone());
+            match Target::named(name, template.cluster.clone())
+                .send(Request::put(adoption(&terms), ""))
+            {
+                // It has expired meanwhile.
+                Err(refusal) if refusal.is_not_found() => {}
+                answer => drop(answer?),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The path that makes a world a match on these terms.
+fn adoption(terms: &MatchTerms) -> String {
+    let MatchTerms {
+        template,
+        creator,
+        expire_after_s,
+    } = terms;
+    let template = String::from_iter(template.iter().map(|it| format!("&template={it}")));
+    format!("match?creator={creator}&expire_after_s={expire_after_s}{template}")
 }
 
 /// A tenant may restore a world, but may not give it what only the cluster's owner can. Says whether it was done.

@@ -111,17 +111,32 @@ fn a_client_of_one_match_is_turned_away_from_the_next_with_its_key() {
 }
 
 #[test]
-fn a_key_gives_the_same_match_after_its_template_has_been_replaced() {
-    let stage = Stage::start("mischief", &["arena"], &[]);
-    stage.order("world template arena --expire-after 600");
-    let made = stage.order("world match arena one");
+fn a_match_expires_although_a_hub_answers_all_that_its_timer_sends() {
+    let stage = Stage::start("caravan", &["arena"], &[]);
+    let module = reprise_builder::bundled_module("echo").unwrap();
+    stage.publish("hub", &module).unwrap();
+    stage.order("messages accept arena* --world hub");
+    stage.order("messages accept hub --world arena");
+    stage.run("stock", json!({"first": 1, "count": 500}));
+    stage.order("world template arena --expire-after 10");
+    let reports = json!({"peers": ["hub"], "every_ms": 2000, "left": 500});
+    // On a busy machine, the match may be gone before it has been called.
+    find("the timer to start", || {
+        create(&stage, &stage.token, "one").ok()?;
+        stage
+            .call(0, "arena--one", "start", &reports, None)
+            .ok()?
+            .success()
+            .ok()
+    });
 
-    stage.order("world delete arena --yes");
-    let module = reprise_builder::bundled_module("mischief").unwrap();
-    stage.publish("arena", &module).unwrap();
-    stage.order("world template arena");
+    wait_until("the match to expire", || stage.listed_worlds().len() == 2);
 
-    assert_eq!(stage.order("world match arena one")["nonce"], made["nonce"]);
+    let outbox = stage.order("outbox show --world hub");
+    assert!(
+        outbox["outbox"]["refused"].as_u64() > Some(0),
+        "it has not answered: {outbox}"
+    );
 }
 
 #[test]

@@ -223,3 +223,31 @@ fn a_match_that_has_ended_comes_back_by_name_as_a_lasting_world() {
 
     assert!(stage.listed("mischief--party")["match"].is_null());
 }
+
+#[test]
+fn a_restored_template_has_the_old_ones_living_matches_and_a_namesake_does_not() {
+    let archive = TempDir::new().unwrap();
+    let flags = [&flag(&archive), "--archive-interval=100ms"];
+    let mut stage = Stage::start("mischief", &["vale", "moor"], &flags);
+    let [made, _] = ["vale", "moor"].map(|it| {
+        stage.order(&format!("world template {it} --expire-after 3600"));
+        stage.order(&format!("world match {it} party"))
+    });
+    wait_for_archives(&mut stage);
+    stage.order("world delete vale --yes");
+    stage.order("world delete moor --yes");
+
+    stage.order(&format!("restore --world vale {}", flag(&archive)));
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    stage.publish("moor", &module).unwrap();
+    stage.order("world template moor");
+
+    assert_eq!(
+        stage.order("world match vale party")["nonce"],
+        made["nonce"]
+    );
+    assert_says(
+        attempt(&stage, "world match moor party").unwrap_err(),
+        "choose another key",
+    );
+}

@@ -3,7 +3,7 @@
 use reprise_builder::bundled_module;
 use serde_json::json;
 
-use crate::rig::{NODES, Stage};
+use crate::rig::{NODES, Stage, assert_says};
 use crate::signatures::count;
 
 #[test]
@@ -34,14 +34,15 @@ fn a_call_that_did_not_fit_the_module_does_not_run_once_it_would() {
     let stock = |key| {
         let arguments = json!({"first": 1, "count": 1});
         let call = |node| stage.call(node, stage.world(), "stock", &arguments, Some(key));
-        stage.insist(NODES, call).status
+        stage.insist(NODES, call)
     };
-    assert_eq!(stock("early"), 404);
+    assert_eq!(stock("early").status, 404);
 
     stage
         .publish(stage.world(), &bundled_module("caravan").unwrap())
         .unwrap();
 
-    assert_eq!((stock("early"), count(&stage, "cargo")), (404, 0));
-    assert_eq!(stock("timely"), 200);
+    assert_says(stock("early").body, "use a new key");
+    assert_eq!(count(&stage, "cargo"), 0);
+    assert_eq!(stock("timely").status, 200);
 }

@@ -18,7 +18,7 @@ use reprise_types::{Features, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::limits::ROUTE_LIFETIME;
 use reprise_world::outside::{Outgoing, final_receipt};
 
-use super::{Pass, Repeated, kind_of_parcel, mail_of, post};
+use super::{Pass, Repeated, input_of, mail_of, post};
 use crate::commit::beginning::address_of;
 use crate::host::context::Context;
 use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT, UNLISTED_RECEIVER_TIMEOUT};
@@ -155,9 +155,9 @@ impl Channel {
         }
         self.in_flight
             .push_back(parcel.messages.last().map_or(0, |it| it.number));
-        let is_routine = !parcel.messages.is_empty() && pass.latest.is_routine(&to.name, &parcel);
-        let kind = kind_of_parcel(is_routine, pass.context.host.directory.revision());
-        post((node, to.id), mail_of(kind(parcel)), pass.context);
+        let timers_of = pass.latest.timers_behind(&to.name, &parcel);
+        let input = input_of(parcel, timers_of, pass.context.host.directory.revision());
+        post((node, to.id), mail_of(input), pass.context);
     }
 
     fn on_answered(&mut self, through: u64, now: Moment) {

@@ -179,10 +179,10 @@ fn mail_of(input: OutsideInput) -> Mail {
     Mail::Input(Box::new(Input::from(input).into()))
 }
 
-fn kind_of_parcel(is_routine: bool, revision: Revision) -> fn(Parcel) -> OutsideInput {
-    match is_routine && Features::at(revision).routine_parcels {
-        true => OutsideInput::Routine,
-        false => OutsideInput::Parcel,
+fn input_of(parcel: Parcel, timers_of: Option<WorldId>, revision: Revision) -> OutsideInput {
+    match timers_of.filter(|_| Features::at(revision).routine_parcels) {
+        Some(world) => OutsideInput::Routine(parcel, world),
+        None => OutsideInput::Parcel(parcel),
     }
 }
 
@@ -209,7 +209,8 @@ fn answer_greeting(
 }
 
 impl Courier {
-    /// Returns whether it has brought messages from another world that this one accepts, which are not just routine.
+    /// Returns whether it has brought messages from another world that this one accepts, and which this one's own
+    /// timers have not caused.
     pub(crate) fn on_mail(
         &mut self,
         from: NodeId,
@@ -233,7 +234,9 @@ impl Courier {
             return false;
         };
         match &**input {
-            OutsideInput::Parcel(parcel) | OutsideInput::Routine(parcel) if !group.is_primary() => {
+            OutsideInput::Parcel(parcel) | OutsideInput::Routine(parcel, _)
+                if !group.is_primary() =>
+            {
                 reached("node: a parcel comes to a replica");
                 post(
                     (from, parcel.from.id),
@@ -242,12 +245,12 @@ impl Courier {
                 );
             }
             // Its sender repeats it.
-            OutsideInput::Parcel(_) | OutsideInput::Routine(_)
+            OutsideInput::Parcel(_) | OutsideInput::Routine(..)
                 if delivery.inherited(group).is_none() => {}
             OutsideInput::Parcel(parcel) if parcel.messages.is_empty() => {
                 answer_greeting(from, parcel, delivery.progress(), context);
             }
-            OutsideInput::Parcel(parcel) | OutsideInput::Routine(parcel) => {
+            OutsideInput::Parcel(parcel) | OutsideInput::Routine(parcel, _) => {
                 let (progress, now) = (delivery.progress(), context.now());
                 let is_stranger = !progress.outside.accepts(&parcel.from);
                 // Any tenant may send to any world, so refusing must take little of its time or its log.
@@ -258,17 +261,22 @@ impl Courier {
                 let Some(taken) = traffic.on_parcel(from, parcel, progress, now) else {
                     return false;
                 };
-                let is_routine = matches!(**input, OutsideInput::Routine(_));
-                let kind = kind_of_parcel(is_routine, progress.revision);
+                let timers_of = match **input {
+                    OutsideInput::Routine(_, world) => Some(world),
+                    _ => None,
+                };
+                let wrap = |single| input_of(single, timers_of, progress.revision);
                 let inputs = match progress.schema.as_ref().filter(|_| !is_stranger) {
-                    Some(schema) => shares::singly(parcel, kind, taken, schema),
+                    Some(schema) => shares::singly(parcel, wrap, taken, schema),
                     None if Features::at(progress.revision).world_judges_strangers => {
                         vec![Input::from(OutsideInput::Unaccepted(parcel.emptied())).into()]
                     }
                     None => vec![Input::from(OutsideInput::Parcel(parcel.emptied())).into()],
                 };
                 intake.add(inputs, Vec::new());
-                return !is_stranger && !is_routine && parcel.from.id != context.world;
+                return !is_stranger
+                    && timers_of != Some(context.world)
+                    && parcel.from.id != context.world;
             }
             OutsideInput::Receipt(receipt) => {
                 if let Some(traffic) = &mut self.traffic

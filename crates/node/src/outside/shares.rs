@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 /// so the scheduler may drop any, and the sender then repeats the rest.
 pub(super) fn singly(
     parcel: &Parcel,
-    kind: fn(Parcel) -> OutsideInput,
+    input_of: impl Fn(Parcel) -> OutsideInput,
     taken: u64,
     schema: &Schema,
 ) -> Vec<Proposal> {
@@ -32,7 +32,7 @@ pub(super) fn singly(
             };
             let reducer = schema.triggered(&message.reducer, Trigger::Message);
             let payer = reducer.map_or(sender, |it| sender.running(it, schema));
-            payer.propose(kind(single).into())
+            payer.propose(input_of(single).into())
         })
     });
     inputs.collect()
@@ -95,7 +95,7 @@ mod tests {
                 value: TypedValue::of(&0u8),
             };
             let outgoing = Outgoing {
-                is_routine: false,
+                timer_of: None,
                 stream: StreamId([0; 16]),
                 number: 1,
                 sent_at: Timestamp(0),

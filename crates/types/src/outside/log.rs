@@ -74,15 +74,15 @@ pub enum OutsideInput {
         /// It may have forgotten taking the messages that were sent up to then.
         doubtful_through: Option<Timestamp>,
     },
-    /// As `Parcel`, for messages that timers alone have caused, however many worlds lie between. From revision 7.
-    Routine(Parcel),
+    /// As `Parcel`, for messages that the named world's timers have caused, however many worlds lie between. From revision 7.
+    Routine(Parcel, WorldId),
 }
 
 impl OutsideInput {
     /// The messages that it brings to be run, if any.
     pub fn parcel(&self) -> Option<&Parcel> {
         match self {
-            Self::Parcel(parcel) | Self::Routine(parcel) => Some(parcel),
+            Self::Parcel(parcel) | Self::Routine(parcel, _) => Some(parcel),
             _ => None,
         }
     }

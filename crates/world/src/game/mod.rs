@@ -69,8 +69,8 @@ pub(crate) struct Game {
     scratch: Cell<Vec<u8>>,
     /// The timer whose reducer is running.
     firing: Option<Firing>,
-    /// Whether the message or the outcome whose reducer is running was caused by timers alone.
-    is_routine: bool,
+    /// The world whose timer has caused the message or the outcome whose reducer is running.
+    timer_of: Option<reprise_types::WorldId>,
     /// The largest result that the present input may have. It is taken if one is undone for being larger.
     pub(crate) result_room: Option<usize>,
     /// The packed `Option<Account>` that the present input has brought.
@@ -156,7 +156,7 @@ impl Game {
             emitted: Emitted::default(),
             scratch: Cell::default(),
             firing: None,
-            is_routine: false,
+            timer_of: None,
             result_room: None,
             account: None,
             assumes_accounts: false,

@@ -11,7 +11,7 @@ use reprise_types::outside::{
 use reprise_types::probe::{planted, reached};
 use reprise_types::{
     Answer, Bytes, Data, ErrorCode, Failure, Features, Identity, LogLevel, LogLine, Position,
-    ReducerId, Revision, Timestamp, Trigger, wire,
+    ReducerId, Revision, Timestamp, Trigger, WorldId, wire,
 };
 
 use super::{Game, Rules, never_runs};
@@ -66,7 +66,8 @@ impl Game {
     pub(super) fn collect_requests(&mut self, has_committed: bool, clock: &Clock) {
         let call = self.outside_call().map(std::mem::take);
         let requests = call.filter(|_| has_committed);
-        let is_routine = self.is_routine || self.firing.is_some();
+        let own = self.firing.as_ref().map(|_| self.outside.address.id);
+        let timer_of = own.or(self.timer_of);
         for request in requests.into_iter().flat_map(|it| it.requests) {
             let destination = request.target.destination();
             if self.outside.is_held && self.outside.outbox.queue(destination).is_none() {
@@ -86,7 +87,7 @@ impl Game {
                 sent_at: clock.time,
                 bound_to,
                 request: Arc::new(request),
-                is_routine,
+                timer_of,
             });
         }
     }
@@ -136,8 +137,8 @@ impl Game {
             OutsideInput::Parcel(parcel) | OutsideInput::Unaccepted(parcel) => {
                 self.take_parcel(parcel, clock, out)?
             }
-            OutsideInput::Routine(parcel) => {
-                self.with_cause(true, |game| game.take_parcel(parcel, clock, out))?
+            OutsideInput::Routine(parcel, world) => {
+                self.with_cause(Some(*world), |game| game.take_parcel(parcel, clock, out))?
             }
             OutsideInput::Receipt(Receipt {
                 from,
@@ -162,11 +163,11 @@ impl Game {
         Ok(())
     }
 
-    /// What is sent meanwhile is [routine](Outgoing::is_routine) if its cause is.
-    fn with_cause<T>(&mut self, is_routine: bool, act: impl FnOnce(&mut Self) -> T) -> T {
-        self.is_routine = is_routine;
+    /// What is sent meanwhile has the same [first cause](Outgoing::timer_of).
+    fn with_cause<T>(&mut self, timer_of: Option<WorldId>, act: impl FnOnce(&mut Self) -> T) -> T {
+        self.timer_of = timer_of;
         let result = act(self);
-        self.is_routine = false;
+        self.timer_of = None;
         result
     }
 
@@ -419,10 +420,9 @@ impl Game {
         let sender = Some(outgoing.request.target.destination());
         let (error, work_us) = match self.outcome_call(&outgoing, &outcome) {
             Ok((id, arguments)) => {
-                let Finished { result, work_us } = self
-                    .with_cause(outgoing.is_routine, |game| {
-                        game.run_for(sender, (id, &arguments), clock, out)
-                    })?;
+                let Finished { result, work_us } = self.with_cause(outgoing.timer_of, |game| {
+                    game.run_for(sender, (id, &arguments), clock, out)
+                })?;
                 match result {
                     Ok(_) => return Ok(work_us),
                     Err(failure) => (failure.message, work_us),

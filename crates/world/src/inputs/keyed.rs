@@ -1,7 +1,7 @@
 //! Requests outside any session: each runs once for its caller and key.
 
 use reprise_sandbox::HostFault;
-use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
+use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing, RequestHashes};
 use reprise_types::outside::Order;
 use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -67,37 +67,52 @@ impl World {
             && matches!(action, Action::Invoke(it) if reprise_directory::is_safe_to_repeat(it))
     }
 
-    /// The receipt that answers a caller's key. That of a request which did not fit is only for one with its
-    /// `digest`, so that the caller can put the request right.
+    /// The receipt that answers a request, and its holder. Another administrator's is only for that same request. So
+    /// is that of one which did not fit, so that its caller can put it right.
     pub(super) fn receipt_for(
         &self,
         caller: Identity,
         key: u128,
-        digest: Option<u128>,
-    ) -> Option<KeyedReceipt> {
+        hashes: impl FnOnce() -> RequestHashes,
+    ) -> Option<(Identity, KeyedReceipt)> {
         let features = Features::at(self.revision());
-        let is_for_another = |it: &KeyedReceipt| {
-            features.misfits_leave_receipts
-                && it.is_misfit()
-                && it.sent.as_ref().is_some_and(|it| it.digest != digest)
+        let receipts = self.keys.open_to(caller, key, features);
+        let hashes = (!receipts.is_empty()).then(hashes)?;
+        let is_bar = |it: &KeyedReceipt| features.misfits_leave_receipts && it.is_misfit();
+        let answers = |(holder, it): &(Identity, KeyedReceipt)| {
+            // A question about a publish has the hash of that for its digest.
+            *holder == caller && !is_bar(it)
+                || it.is_for(hashes)
+                || hashes.digest == Some(it.action)
         };
-        let holder = self.keys.holder(caller, key, features);
-        self.keys.get(holder, key).filter(|it| !is_for_another(it))
+        let (holder, mut receipt) = receipts
+            .into_iter()
+            .filter(answers)
+            .min_by_key(|it| is_bar(&it.1))?;
+        if let (true, Answer::NeverRuns(error)) = (is_bar(&receipt), &mut receipt.answer) {
+            error.message += " (that was the answer when this key was first used, and it stands; if the module has \
+                              changed since, use a new key)";
+        }
+        Some((holder, receipt))
     }
 
     /// The same for a whole request.
-    pub(super) fn receipt_of(&self, keyed: &Keyed) -> Option<KeyedReceipt> {
-        let digest = match keyed.action {
-            Action::Sent { digest, .. } => digest,
-            _ => None,
-        };
-        let digest = republish::digest_with_consents(&keyed.action).or(digest);
-        self.receipt_for(keyed.caller, keyed.key, digest)
+    pub(super) fn receipt_of(&self, keyed: &Keyed) -> Option<(Identity, KeyedReceipt)> {
+        self.receipt_for(keyed.caller, keyed.key, || {
+            let mut hashes = match &keyed.action {
+                Action::Sent { digest, packing } => sent::hashes(*digest, packing),
+                action => packed_as(hash(action)),
+            };
+            if let Some(digest) = republish::digest_with_consents(&keyed.action) {
+                (hashes.packed, hashes.digest) = (hashes.packed.or(hashes.digest), Some(digest));
+            }
+            hashes
+        })
     }
 
     /// What a request is told if its key has been used before.
     pub(super) fn first_answer(&self, caller: Identity, key: u128, action: u128) -> Option<Answer> {
-        let receipt = self.receipt_for(caller, key, None)?;
+        let (_, receipt) = self.receipt_for(caller, key, || packed_as(action))?;
         if receipt.action != action {
             return Some(key_reused());
         }
@@ -240,6 +255,15 @@ pub fn attempt_of(keyed: &Keyed) -> Attempt {
             key,
             action: hash(action),
         },
+    }
+}
+
+/// The hashes of a request that was not sent as JSON.
+fn packed_as(action: u128) -> RequestHashes {
+    RequestHashes {
+        digest: None,
+        packed: Some(action),
+        signature: None,
     }
 }
 

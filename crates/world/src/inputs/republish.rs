@@ -43,19 +43,16 @@ impl World {
         let receipt = || self.receipt_of(keyed);
         let first = match keyed.action {
             Action::Publish { .. } => {
-                receipt().filter(|it| it.is_misfit() || it.action == hash(&keyed.action))
+                receipt().filter(|(_, it)| it.is_misfit() || it.action == hash(&keyed.action))
             }
             Action::Sent {
                 digest,
                 packing: Packing::Unfit(_) | Packing::UnfitModule(..),
-            } => receipt().filter(|it| Some(it.action) == digest),
+            } => receipt().filter(|(_, it)| Some(it.action) == digest),
             _ => None,
         };
-        let first = first?;
+        let (holder, first) = first?;
         probe::reached("world: a keyed retry got its receipt");
-        let holder = self
-            .keys
-            .holder(keyed.caller, keyed.key, Features::at(self.revision()));
         Some(match first.answer {
             Answer::Ran(Outcome { position, .. })
                 if self.is_followed(position)

@@ -79,16 +79,11 @@ impl World {
         hashes: RequestHashes,
         reducer: &str,
     ) -> Option<NoticeBody> {
-        let Some(receipt) = self.receipt_for(caller, key, hashes.digest) else {
+        let Some((_, receipt)) = self.receipt_for(caller, key, || hashes) else {
             let repeat = hashes.digest.is_none().then(|| self.recall_unkeyed(key));
             return repeat.flatten().map(NoticeBody::Answered);
         };
-        // One value may be spelt in several ways.
-        let is_packed_alike = hashes.packed == Some(receipt.action);
-        let is_retry = receipt.sent.as_ref().map_or(is_packed_alike, |sent| {
-            sent.digest == hashes.digest || (is_packed_alike && sent.signature == hashes.signature)
-        });
-        if !is_retry {
+        if !receipt.is_for(hashes) {
             return Some(NoticeBody::Answered(key_reused()));
         }
         probe::reached("world: a keyed retry got its receipt");

@@ -1,14 +1,14 @@
 //! Which administrators answer for each other's receipts.
 //!
 //! A backend's identity changes with its token, as after a restore or a rotation, and its keys do not. So a receipt
-//! also answers any token that has had the same name. A dated key is unique by itself, and its receipt answers every
-//! administrator.
+//! also answers the same request from any token that has had the same name. No two callers come by one dated key by
+//! chance, so its receipt answers the same request from every administrator.
 
 use std::collections::BTreeSet;
 
 use reprise_types::{Features, Identity};
 
-use super::Keys;
+use super::{KeyedReceipt, Keys};
 
 /// The low half of the key of each row that belongs to an issued token, with that token's number. It follows from the rows.
 #[derive(Default)]
@@ -32,18 +32,22 @@ impl Holders {
 }
 
 impl Keys {
-    /// Whose receipt answers a caller's key. That is the caller, unless only another administrator has one that does.
-    pub(crate) fn holder(&self, caller: Identity, key: u128, features: Features) -> Identity {
-        if !caller.is_owner() || !features.receipts_outlive_tokens {
-            return caller;
-        }
-        let answers = |&other: &Identity| {
-            self.get(other, key).is_some_and(|it| {
+    /// The receipts under a key that may answer a caller, each with its holder. The caller's own comes first.
+    pub(crate) fn open_to(
+        &self,
+        caller: Identity,
+        key: u128,
+        features: Features,
+    ) -> Vec<(Identity, KeyedReceipt)> {
+        let with_receipt = |holder| Some((holder, self.get(holder, key)?));
+        let mut receipts = Vec::from_iter(with_receipt(caller));
+        if caller.is_owner() && features.receipts_outlive_tokens {
+            let others = self.holders.of(key).chain([Identity::OWNER]);
+            let theirs = others.filter(|&it| it != caller).filter_map(with_receipt);
+            receipts.extend(theirs.filter(|(other, it)| {
                 it.date.is_some() || it.held().is_none() && other.is_namesake_of(caller)
-            })
-        };
-        let others = self.holders.of(key).chain([Identity::OWNER]);
-        let other = others.filter(|&it| it != caller).find(answers);
-        other.filter(|_| !self.has(caller, key)).unwrap_or(caller)
+            }));
+        }
+        receipts
     }
 }

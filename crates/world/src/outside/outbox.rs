@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_types::outside::{Address, Request, StreamId};
-use reprise_types::{Bytes, Timestamp, wire};
+use reprise_types::{Bytes, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -36,9 +36,9 @@ pub struct Outgoing {
     pub bound_to: Option<Address>,
     /// What the reducer asked for.
     pub request: Arc<Request>,
-    /// Whether timers alone are known to have caused it. This is neither stored nor hashed, and no reducer sees it.
+    /// The world whose timer is known to have caused it, if any. This is neither stored nor hashed, and no reducer sees it.
     #[serde(skip)]
-    pub is_routine: bool,
+    pub timer_of: Option<WorldId>,
 }
 
 /// What waits for one destination.

@@ -1,7 +1,7 @@
 //! What a world has to say to another, for whoever carries it: a primary, or a test kit.
 
 use reprise_types::outside::{Message, Parcel, Receipt, StreamId, Target};
-use reprise_types::{Position, wire};
+use reprise_types::{Position, WorldId, wire};
 
 use super::{Outgoing, Outside};
 use crate::limits::{MAX_PARCEL_BYTES, MAX_PARCEL_MESSAGES};
@@ -52,13 +52,11 @@ impl Outside {
         })
     }
 
-    /// Whether timers alone have caused all the messages of one of its parcels.
-    pub fn is_routine(&self, name: &str, parcel: &Parcel) -> bool {
-        (parcel.messages.iter()).all(|it| {
-            self.outbox
-                .get(name, it.number)
-                .is_some_and(|it| it.is_routine)
-        })
+    /// The world whose timers have caused all the messages of one of its parcels, if there is one.
+    pub fn timers_behind(&self, name: &str, parcel: &Parcel) -> Option<WorldId> {
+        let cause = |it: &Message| self.outbox.get(name, it.number)?.timer_of;
+        let first = cause(parcel.messages.first()?);
+        first.filter(|_| parcel.messages.iter().all(|it| cause(it) == first))
     }
 
     /// What this world has done with a stream's messages.

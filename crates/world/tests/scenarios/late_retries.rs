@@ -331,6 +331,29 @@ fn a_request_that_did_not_fit_is_barred_and_may_be_put_right_under_its_key() {
 }
 
 #[test]
+fn a_refusal_hides_no_receipt_that_another_token_has_earned_since() {
+    let mut stage = stage();
+    stage.answer(misfit());
+    let action = fitting(8).keyed().unwrap().action.clone();
+    value(stage.answer(keyed(REISSUED, 1, action)));
+
+    stage.apply([fitting(8)]);
+
+    assert_eq!(stage.ran(), ["act(8)"]);
+}
+
+#[test]
+fn two_backends_may_use_one_dated_key_for_different_requests() {
+    let mut stage = stage();
+
+    for (caller, tag) in [(BACKEND, 1u8), (SUPPORT, 2)] {
+        stage.apply([dated(keyed(caller, 1, invoke("act", tag)), START)]);
+    }
+
+    assert_eq!(stage.ran(), ["act(1)", "act(2)"]);
+}
+
+#[test]
 fn under_a_plain_key_it_is_barred_for_only_a_receipts_lifetime() {
     let mut stage = stage();
     stage.answer(misfit());

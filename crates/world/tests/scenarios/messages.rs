@@ -501,8 +501,8 @@ fn a_crate_that_was_on_its_way_as_its_receiver_lost_its_disks_comes_back() {
 }
 
 #[test]
-fn an_answer_is_routine_just_if_its_message_was() {
-    let is_answer_routine = |kind: fn(Parcel) -> OutsideInput| {
+fn an_answer_has_the_first_cause_that_its_message_had() {
+    let cause_of_answer = |kind: fn(Parcel) -> OutsideInput| {
         let (mut west, mut east) = (pair().0, empty("east", 2));
         value(east.ask(publish(
             reprise_builder::bundled_module("echo").unwrap().into(),
@@ -517,14 +517,12 @@ fn an_answer_is_routine_just_if_its_message_was() {
         let parcel = parcel(&mut west, &east, 0);
         east.apply([kind(parcel).into()]);
 
-        east.world
-            .outside()
-            .outbox
-            .get("west", 1)
-            .unwrap()
-            .is_routine
+        east.world.outside().outbox.get("west", 1).unwrap().timer_of
     };
 
-    assert!(is_answer_routine(OutsideInput::Routine));
-    assert!(!is_answer_routine(OutsideInput::Parcel));
+    assert_eq!(
+        cause_of_answer(|it| OutsideInput::Routine(it, WorldId(9))),
+        Some(WorldId(9))
+    );
+    assert_eq!(cause_of_answer(OutsideInput::Parcel), None);
 }

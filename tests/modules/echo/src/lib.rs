@@ -28,3 +28,15 @@ pub fn wave(_: &mut Tx) {}
 pub fn answer(tx: &mut Tx, _question: Blob) -> Result {
     tx.send(&tx.sent_by().ok_or("it has no sender")?, "hear", &0u32)
 }
+
+/// A caravan's.
+#[derive(Data)]
+pub struct Shipment {
+    id: u64,
+    number: u64,
+}
+
+#[reducer(message)]
+pub fn arrive(tx: &mut Tx, _shipment: Shipment) -> Result {
+    answer(tx, Blob(Vec::new()))
+}

@@ -48,8 +48,8 @@ impl Simulation {
         self.finish_after_expiry(world)
     }
 
-    /// Another world's timer sends it crates for longer than the scenario waits. None may be lost as it goes.
-    pub(super) fn match_only_gets_routine_messages(&mut self) -> Checked {
+    /// Another world's timer sends it crates for five times its time, as a hub does that passes on its players' actions.
+    pub(super) fn match_is_fed_by_another_worlds_timer(&mut self) -> Checked {
         self.open_trade()?;
         let fair = loop {
             match self.prepare_fair(true) {
@@ -62,14 +62,8 @@ impl Simulation {
         let sender = NAMES[self.richest_caravan()];
         let stream = json!({"peers": [STALLS[0]], "every_ms": 500, "left": 20});
         self.ask_caravan(sender, call("start", &stream));
-        self.until_expired(world)?;
-        require!(
-            Promise::Upkeep,
-            self.caravan(sender)
-                .is_some_and(|it| it.1.next_timer().is_some()),
-            "a match that no one uses stays for as long as a timer sends to it"
-        );
-        self.finish()
+        self.stays(world, EXPIRY * 4)?;
+        self.finish_after_expiry(world)
     }
 
     /// It stays until an operator has dealt with the outcome.
