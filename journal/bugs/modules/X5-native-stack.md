@@ -20,6 +20,9 @@ revision, and changes no outcome: such a call had none.
 **Left.** A module whose frames come to over 340 times their weight would still stop its world's copies, which then say why. The node and its other worlds live.
 We know of no such module that compiles within the bounds, but have no proof that there is none.
 
+A later try scaled up the function that computes pure values again, to 20 values in 1,000 branches, 60 in 300, 150 in 60 and in 150, 400 in 20, 900 in 10, and 8 in 3,000. Each was loaded as from a log,
+and ended as `TooDeep` under the first revision and the newest. All but the last were refused when they were offered.
+
 **Tests.** `cluster/tenants/modules.rs`; `sandbox/tests/sandbox/runaways.rs`, on the least stack that a thread may have; the conversion in `world/tests/scenarios/bulk.rs`.
 
 **Cost.** The frames of the bundled modules weigh 17% more in all, and the heaviest 31%, so they recurse less deeply. A function with joins has one more load as it begins.

@@ -108,6 +108,21 @@ fn other_parties_do_not_show_in_what_a_query_costs_or_in_its_plan() {
     assert_eq!(probes.map(|sql| observe(&game, sql)), before);
 }
 
+/// See `journal/bugs/queries/KN-38-more-than-1024-values.md`.
+#[test]
+#[should_panic(expected = "finds more than 1024 values")]
+fn a_subquery_may_find_thousands_of_values() {
+    let game = Game::with_crowd(2000);
+    let query = game.live(
+        ANN,
+        "SELECT * FROM avatar WHERE entity IN (SELECT entity FROM location)",
+    );
+
+    query
+        .load(game.store.tables(), &mut { Budget::UNLIMITED })
+        .unwrap();
+}
+
 #[test]
 fn a_subquery_that_comes_to_find_too_much_ends_its_feed_and_no_other() {
     let mut game = Game::with_crowd(MAX_FOUND_VALUES as u64);
