@@ -161,7 +161,7 @@ impl Cluster {
             Effect::StartExecutor(world, shared) => {
                 (process.executors).insert(world, Executor::new(world, shared));
             }
-            Effect::ForgetWorld(_) => {}
+            Effect::ForgetWorld(_) | Effect::UseBallast(_) => {}
             Effect::SendPeer(peer, _) if !(1..=count).contains(&peer.0) => {}
             Effect::SendPeer(peer, bytes) => {
                 self.peer_messages.push(bytes.clone());
