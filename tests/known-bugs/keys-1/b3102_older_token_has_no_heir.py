@@ -1,0 +1,25 @@
+"""B3102: a key still runs twice after a rotation, if the first token was issued by the last release.
+
+$REPRISE_OLD names that release's binary. With --control, the first token is issued after the rolling upgrade.
+"""
+import os
+
+from scene import call_as, gold, issue, revoke, rig
+
+
+def story(cluster):
+    new, cluster.program = cluster.program, os.environ["REPRISE_OLD"]
+    a, _, _ = nodes = rig.played(cluster)
+    token = None if rig.CONTROL else issue(a, "shop")
+    for node in nodes:
+        cluster.program = node.program = new
+        cluster.await_ready(node.stop().start())
+    rig.need(rig.until(lambda: a.write() and a.status().get("revision") >= 7, 120, 1), "the revision did not rise")
+    rig.need(call_as(token or issue(a, "shop"), a, "give", "order-1", id=1, gold=5) == 200, "not paid")
+    revoke(a, "shop")
+    call_as(issue(a, "shop"), a, "give", "order-1", id=1, gold=5)
+    return gold(a, 1) != 5, f"one payment of 5 under one key, at revision 7, left {gold(a, 1)}"
+
+
+rig.isolate()
+rig.run(story)
