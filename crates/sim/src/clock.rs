@@ -27,6 +27,8 @@ pub(crate) struct Clock {
     worst_error_us: i64,
     /// Until then it is further ahead by [`GLITCH`], which `worst_error_us` leaves out.
     glitch_ends_at: Option<Moment>,
+    /// The furthest ahead that other faults had it during that.
+    error_in_glitch_us: i64,
 }
 
 impl Clock {
@@ -38,6 +40,7 @@ impl Clock {
             calendar_start: START,
             worst_error_us: 0,
             glitch_ends_at: None,
+            error_in_glitch_us: 0,
             calendar_error_us: dice.within(-50_000..=50_000),
         }
     }
@@ -54,6 +57,22 @@ impl Clock {
 
     pub(crate) fn glitch(&mut self, until: Moment) {
         self.glitch_ends_at = Some(until);
+        self.error_in_glitch_us = self.calendar_error_us;
+    }
+
+    /// Call this when the calendar has been set wrong.
+    pub(crate) fn note_error(&mut self, now: Moment) {
+        if Some(now) < self.glitch_ends_at {
+            self.error_in_glitch_us = self.error_in_glitch_us.max(self.calendar_error_us);
+        }
+    }
+
+    /// This clock, had it been only as wrong as it was during the glitch.
+    pub(crate) fn with_error_in_glitch(self) -> Self {
+        Self {
+            worst_error_us: self.error_in_glitch_us.min(self.worst_error_us),
+            ..self
+        }
     }
 
     pub(crate) fn glitch_ends_at(&self) -> Option<Moment> {

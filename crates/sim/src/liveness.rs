@@ -99,17 +99,23 @@ impl Simulation {
     /// Beyond anything that two of a world's voters have read in their calendars, or one while it was alone.
     fn latest_time(&self, world: WorldId) -> Timestamp {
         let voters = self.checker.ledger.past_voters(world).into_iter();
-        let machines = voters.filter_map(|node| self.machines.get(node.0 as usize - 1));
+        let machines =
+            Vec::from_iter(voters.filter_map(|node| self.machines.get(node.0 as usize - 1)));
         let mut bounds: Vec<_> = machines
+            .iter()
             .map(|it| it.clock.beyond_any_reading(self.now()))
             .collect();
         bounds.sort_unstable();
-        let mut shown_by_two = bounds[bounds.len().saturating_sub(2)];
-        // A calendar that was days ahead for a moment has borne out any other, for a step that needs no settling.
-        if let (Some(_), Some(&highest)) = (self.machines[0].clock.glitch_ends_at(), bounds.last())
-        {
-            shown_by_two = highest.min(shown_by_two + UNSETTLED_STEP);
-        }
+        let second = bounds[bounds.len().saturating_sub(2)];
+        // While a new process's calendar was days ahead, it bore out what any other read then, for a short step.
+        let shown_by_two = (machines.iter())
+            .map(|it| {
+                it.clock
+                    .with_error_in_glitch()
+                    .beyond_any_reading(self.now())
+            })
+            .fold(second, Timestamp::max)
+            .min(second + UNSETTLED_STEP);
         let shown_alone = (self.lone_clocks(world)).map(|it| it.beyond_any_reading(self.now()));
         shown_alone.fold(shown_by_two, Timestamp::max)
     }

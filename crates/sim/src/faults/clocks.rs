@@ -25,7 +25,9 @@ impl Simulation {
 
     fn set_calendar_wrong(&mut self, node: NodeId, error_us: i64) {
         self.note_former_lone_clock(node);
-        self.machine(node).clock.set_calendar_error(error_us);
+        let (now, clock) = (self.now(), &mut self.machine(node).clock);
+        clock.set_calendar_error(error_us);
+        clock.note_error(now);
     }
 
     /// Every calendar is wrong at once, and stays so.

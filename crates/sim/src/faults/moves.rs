@@ -154,17 +154,16 @@ impl Simulation {
             informed.retain(|&it| ledger.has_entries(it, world));
             ledger.is_enough(world, &informed)
         };
-        self.storm.stranded.contains(&world) && !has_enough()
+        (self.storm.stranded.contains(&world) || self.lacks_machines(WorldId::DIRECTORY))
+            && !has_enough()
             || self.lacks_machines(world)
             || self.storm.last_world.is_some_and(|last| world > last)
     }
 
     /// Whether lost machines have left too few for any operator's word to help. An entry needs a second disk, and
-    /// two copies that differ need a third. No world is owed more than the directory.
+    /// two copies that differ need a third.
     pub(crate) fn lacks_machines(&self, world: WorldId) -> bool {
-        let is_disputed = |it: &Stray| {
-            [world, WorldId::DIRECTORY].contains(&it.world) && self.is_astray(it.node, it.world)
-        };
+        let is_disputed = |it: &Stray| it.world == world && self.is_astray(it.node, world);
         !self.fleet.lost.is_empty()
             && match self.sound_machines().len() {
                 0 | 1 => true,
