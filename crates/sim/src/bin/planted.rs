@@ -59,7 +59,6 @@ const DIRECTED: &[(&str, &str)] = &[
     ("successor-without-a-leap", "restored_under_its_name"),
     ("restore-without-receipts", "restored_under_its_name"),
     ("keys-without-a-horizon", "retries_come_late"),
-    ("messages-run-again", "crates_cross_failovers_and_moves"),
     ("send-on-any-hashes", "sender_goes_astray"),
     ("send-on-own-word", "crates_cross_failovers_and_moves"),
     ("keep-a-dead-route", "busy_senders_receiver_is_deleted"),

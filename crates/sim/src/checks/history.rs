@@ -523,16 +523,15 @@ fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bo
 }
 
 fn own_refusal(input: &Input, told: &[(Origin, Told)]) -> Option<ErrorCode> {
-    match (&input.keyed()?.action, told) {
-        (
-            Action::Sent {
-                packing: Packing::Unfit(_) | Packing::NoLongerFit(_),
-                ..
-            },
-            _,
-        ) => None,
-        (_, [(_, Told::Answered(Fate::NotRun(code)))]) => Some(*code),
-        _ => None,
+    let &[(_, Told::Answered(Fate::NotRun(code)))] = told else {
+        return None;
+    };
+    match &input.keyed()?.action {
+        Action::Sent {
+            packing: Packing::Unfit(error) | Packing::NoLongerFit(error),
+            ..
+        } if error.code == code => None,
+        _ => Some(code),
     }
 }
 
