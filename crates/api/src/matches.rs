@@ -102,7 +102,6 @@ impl Api<'_> {
             return Ok(None);
         }
         self.check_template_size(&row)?;
-        self.check_match_quota(pending, &row, key)?;
         let lost = self.process.lost_disks.all();
         Ok(Some(directory::create_match(
             row.id,

@@ -5,7 +5,7 @@
 
 use reprise_actor::{RequestKind, Ticket};
 use reprise_auth::revoked;
-use reprise_directory::{self as directory, Grant, WorldRow};
+use reprise_directory::{self as directory, Grant};
 use reprise_types::input::{Action, Input};
 use reprise_types::{Error, ErrorCode, Type, WorldId};
 
@@ -60,7 +60,7 @@ impl Api<'_> {
         if pending.has_kept_quota || self.host.route(world).catalog().is_some() {
             return None;
         }
-        let bytes = match self.quota_of(&pending.name, pending) {
+        let bytes = match self.quota_of(pending) {
             Ok(bytes) => bytes?,
             Err(error) => return Some(Err(error)),
         };
@@ -70,33 +70,14 @@ impl Api<'_> {
 
     /// What a new world's quota will be, and so the most room that its creator may have kept for it.
     pub(crate) fn quota_to_come(&self, pending: &PendingRequest) -> Result<u64, Error> {
-        let bytes = self.quota_of(&pending.name, pending)?;
+        let bytes = self.quota_of(pending)?;
         Ok(bytes.unwrap_or(self.process.config.tuning.quota_bytes))
     }
 
     /// The name's own, or else the token's.
-    fn quota_of(&self, name: &str, pending: &PendingRequest) -> Result<Option<u64>, Error> {
+    fn quota_of(&self, pending: &PendingRequest) -> Result<Option<u64>, Error> {
         let granted = self.grant_behind(pending)?.and_then(|it| it.quota_bytes);
-        Ok(directory::quota(self.directory.tables(), name).or(granted))
-    }
-
-    /// Fails if a match would be listed and never filled, since its template's rows are over its quota.
-    pub(crate) fn check_match_quota(
-        &self,
-        pending: &PendingRequest,
-        template: &WorldRow,
-        key: &str,
-    ) -> Result<(), Error> {
-        let name = directory::match_name(&template.name, key);
-        let bytes = self.placement(template.id).weight.bytes;
-        match self.quota_of(&name, pending)? {
-            Some(quota) if bytes > quota => Err(ErrorCode::TooLarge.because(format!(
-                "`{name}` would have a quota of {quota} bytes, and `{}` has {bytes}; make the template \
-                 smaller, or ask for a larger quota",
-                template.name
-            ))),
-            _ => Ok(()),
-        }
+        Ok(directory::quota(self.directory.tables(), &pending.name).or(granted))
     }
 
     /// The directory is told first, so that no answer is given for a quota that could be shed.

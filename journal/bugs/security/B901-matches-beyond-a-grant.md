@@ -11,6 +11,3 @@
 **Test.** `tenants::grants::a_match_is_held_to_the_names_the_count_and_the_quota_of_its_token`.
 
 **Cost.** A matchmaker's issued token needs a `--max-worlds` that covers its matches; the default is 100. Each match that it makes counts the cluster's worlds once.
-
-**A template over the quota.** The outside check of stops and guards saw that such a match was listed and never filled, while its caller was told to ask again. It is now refused with 413, by the template's weight in the directory,
-which may be some seconds old. The test is `security::guards::every_door_that_writes_keeps_to_the_tokens_quota`.

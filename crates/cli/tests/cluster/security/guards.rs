@@ -215,9 +215,6 @@ fn every_door_that_writes_keeps_to_the_tokens_quota() {
     .success()
     .unwrap();
     (0..100).for_each(|_| _ = wave(30_000).success().unwrap());
-    wait_until("the template to be weighed", || {
-        stage.listed(WORLD)["bytes"].as_u64() > Some(1 << 20)
-    });
     expect(
         entrances.iter_mut().filter(|it| it.door == Door::Match),
         &token,
