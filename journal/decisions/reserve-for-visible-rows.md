@@ -26,6 +26,6 @@ A capped world can still delete some rows and add others that need more of the r
 A node is full sooner, by the keys and indexes of its hidden rows in tables whose rule shows some rows to everyone. An upgrade to such a rule needs room for every row. One test said the opposite, for
 `id < 2000` on 17 MB of rows. It now has a world of half that size, and a second test requires the refusal. In a node's last 512 MiB, such a world may be refused a burst that takes over half of what is left.
 
-## What is left
+## What was left
 
-One transaction that frees as much as it takes always stands. So a module can trade plain rows for rows that need the reserve, within one call, and no cap stops it. That is bounded by the world's size.
+One transaction that freed as much as it took always stood. So a module could trade plain rows for rows that need the reserve, within one call. From revision 7 [a cap refuses that](../bugs/queries/N94-visible-indexes-pass-the-room.md).

@@ -6,6 +6,9 @@
 
 **Fix.** A node with over 15,000 copies awake tells the directory that its memory is all taken. New worlds then go elsewhere, or are refused as `too_large`. Smaller reservations were not tried, since they put bounds checks into every module.
 
-**Test.** None in the repository, since it takes 15,000 worlds and 5.5 GB. In the outside script 15,027 matches were made, the rest were refused, and a lasting world was still published. `a_node_that_is_full_of_small_worlds_is_given_no_more` covers the directory's part.
+That left waking uncounted, so a node that had gathered more sleeping worlds ran out as before if all woke together. The queue for memory now counts copies too, and their 2 MiB each, and they take turns.
+The bound follows `ulimit -v`, so twenty worlds can show all this under a real limit. At first it also [kept out copies that had been running](B3002-running-copies-stay-unloaded.md).
 
-**What is left.** Waking is not counted. A node that has gathered over 16,000 sleeping worlds runs out as before if all of them wake together.
+**Tests.** `tenants::memory::more_worlds_than_a_node_has_addresses_for_take_turns_to_wake`, and the unit tests of `load_queue`. `a_node_that_is_full_of_small_worlds_is_given_no_more` covers the directory's part. In the outside script 15,027 matches were made, and the rest were refused.
+
+**Cost.** A world that would be the 15,001st awake answers `unavailable` until another sleeps.

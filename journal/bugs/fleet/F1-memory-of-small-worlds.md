@@ -26,15 +26,25 @@ The tests are in `cluster/rewinds.rs`. `a_rewind_whose_spare_fills_the_nodes_wai
 Like the spare, the trial leaves a life in the archive. One that was refused can never be opened, so `backups` does not list an unopened spare or trial among its problems: `a_trial_that_was_refused_is_no_problem_in_the_archive`.
 
 **What cannot be had.** 1.2 bytes for each of `used_bytes` cannot hold for small worlds: an empty one takes 1.6 MB, and the last 3 s of changes, which resuming views are promised, may outweigh the rows.
-The count is an estimate, of 17 MB for a world that took 18 in one run and 25 in another. And a cap stops only growth, so worlds that were admitted while idle can still all begin to change.
+The count is an estimate, of 17 MB for a world that took 18 in one run and 25 in another.
 
-**Still open.** 40 such worlds grow a node by 470 MB, which is five times the old allowance, where it was over ten. That is no leak. A heap profile has 7 MB for each such world: 2 of rows, 3 of the last seconds' changes, which are
+40 such worlds grow a node by 470 MB, which is five times the old allowance, where it was over ten. That is no leak. A heap profile has 7 MB for each such world: 2 of rows, 3 of the last seconds' changes, which are
 promised to views that resume, and 2 of buffers and log. The allocator keeps the rest for its threads, and that grows little with the number of worlds.
 [The table](../../../docs/operate/operations.md) now has those, and 1.3 for a large world's rows, where 1.26 was measured.
 
-**Tests.** `ageing_leaves_only_the_fresh_changes_however_large_a_history_may_be`, in `query/tests/stories/resuming.rs`, and
+**Worlds that were admitted while idle could still all begin to change,** and a cap stops only growth. One node with `--memory-mb=2048` was given as many empty worlds as it took. Each then got 0.8 MB of rows, which is below any cap, and 20 kB of changes every second or two.
+
+| | Worlds | Idle | Peak |
+|---|---|---|---|
+| e74c00ea | 834 | 1,266 MB | 4,363 MB |
+| Now, in a debug build | 553 | 843 MB | 2,212 MB |
+
+Placement now counts the first MiB of rows of each published world that is awake, since nothing later can refuse those. And once the worlds have fifteen sixteenths of their room, each keeps only its last 3 s of changes.
+Those are bounded by what the processors can change, however many worlds there are. The peak is still 8% over the flag, and within the 800 MB that is allowed for a node. That is one run of each, by resident size, under no limit of the kernel's.
+
+**Tests.** `tenants::memory::small_worlds_that_begin_to_change_keep_no_more_history_than_their_node_has_room_for`. The first MiB has only the run above. `ageing_leaves_only_the_fresh_changes_however_large_a_history_may_be`, in `query/tests/stories/resuming.rs`, and
 `a_world_that_has_fallen_quiet_forgets_its_history_as_it_is_audited`, in `node/tests/views.rs`. For the counting,
 `small_worlds_fill_their_nodes_by_what_they_take_beside_their_rows` and `a_node_that_is_full_of_small_worlds_is_given_no_more`.
 
 **Cost.** A view in a small world that has been away for over 3 s is reloaded where it might have been resumed. The directory has another table and rule under revision 5, and a census another field.
-A node holds at most one copy for each 2.7 MiB of its `--memory-mb`, and 64 more, before creations are refused.
+A node holds at most one copy that is awake for each 4 MiB of its `--memory-mb`, and 42 more, before creations are refused.

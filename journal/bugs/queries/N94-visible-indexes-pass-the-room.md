@@ -2,6 +2,10 @@
 
 **This is fixed:** see [the reserve for visible rows](../../decisions/reserve-for-visible-rows.md). What follows was written when it had been fixed only for upgrades. The fix for [N26](N26-hidden-value-by-cost.md) caused it. That fix stays, because the old bug gave any guest hidden values, and this one takes a world that is large for its node.
 
+**The last case.** A transaction that freed as much as it took always stood, so a capped world could trade plain bytes for rows that need the reserve. From revision 7, under a cap, one that adds index entries to a table with a rule must free three times their size.
+That goes by the schema alone, since the planner may decide no outcome. So it also holds for rules that have no copies, which is its cost. Having the primary log the tables that have copies was not built, since it adds state to every world.
+The test is `bulk::a_capped_world_cannot_trade_plain_bytes_for_indexes_that_a_rule_may_have_copied`.
+
 **How it showed.** [LIMITS.md](../../../docs/reference/limits.md#neighbours) keeps a node's worlds, with their indexes of visible rows, to 75% of its memory. On nodes with 24 MiB for them, a public table of 17 MB was given a rule, and
 the upgrade went live, though the copies of its indexes come to about 13 MB more. Writes that make such a table's hidden rows visible still add as much. No node has been made to run out of memory so.
 
