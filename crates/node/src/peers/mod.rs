@@ -289,11 +289,15 @@ impl Peers {
         let asleep = now.since(self.last_awake + tuning.ping_interval * 2);
         self.last_awake = now;
 
+        let is_about = |it: &&Link| (it.down_since).is_none_or(|at| now < at + tuning.node_lost);
+        let has_one_peer = self.links.values().filter(is_about).nth(1).is_none();
         let mut changed = Vec::new();
         for (&peer, link) in &mut self.links {
             let heard_at = link.heard_at.map(|heard_at| now.min(heard_at + asleep));
-            link.heard_at =
-                heard_at.filter(|&it| link.patience.allows(it, tuning.peer_timeout, now));
+            link.heard_at = heard_at.filter(|&it| {
+                link.patience
+                    .allows(it, tuning.peer_timeout, has_one_peer, now)
+            });
 
             let is_up = link.heard_at.is_some() && link.is_open(self.founding);
             if is_up != link.down_since.is_none() {
