@@ -17,4 +17,4 @@ Tests and episodes of a dead *machine* now make its port silent, where they only
 
 **Cost.** If a process has been dead for under ten minutes and another voter loses power, the world waits until the first is started or declared lost. It used to go on.
 
-**What is left** is expected to fail in `reboots::a_voter_whose_machine_was_silent_stands_in_for_the_next_that_dies`. The way out is `node lost`, which loses no write there, and `node readmit` if that disk returns.
+**What is left** cannot be cured without making [WEAK-12](WEAK-12-power-cut-beside-a-seated-absentee.md) worse, whose page has the argument. It is expected to fail in `reboots::a_voter_whose_machine_was_silent_stands_in_for_the_next_that_dies`. The way out is `node lost`, which loses no write there, and `node readmit` if that disk returns.

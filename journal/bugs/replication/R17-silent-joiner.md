@@ -1,6 +1,6 @@
 # R17. All three voters wait for a joiner that falls silent once the change is joint
 
-**This is open, and no fix is possible.**
+**Open.** No fix exists.
 
 **How it showed.** `d` is taking the place of `c`. It dies when the change is joint, and `b` reboots. All of `a`, `b` and `c` can talk, and wait for `d`.
 
@@ -9,7 +9,10 @@ and `b` comes back from an old image, which is the one harm that is allowed. The
 So whatever lets them go on in the first run loses that write in the second.
 
 A primary that stays up knows a little more, and another protocol might let it call the change off. That would only move the moment. In any protocol some message first lets
-the joiner count, and its sender cannot know whether it arrived. From then on this is the known limit of one voter gone and another rebooted.
+the joiner count, and its sender cannot know whether it arrived. From then on this is [the known limit](WEAK-12-power-cut-beside-a-seated-absentee.md) of one voter gone and another rebooted.
+
+Giving up absent seats does not change that. If `a` and `b` both keep their lives, they end the change and give up `d`'s seat, and either may then reboot. So the wait needs `b` to go before that.
+A world of two seats that takes on a third has the same two runs, without `c`.
 
 **What an operator sees.** The status names the joiner, and `reprise node lost` with that name lets the world go on. If the other voter was wiped and not just rebooted, two of the new
 voters are harmed, and it takes `reprise recover --accept-loss` as well.

@@ -6,7 +6,7 @@
 
 **Cause.** `start_clock` took the median of the calendars within reach, without the majority that any other step needs.
 
-**Fix.** A new world logs nothing until it has a majority's calendars. Two wrong ones still decide ([KN-6](old-limits.md)).
+**Fix.** A new world logs nothing until it has a majority's calendars. Two wrong ones still decide ([KN-6](KN-6-clocks-ahead-at-the-start.md)).
 
 **Test.** `a_new_world_does_not_begin_by_the_calendar_of_a_primary_that_is_alone`, a unit test. The seed was of another build, and was not run again.
 
