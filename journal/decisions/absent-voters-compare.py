@@ -41,7 +41,9 @@ def story(rig: rigs.Rig) -> tuple[bool, str]:
         b.power_off().start()
     took = rigs.until(b.write, 25, 0.2)
     missing = took and b.missing()
-    return bool(missing), f"serves after {took} s, and lacks {missing}" if took else "waits"
+    return bool(
+        missing
+    ), f"serves after {took} s, and lacks {missing}" if took else "waits"
 
 
 rigs.isolate()

@@ -379,13 +379,7 @@ impl StateManager {
         let has_given_up = self.has_given_up();
         let is_too_long = self.only_stores() && self.is_too_long(sources.log, context);
         let Some(restore) = &mut self.restore else {
-            let is_urgent = self.saver.take_doubt();
-            if let Some(problem) = self
-                .auditor
-                .advance(is_urgent, delivery.progress(), context)
-            {
-                self.on_corrupted(&problem, delivery, context);
-            }
+            self.audit(delivery, context);
             return None;
         };
         // The saver's last job may still be writing or removing files. And a copy that has a state
@@ -442,6 +436,13 @@ impl StateManager {
             }
         }
         None
+    }
+
+    fn audit(&mut self, delivery: &mut Delivery, context: &mut Context<'_>) {
+        let (is_urgent, progress) = (self.saver.take_doubt(), delivery.progress());
+        if let Some(problem) = self.auditor.advance(is_urgent, progress, context) {
+            self.on_corrupted(&problem, delivery, context);
+        }
     }
 
     /// Only looks after the snapshots that it has, and the peers who are fetching them.
