@@ -6,13 +6,17 @@ import sys
 from pathlib import Path
 
 
-def run(*arguments):
-    """Returns its figures. The script's own arguments are passed on."""
+def command_for(*arguments):
+    """The script's own arguments are passed on."""
     binary = os.environ["REPRISE"]
     bench = Path(binary).with_name("reprise-bench")
     command = [bench] if bench.exists() else ["cargo", "run", "--locked", "--release", "--bin", "reprise-bench", "--"]
-    command += [*arguments, "--json", "--binary", binary, *sys.argv[1:]]
-    result = subprocess.run(command, cwd=os.environ["PROJECT"], stdout=subprocess.PIPE, text=True)
+    return [*command, *arguments, "--json", "--binary", binary, *sys.argv[1:]]
+
+
+def run(*arguments):
+    """Returns its figures."""
+    result = subprocess.run(command_for(*arguments), cwd=os.environ["PROJECT"], stdout=subprocess.PIPE, text=True)
     print(result.stdout)
     result.check_returncode()
     return json.loads(result.stdout.splitlines()[-1])
