@@ -11,7 +11,7 @@ cluster.publish("hub", wasm=rig.module(("export const version", ERASE + "export 
 cluster.call("hub", "write", text="a voucher")
 with open(file, "w") as out:
     out.write("".join(f"{it}\n" for it in cluster.must("export", "note", "--world", "hub").splitlines() if it.startswith("{")))
-cluster.call("hub", "erase")
+rig.until(lambda: cluster.ask("POST", "/v1/worlds/hub/call/erase", {})[0] == 200)
 rig.need(cluster.notes("hub") == [], "the row is still there")
 cluster.archived("hub")
 if rig.WORDS == ["renamed"]:
