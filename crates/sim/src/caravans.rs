@@ -178,8 +178,16 @@ impl Simulation {
     }
 
     pub(crate) fn ask_caravan(&mut self, name: &str, kind: RequestKind) {
-        let node = self.settings.any_node(&mut self.dice);
+        let node = self.node_for_trader(name);
         self.ask_caravan_at(node, name, kind);
+    }
+
+    /// The trader follows no redirection, so it asks one of a world's voters if there are any.
+    pub(crate) fn node_for_trader(&mut self, name: &str) -> NodeId {
+        let world = reprise_directory::find(self.directory(), name);
+        let voters = world.map_or(Vec::new(), |it| self.voters(it.id));
+        let voter = self.dice.pick_any(&voters).copied();
+        voter.unwrap_or_else(|| self.settings.any_node(&mut self.dice))
     }
 
     pub(crate) fn crates_in(&self, name: &str) -> usize {

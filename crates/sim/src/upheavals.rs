@@ -109,7 +109,7 @@ impl Simulation {
                 "start",
                 &json!({"peers": NAMES, "every_ms": 400, "left": 5}),
             );
-            let node = self.settings.any_node(&mut self.dice);
+            let node = self.node_for_trader(name);
             self.ask_as_trader(node, name, Some(nonce), start);
         }
     }

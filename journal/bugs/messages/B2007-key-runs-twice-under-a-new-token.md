@@ -6,12 +6,14 @@
 
 **Cause.** Receipts belong to an identity, and each issued token has a new one. That number must be random, or a revoked token would come back to life.
 
-**Fix.** 24 bits of the number are now a hash of the token's name, and 40 stay random. From revision 7 a receipt answers the same request from any token with the same 24 bits, and so does a horizon. The receipt of a UUIDv7 answers the same request from every administrator, since no two callers come by such a key by chance. That covers a rotation to another name, and tokens that an earlier release issued.
+**Fix.** 24 bits of the number are now a hash of the token's name, and 40 stay random. From revision 7 a receipt answers the same request from any token with the same 24 bits, and so does a horizon.
 
-A plain key under another name still counts as new, since nothing tells that from two backends that both count from 1. So does [one that was first sent with an earlier release's token](B3102-older-token-has-no-heir.md).
+**What has no fix.** A key under a token of another name still counts as new, so the manual's rotation now keeps the name. In one run a backend retries with its new token. In another, a second backend makes the same call under the same order's id. The world gets the same requests in both. `late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` shows it. [Tokens of earlier releases](B3102-older-token-has-no-heir.md) are not covered either.
 
-**Other ways,** not built. One space of keys for all administrators would drop one of those two backends' calls. Sealing the same identity again during a rotation would let a thief of the owner's old token get a lasting one that no list shows.
+**An attempt that failed.** For an hour, a UUIDv7's receipt answered every administrator ([the patch](B2007-dated-keys-for-all.patch)). That dropped the second backend's call, which was [B3104](B3104-backends-share-their-keys.md), and worse.
+
+**Other ways,** not built. Sealing the same identity again during a rotation would let a thief of the owner's old token get a lasting one that no list shows.
 
 **Test.** `retries::a_key_runs_once_although_its_token_is_issued_again`, and two tests of namesakes in the world's `late_retries`. The simulator's callers never change tokens, so its model lacks this rule.
 
-**Cost.** An index of 16 bytes for each receipt of an issued token, which the rooms do not count, and one or two more look-ups for each of its keyed calls.
+**Cost.** An index of 16 bytes for each receipt of an issued token, which the rooms do not count, and a look-up in it for each of its keyed calls.

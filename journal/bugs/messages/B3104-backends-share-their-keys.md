@@ -6,10 +6,10 @@
 
 **Cause.** A UUIDv7's receipt answered every administrator, whatever they asked.
 
-**Fix.** Another administrator's receipt answers only the same request.
+**Fix.** That rule is undone. A receipt answers only tokens of the same name.
 
-The third backend's case stays. The same key, reducer and arguments under another token are just what a retry after a rotation sends, and the manual has always said that requests with one key run once between them.
+**Other ways.** Letting it answer only the same request cured the mailer's case, and not the third backend's. The same test also found that such a key ran twice once the first token's receipt had gone for lack of room (B3108), since horizons were not shared. That is now B2007's case of another name.
 
-**Test.** `late_retries::two_backends_may_use_one_dated_key_for_different_requests`.
+**Test.** `late_retries::a_receipt_answers_a_token_of_the_same_name_and_no_one_else`.
 
-**Cost.** None.
+**Cost.** A rotation must keep a token's name.

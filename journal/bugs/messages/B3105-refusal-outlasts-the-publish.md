@@ -6,7 +6,7 @@
 
 **Cause.** A receipt gives its first answer word for word.
 
-**Fix.** The answer now adds that it is the key's first, and that a new key is needed. The refusal itself stands, which is KN-20's price.
+**Fix.** The answer now adds that it is the key's first, and that a new key is needed. The refusal itself stands, which is KN-20's price. That fix was kept because it replaces a false answer with a true refusal.
 
 **Test.** `retries::a_call_that_did_not_fit_the_module_does_not_run_once_it_would`.
 

@@ -1,8 +1,7 @@
 //! Which administrators answer for each other's receipts.
 //!
 //! A backend's identity changes with its token, as after a restore or a rotation, and its keys do not. So a receipt
-//! also answers the same request from any token that has had the same name. No two callers come by one dated key by
-//! chance, so its receipt answers the same request from every administrator.
+//! also answers the same request from any token that has had the same name.
 
 use std::collections::BTreeSet;
 
@@ -41,12 +40,11 @@ impl Keys {
     ) -> Vec<(Identity, KeyedReceipt)> {
         let with_receipt = |holder| Some((holder, self.get(holder, key)?));
         let mut receipts = Vec::from_iter(with_receipt(caller));
-        if caller.is_owner() && features.receipts_outlive_tokens {
-            let others = self.holders.of(key).chain([Identity::OWNER]);
-            let theirs = others.filter(|&it| it != caller).filter_map(with_receipt);
-            receipts.extend(theirs.filter(|(other, it)| {
-                it.date.is_some() || it.held().is_none() && other.is_namesake_of(caller)
-            }));
+        if features.receipts_outlive_tokens {
+            let is_namesake = |&it: &Identity| it != caller && it.is_namesake_of(caller);
+            let namesakes = self.holders.of(key).filter(is_namesake);
+            let theirs = namesakes.filter_map(with_receipt);
+            receipts.extend(theirs.filter(|it| it.1.held().is_none()));
         }
         receipts
     }

@@ -264,21 +264,32 @@ fn a_leap_of_the_worlds_time_leaves_an_administrators_key_its_day() {
 }
 
 #[test]
-fn a_receipt_answers_a_token_of_the_same_name_and_a_dated_one_any_administrator() {
+fn a_receipt_answers_a_token_of_the_same_name_and_no_one_else() {
     let mut stage = stage();
     let plain = stage.answer(request(BACKEND, 1));
     let unique = stage.answer(dated(request(BACKEND, 2), START));
 
     for _ in 0..2 {
         assert_eq!(stage.answer(request(REISSUED, 1)), plain);
-        for caller in [REISSUED, SUPPORT, Identity::OWNER] {
-            assert_eq!(stage.answer(dated(request(caller, 2), START)), unique);
-        }
+        assert_eq!(stage.answer(dated(request(REISSUED, 2), START)), unique);
         wait(&mut stage, HOUR);
     }
 
     assert_ne!(stage.answer(request(SUPPORT, 1)), plain);
-    assert_ne!(stage.answer(dated(request(PLAYER, 2), START)), unique);
+    for caller in [PLAYER, SUPPORT, Identity::OWNER] {
+        assert_ne!(stage.answer(dated(request(caller, 2), START)), unique);
+    }
+}
+
+/// B2007. Nothing tells a backend whose token has a new name from a second backend.
+#[test]
+#[should_panic = "it runs twice"]
+fn a_key_runs_once_although_its_backends_token_gets_another_name() {
+    let mut stage = stage();
+
+    stage.apply([BACKEND, SUPPORT].map(|it| dated(request(it, 1), START)));
+
+    assert_eq!(stage.ran(), ["act(1)"], "it runs twice");
 }
 
 #[test]
@@ -340,17 +351,6 @@ fn a_refusal_hides_no_receipt_that_another_token_has_earned_since() {
     stage.apply([fitting(8)]);
 
     assert_eq!(stage.ran(), ["act(8)"]);
-}
-
-#[test]
-fn two_backends_may_use_one_dated_key_for_different_requests() {
-    let mut stage = stage();
-
-    for (caller, tag) in [(BACKEND, 1u8), (SUPPORT, 2)] {
-        stage.apply([dated(keyed(caller, 1, invoke("act", tag)), START)]);
-    }
-
-    assert_eq!(stage.ran(), ["act(1)", "act(2)"]);
 }
 
 #[test]
