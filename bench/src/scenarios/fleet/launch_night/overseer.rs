@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use reprise_harness::{Cluster, LocalCluster};
+use reprise_harness::{Cluster, LocalCluster, SilentPort};
 
 use super::tally::Tally;
 use super::timetable::{Timetable, calendar, sleep_until};
@@ -96,6 +96,9 @@ fn inflict_faults(nodes: &mut LocalCluster, times: &Timetable) -> Result<()> {
     eprintln!("Losing a zone");
     zone().try_for_each(|it| nodes.pause(it))?;
     zone().try_for_each(|it| nodes.kill(it).and_then(|()| nodes.erase_mark(it)))?;
+    // A machine without power answers nothing, while this one's kernel would refuse connections for it.
+    let silence = |it| SilentPort::hold(nodes.peer_address(it).parse()?);
+    let silent = zone().map(silence).collect::<Result<Vec<_>>>()?;
     sleep_until(times.faults.start + REBOOT_AFTER);
     eprintln!("Rebooting another node");
     let rebooted = (leader + 1) % NODES;
@@ -104,5 +107,6 @@ fn inflict_faults(nodes: &mut LocalCluster, times: &Timetable) -> Result<()> {
     nodes.restart(rebooted)?;
     sleep_until(times.zone_returns);
     eprintln!("The zone returns");
+    drop(silent);
     zone().try_for_each(|it| nodes.restart(it))
 }
