@@ -96,9 +96,9 @@ fn inflict_faults(nodes: &mut LocalCluster, times: &Timetable) -> Result<()> {
     eprintln!("Losing a zone");
     zone().try_for_each(|it| nodes.pause(it))?;
     zone().try_for_each(|it| nodes.kill(it).and_then(|()| nodes.erase_mark(it)))?;
-    // A machine without power answers nothing, while this one's kernel would refuse connections for it.
+    // This machine's kernel would otherwise answer for them, as if only their processes had died.
     let silence = |it| SilentPort::hold(nodes.peer_address(it).parse()?);
-    let silent = zone().map(silence).collect::<Result<Vec<_>>>()?;
+    let silent_ports: Vec<_> = zone().map(silence).collect::<Result<_>>()?;
     sleep_until(times.faults.start + REBOOT_AFTER);
     eprintln!("Rebooting another node");
     let rebooted = (leader + 1) % NODES;
@@ -107,6 +107,6 @@ fn inflict_faults(nodes: &mut LocalCluster, times: &Timetable) -> Result<()> {
     nodes.restart(rebooted)?;
     sleep_until(times.zone_returns);
     eprintln!("The zone returns");
-    drop(silent);
+    drop(silent_ports);
     zone().try_for_each(|it| nodes.restart(it))
 }
