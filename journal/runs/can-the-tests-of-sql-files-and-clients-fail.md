@@ -19,6 +19,7 @@ The rest of B1509 is wording and layout, and has no test.
 
 Its first run as a test failed. Of 2,000 statements, 1,491 did the same, 257 were refused by PostgreSQL and 251 here alone, and one differed: `a_u64 > $1 + $2::real`, with an id of 17 digits.
 The script already named that as the place where PostgreSQL rounds an integer to a float. The generator now gives that column only integers and decimals.
+Against 495c5681 the test fails, with 27 differences and 407 refusals in its 1,000 statements.
 
 ## Files as people save them
 
