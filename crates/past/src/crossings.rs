@@ -36,15 +36,13 @@ impl Past {
         Ok(found)
     }
 
-    /// The worlds whose messages have run here since a state, or that were sent one which the state does not have.
+    /// The worlds whose messages have run here since a state, or to which one has left since. One that only waited then
+    /// would go to whichever world has the name now.
     pub fn peers_after(&self, state: &World) -> Result<BTreeSet<String>> {
         let has_route = state.outside().routed_names().next().is_some();
-        let (mut peers, last) = (BTreeSet::new(), state.outside().outbox.last_number());
+        let mut peers = BTreeSet::new();
         self.visit_inputs(state.position(), has_route, |_, input, states| {
-            for outgoing in departures(input, states)
-                .iter()
-                .filter(|it| it.number > last)
-            {
+            for outgoing in departures(input, states) {
                 if let Target::World { name, .. } = &outgoing.request.target {
                     peers.insert(name.clone());
                 }

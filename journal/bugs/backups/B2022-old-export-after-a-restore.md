@@ -6,7 +6,7 @@
 
 **Cause.** A restored world has a new nonce, so its own stamps counted as another world's, and those may fill an empty table.
 
-**Fix.** From revision 7, a restore or a rewind tells the new world its ancestors, and their stamps are checked as its own are. A fork or another copy has none, so an export may still fill its empty tables.
+**Fix.** From revision 7, a restore or a rewind tells the new world its ancestors, and their stamps are checked as its own are. A fork has none, so an export may still fill its empty tables.
 
 **Not chosen.** Putting the name in the stamp would refuse an export that fills a world which was published again, and would miss a restore under a new name.
 

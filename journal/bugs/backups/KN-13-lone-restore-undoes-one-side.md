@@ -11,11 +11,11 @@ After a rewind or an accepted loss, the list missed a peer that was first met in
 
 | Where | What it shows |
 |---|---|
-| The rest of its own life, and later lives of its name | Every peer that it has dealt with since. If all were deleted with their archives complete, nothing more is asked |
-| Every live world | Messages that the archive lacks. A world that does not answer, or has too many peers to list, counts as disagreeing |
+| The rest of its own life, and later lives of its name | Every peer that it has dealt with since. If it was the last, and was deleted with its archive complete, nothing more is asked |
+| Every live world | Messages that the archive lacks. A world that does not answer, or has too many peers to list, fails the restore too |
 | The archives of peers that were lost with it | That two worlds which are restored one by one would disagree. The one that knows more names the other |
 
-`--with` gets the same check, and `--all` the second row. `rewind` and `recover` now ask every world too.
+`--with` gets the same check, and `--all` [one of the live worlds](B3207-restore-of-all-undoes-one-side.md). `rewind` and `recover` now ask every world too.
 
 **Not chosen.** Exempting deleted matches would spare many restores the flag, but a match may have passed gold on to a third world. HTTP calls and webhooks are still only listed, since no restore can take a service back.
 A drill does not fail for this, since it cannot know whether the result is to be a copy.

@@ -3,57 +3,139 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use reprise_archive::Archive;
 use reprise_past::Cut;
+use reprise_types::input::Ancestor;
 use reprise_types::{FoundingId, Position};
 
 use super::jobs::side_by_side;
 use super::plan::{Planned, Planner};
+use crate::past::lives::is_unopened;
+
+/// Where restores have left histories, by the nonces of those. Of several from one history, the latest counts.
+#[derive(Clone, Default)]
+pub(super) struct Departures(pub BTreeMap<u64, Departure>);
+
+#[derive(Clone)]
+pub(super) struct Departure {
+    pub position: Position,
+    /// The name of the world that comes from there.
+    pub name: String,
+    /// Whether that world does so directly.
+    pub is_direct: bool,
+    /// The nonce of the one that does.
+    successor: u64,
+}
+
+impl Departures {
+    pub(super) fn add(&mut self, name: &str, nonce: u64, ancestors: &[Ancestor]) {
+        for (place, it) in ancestors.iter().enumerate() {
+            let next = ancestors.get(place + 1);
+            if self
+                .0
+                .get(&it.nonce)
+                .is_none_or(|other| other.position < it.position)
+            {
+                let departure = Departure {
+                    position: it.position,
+                    name: name.to_owned(),
+                    is_direct: next.is_none(),
+                    successor: next.map_or(nonce, |it| it.nonce),
+                };
+                self.0.insert(it.nonce, departure);
+            }
+        }
+    }
+}
 
 impl Planner<'_> {
-    /// The worlds that have heard from another beyond where its successor, in a later cluster, left its history.
-    pub(super) fn left_behind(&self, worlds: &[Planned], absent: &Cut) -> Result<BTreeSet<String>> {
+    /// The worlds that have heard from another beyond where a restore into a later cluster left it, and those that
+    /// have heard from them.
+    pub(super) fn left_behind(
+        &self,
+        worlds: &[Planned],
+        stranded: &BTreeSet<String>,
+        absent: &Cut,
+    ) -> Result<BTreeSet<String>> {
         // A restore that was never finished has left no one behind yet, and the plan takes the others back to agree.
         let mut open = BTreeSet::from_iter(worlds.iter().map(|it| it.standing.nonce));
         open.extend(absent.keys());
+        let mut departures = self.departures.clone();
+        worlds
+            .iter()
+            .for_each(|it| departures.add(&it.name, it.life.nonce, &it.ancestors));
 
-        let mut departures = BTreeMap::<u64, (Position, &Planned)>::new();
-        for world in worlds {
-            for it in &world.ancestors {
-                if departures
-                    .get(&it.nonce)
-                    .is_none_or(|other| other.0 < it.position)
+        // A peer may have been restored, and deleted since.
+        let mut unknown = BTreeSet::new();
+        for world in worlds.iter().filter(|it| stranded.contains(&it.name)) {
+            let is_known = |nonce: &u64| open.contains(nonce) || departures.0.contains_key(nonce);
+            unknown.extend(world.peers()?.into_iter().filter(|it| !is_known(&it.0)));
+        }
+        for (nonce, name) in unknown {
+            for life in self
+                .source
+                .lives(&name)?
+                .iter()
+                .filter(|it| it.life().nonce != nonce)
+            {
+                if !is_unopened(life)?
+                    && let Some(world) = self.source.open_life(life.clone())?.opened()?
                 {
-                    departures.insert(it.nonce, (it.position, world));
+                    departures.add(&name, life.life().nonce, world.ancestors());
                 }
             }
         }
+        departures.0.retain(|nonce, _| !open.contains(nonce));
 
-        let mut names = BTreeSet::new();
         let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
+        let (mut left, mut rest) = (Vec::new(), Vec::new());
         for world in worlds.iter().filter(|it| !is_wanted(it)) {
-            for nonce in world.standing.heard.keys().filter(|it| !open.contains(it)) {
-                let is_beyond = |position| world.standing.has_heard_beyond(*nonce, position);
-                let is_left = match departures.get(nonce) {
-                    Some(&(position, successor)) => {
-                        is_beyond(position)
-                            && self.cluster_of(world)? != self.cluster_of(successor)?
-                    }
-                    None => self.departures.get(nonce).copied().is_some_and(is_beyond),
-                };
-                if is_left {
-                    names.insert(world.name.clone());
-                    break;
-                }
+            match self.was_undone(world, &departures)? {
+                true => left.push(world),
+                false => rest.push(world),
             }
+        }
+        let mut names = BTreeSet::new();
+        while !left.is_empty() {
+            names.extend(left.iter().map(|it| it.name.clone()));
+            let nonces = BTreeSet::from_iter(left.iter().map(|it| it.standing.nonce));
+            left = rest
+                .extract_if(.., |it| {
+                    it.standing.heard.keys().any(|it| nonces.contains(it))
+                })
+                .collect();
         }
         Ok(names)
     }
 
-    /// A world has had no input since its cluster was lost, which was before another cluster took over one of its worlds.
-    pub(super) fn excuse_lost_clusters(&self, worlds: &mut [Planned]) -> Result<()> {
-        if !worlds.iter().any(|it| it.ends_early) {
-            return Ok(());
+    /// A world has been played on beside a restore in its own cluster, so that has not undone it.
+    fn was_undone(&self, world: &Planned, departures: &Departures) -> Result<bool> {
+        let heard = world.standing.heard.keys();
+        for (&nonce, departure) in heard.filter_map(|it| departures.0.get_key_value(it)) {
+            if !world.standing.has_heard_beyond(nonce, departure.position) {
+                continue;
+            }
+            let is_elsewhere = match self.life_with(&departure.name, departure.successor)? {
+                Some(life) => life.birth()?.map(|it| it.cluster) != self.cluster_of(world)?,
+                None => departure.is_direct,
+            };
+            if is_elsewhere {
+                return Ok(true);
+            }
         }
+        Ok(false)
+    }
+
+    pub(super) fn life_with(&self, name: &str, nonce: u64) -> Result<Option<Archive>> {
+        Ok(self
+            .source
+            .lives(name)?
+            .into_iter()
+            .rfind(|it| it.life().nonce == nonce))
+    }
+
+    /// The worlds whose cluster is known to have been lost, since another has taken over one of its worlds.
+    pub(super) fn stranded(&self, worlds: &[Planned]) -> Result<BTreeSet<String>> {
         let successors = worlds.iter().filter(|it| !it.ancestors.is_empty());
         let lost = side_by_side(successors, self.jobs, |world| {
             let (own, mut lost) = (self.cluster_of(world)?, Vec::new());
@@ -73,13 +155,20 @@ impl Planner<'_> {
             Ok(lost)
         })?;
         let lost = BTreeSet::from_iter(lost.concat());
-        for world in worlds.iter_mut().filter(|it| it.ends_early) {
-            world.ends_early = self.cluster_of(world)?.is_none_or(|it| !lost.contains(&it));
-        }
-        Ok(())
+        let names = side_by_side(
+            worlds.iter().filter(|_| !lost.is_empty()),
+            self.jobs,
+            |world| {
+                Ok(self
+                    .cluster_of(world)?
+                    .filter(|it| lost.contains(it))
+                    .map(|_| world.name.clone()))
+            },
+        )?;
+        Ok(names.into_iter().flatten().collect())
     }
 
-    fn cluster_of(&self, world: &Planned) -> Result<Option<FoundingId>> {
+    pub(super) fn cluster_of(&self, world: &Planned) -> Result<Option<FoundingId>> {
         Ok(self.life_of(world)?.birth()?.map(|it| it.cluster))
     }
 }

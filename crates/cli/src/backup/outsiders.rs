@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
-use reprise_past::{Point, Standing};
+use reprise_past::{Cut, Point, Standing};
 
 use super::jobs::side_by_side;
 use super::peers::Records;
-use super::plan::{Planned, Planner, Scope};
+use super::plan::{LEAST_USUAL_LAG, Planned, Planner, Scope};
 use crate::past::live::guarded;
 use crate::past::lives::Lineage;
 
@@ -21,7 +21,11 @@ const UNKNOWN: &str = "cannot tell whether other worlds keep the effects of mess
 impl Planner<'_> {
     /// Fails if any world but those `named` would disagree with one of these.
     pub(super) fn check_outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<()> {
-        let mut outsiders = self.outsiders(worlds, named).context(UNKNOWN)?;
+        let outsiders = match self.scope {
+            Scope::All => self.live_outsiders(worlds, named),
+            _ => self.outsiders(worlds, named),
+        };
+        let mut outsiders = outsiders.context(UNKNOWN)?;
         outsiders.retain(|it| !named.contains(it));
         ensure!(
             outsiders.is_empty(),
@@ -33,11 +37,7 @@ impl Planner<'_> {
     }
 
     fn outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<BTreeSet<String>> {
-        let recorded = side_by_side(worlds, self.jobs, |&world| match self.scope {
-            // Its plan covers every world of the archive that is not live.
-            Scope::All => Ok((BTreeSet::new(), false)),
-            _ => self.recorded_outsiders(world, named),
-        })?;
+        let recorded = side_by_side(worlds, self.jobs, |it| self.recorded_outsiders(it, named))?;
         let (mut outsiders, mut unsettled) = (BTreeSet::new(), Vec::<&Planned>::new());
         for (world, (names, is_settled)) in worlds.iter().zip(recorded) {
             outsiders.extend(names);
@@ -48,43 +48,104 @@ impl Planner<'_> {
         }
 
         let records = Records::of(self.cluster)?;
-        let heard = records.by_history();
+        let mut silent = BTreeSet::new();
+        outsiders.extend(ahead_of(&unsettled, &records));
         for world in unsettled {
-            let Standing {
-                nonce, position, ..
-            } = world.standing;
-            let hearers = heard.get(&nonce).into_iter().flatten();
-            outsiders.extend(
-                hearers
-                    .filter(|it| it.1 > position)
-                    .map(|it| it.0.to_owned()),
-            );
-            if self.scope != Scope::All {
-                let unsure = records.unsure_of(nonce).filter(|_| world.reaches_outside);
-                outsiders.extend(unsure.map(str::to_owned));
-                outsiders.extend(self.lost_outsiders(world, named, &records)?);
-            }
+            let unsure = records
+                .unsure_of(world.standing.nonce)
+                .filter(|_| world.reaches_outside);
+            silent.extend(unsure.filter(|it| named.iter().all(|name| name != it)));
+            outsiders.extend(self.lost_outsiders(world, named, &records)?);
         }
+        ensure!(
+            silent.is_empty() || outsiders.iter().any(|it| !named.contains(it)),
+            "{} did not answer, or had too many peers to list",
+            Vec::from_iter(silent).join(", ")
+        );
         Ok(outsiders)
     }
 
-    /// Those that the world is recorded to have dealt with after its point, in that life or a later one. Also says
-    /// whether the archive has all of those lives to their ends, so that there can be no others.
-    fn recorded_outsiders(
-        &self,
-        world: &Planned,
-        named: &[String],
-    ) -> Result<(BTreeSet<String>, bool)> {
-        // What follows the point may be the very input that no one can run.
+    /// The same for `--all`, whose plan covers every world of the archive that is not live.
+    fn live_outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<BTreeSet<String>> {
+        let worlds = Vec::from_iter(worlds.iter().copied().filter(|it| it.reaches_outside));
+        if worlds.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let (records, named) = (Records::of(self.cluster)?, BTreeSet::from_iter(named));
+        if records.names().all(|it| named.contains(it)) {
+            return Ok(BTreeSet::new());
+        }
+        let mut outsiders = ahead_of(&worlds, &records);
+
+        // One that is left out may have passed something on.
+        let later = side_by_side(&worlds, self.jobs, |it| Ok(self.peers_after(it)))?;
+        let mut left_out = BTreeSet::from_iter(
+            later
+                .into_iter()
+                .flatten()
+                .flatten()
+                .filter(|it| named.contains(it)),
+        );
+        worlds.iter().for_each(|it| _ = left_out.remove(&it.name));
+        outsiders.extend(records.peers_of(&left_out));
+
+        // A restored world does not say what it had heard before, so that is read from the life that it left.
+        let clusters =
+            BTreeSet::from_iter(side_by_side(&worlds, self.jobs, |it| self.cluster_of(it))?);
+        let cut = Cut::from_iter(
+            worlds
+                .iter()
+                .map(|it| (it.standing.nonce, it.standing.position)),
+        );
+        let restored = records
+            .departures()
+            .0
+            .into_iter()
+            .filter(|it| !named.contains(&it.1.name));
+        let found = side_by_side(restored, self.jobs, |(nonce, departure)| {
+            let Some(life) = self.life_with(&departure.name, nonce)? else {
+                return Ok(None);
+            };
+            if !clusters.contains(&life.birth()?.map(|it| it.cluster)) {
+                return Ok(None);
+            }
+            let then = Standing::of(
+                &self
+                    .source
+                    .open_life(life)?
+                    .state_at(Point::Position(departure.position))?
+                    .world,
+            );
+            let mut stands = then.heard.keys().filter_map(|it| cut.get_key_value(it));
+            Ok(stands
+                .any(|(&nonce, &it)| then.has_heard_beyond(nonce, it))
+                .then_some(departure.name))
+        })?;
+        outsiders.extend(found.into_iter().flatten());
+        Ok(outsiders)
+    }
+
+    /// It is `None` if they cannot be read. What follows the point may be the very input that no one can run.
+    fn peers_after(&self, world: &Planned) -> Option<BTreeSet<String>> {
         let peers = || {
             guarded("--at", || {
                 world.with_state(|it| world.past.peers_after(&it.world))
             })
         };
-        let peers = match self.at == Point::End && world.asked == world.standing.position {
+        match self.at == Point::End && world.asked == world.standing.position {
             true => Some(BTreeSet::new()),
             false => world.past.may_run_on.then(peers).and_then(Result::ok),
-        };
+        }
+    }
+
+    /// Those that the world is recorded to have dealt with after its point, in that life or a later one. Also says
+    /// whether that life is the last and is archived to its end, so that there can be no others.
+    fn recorded_outsiders(
+        &self,
+        world: &Planned,
+        named: &[String],
+    ) -> Result<(BTreeSet<String>, bool)> {
+        let peers = self.peers_after(world);
         let (mut is_settled, mut names) = (peers.is_some(), peers.unwrap_or_default());
         if self.source.is_folder() {
             return Ok((names, false));
@@ -101,7 +162,8 @@ impl Planner<'_> {
                 .skip(1)
             {
                 let end = self.end_of(later).ok();
-                is_settled &= end.is_some() && later.is_complete()?;
+                // Its peers may have gone back when that life began.
+                is_settled = false;
                 names.extend(end.into_iter().flat_map(|it| it.1));
             }
         }
@@ -115,26 +177,26 @@ impl Planner<'_> {
         named: &[String],
         records: &Records,
     ) -> Result<Vec<String>> {
-        if world.standing.heard.is_empty() || self.source.is_folder() {
+        if self.source.is_folder() {
             return Ok(Vec::new());
         }
-        let mut peers = world.with_state(|state| {
-            let peers = state.world.outside().correspondents();
-            Ok(Vec::from_iter(
-                peers.map(|(nonce, it)| (*nonce, it.name.clone())),
-            ))
-        })?;
+        let mut peers = world.peers()?;
         peers.retain(|(nonce, name)| !named.contains(name) && !records.has(name, *nonce));
         let departures = records.departures();
         let found = side_by_side(peers, self.jobs, |(nonce, name)| {
-            if (departures.get(&nonce))
-                .is_some_and(|&it| world.standing.has_heard_beyond(nonce, it))
+            if (departures.0.get(&nonce))
+                .is_some_and(|it| world.standing.has_heard_beyond(nonce, it.position))
             {
                 return Ok(Some(name));
             }
-            let lives = self.source.lives(&name)?;
-            Ok(match lives.iter().rfind(|it| it.life().nonce == nonce) {
-                Some(life) if !life.is_complete()? => {
+            let has_long_ended = |life: &Archive| {
+                let is_early = life
+                    .deletion()?
+                    .is_some_and(|it| it.time + LEAST_USUAL_LAG < world.standing.time);
+                anyhow::Ok(is_early && life.is_complete()?)
+            };
+            Ok(match &self.life_with(&name, nonce)? {
+                Some(life) if !has_long_ended(life)? => {
                     (!world.standing.agrees_with(&self.end_of(life)?.0)).then_some(name)
                 }
                 _ => None,
@@ -154,4 +216,14 @@ impl Planner<'_> {
         let peers = world.outside().correspondents().map(|it| it.1.name.clone());
         Ok((Standing::of(&world), peers.collect()))
     }
+}
+
+/// The live worlds that have heard from one of these beyond where it stands.
+fn ahead_of(worlds: &[&Planned], records: &Records) -> BTreeSet<String> {
+    let heard = records.by_history();
+    let ahead = worlds.iter().flat_map(|world| {
+        let hearers = heard.get(&world.standing.nonce).into_iter().flatten();
+        hearers.filter(|it| it.1 > world.standing.position)
+    });
+    ahead.map(|it| it.0.to_owned()).collect()
 }

@@ -3,16 +3,17 @@
 //! Each world counts the messages that it has run for another, and those of its own that the other has run.
 //! After a rewind or an accepted loss, a peer that counts more than the world does has outlived those messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use reprise_past::Cut;
 use reprise_types::Position;
+use reprise_types::input::Ancestor;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
 use super::jobs::side_by_side;
+use super::left_behind::Departures;
 use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{list, plain};
 
@@ -90,16 +91,42 @@ impl Records {
             .is_some_and(|it| plain(&it["nonce"]).parse() == Ok(nonce))
     }
 
-    /// Where each history was left by the world that has taken its place.
-    pub(super) fn departures(&self) -> Cut {
-        let ancestors = self.0.values().flat_map(|it| list(&it["ancestors"]));
+    /// The histories that the live worlds come from, but for those that are live themselves.
+    pub(super) fn departures(&self) -> Departures {
+        let nonce = |it: &Json| plain(&it["nonce"]).parse().ok();
         let read = |it: &Json| {
-            Some((
-                plain(&it["nonce"]).parse().ok()?,
-                Position(it["position"].as_u64()?),
-            ))
+            Some(Ancestor {
+                nonce: nonce(it)?,
+                position: Position(it["position"].as_u64()?),
+            })
         };
-        ancestors.filter_map(read).collect()
+        let mut departures = Departures::default();
+        for (name, record) in &self.0 {
+            let ancestors = Vec::from_iter(list(&record["ancestors"]).iter().filter_map(read));
+            departures.add(name, nonce(record).unwrap_or_default(), &ancestors);
+        }
+        self.0
+            .values()
+            .filter_map(nonce)
+            .for_each(|it| _ = departures.0.remove(&it));
+        departures
+    }
+
+    /// The worlds that have heard from one with any of these names.
+    pub(super) fn peers_of(&self, names: &BTreeSet<String>) -> impl Iterator<Item = String> {
+        let has_heard = |record: &Json| {
+            list(&record["peers"])
+                .iter()
+                .any(|it| names.contains(&plain(&it["world"])))
+        };
+        self.0
+            .iter()
+            .filter(move |it| has_heard(it.1))
+            .map(|it| it.0.clone())
+    }
+
+    pub(super) fn names(&self) -> impl Iterator<Item = &String> {
+        self.0.keys()
     }
 
     /// For each history that some world has heard from, the names of those worlds and how far each has heard.

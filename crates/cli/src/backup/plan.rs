@@ -20,6 +20,7 @@ use serde::Serialize;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
+use super::left_behind::Departures;
 use super::rewind::rewound_id;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
@@ -33,7 +34,7 @@ const KEPT_BYTES: u64 = 1 << 30;
 const STATE_BYTES: u64 = 16 << 20;
 /// The archives of worlds that were lost at one moment end within so many intervals of each other, even after a failover.
 const USUAL_LAG_INTERVALS: u32 = 6;
-const LEAST_USUAL_LAG: Duration = Duration::from_secs(30);
+pub(super) const LEAST_USUAL_LAG: Duration = Duration::from_secs(30);
 
 /// How the worlds were asked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +76,7 @@ pub(super) struct Planner<'a> {
     /// The names in the archive that a rewind would give to a spare.
     pub spares: Vec<String>,
     /// Where the worlds that are live already left the histories that they were restored from.
-    pub departures: Cut,
+    pub departures: Departures,
 }
 
 #[derive(Default)]
@@ -151,6 +152,17 @@ impl Planned {
         seen
     }
 
+    /// The nonces and names of the worlds that it has heard from.
+    pub(super) fn peers(&self) -> Result<Vec<(u64, String)>> {
+        if self.standing.heard.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.with_state(|state| {
+            let peers = state.world.outside().correspondents();
+            Ok(peers.map(|(nonce, it)| (*nonce, it.name.clone())).collect())
+        })
+    }
+
     fn has_terms(&self) -> bool {
         self.settings.template.is_some() || self.settings.match_of.is_some()
     }
@@ -197,20 +209,7 @@ impl Planner<'_> {
             }
         }
         absent.extend(worlds.iter().filter_map(|it| it.parent?.departure()));
-        if self.scope == Scope::All {
-            let left_behind = self.left_behind(&worlds, &absent)?;
-            worlds.retain(|it| !left_behind.contains(&it.name));
-            (plan.left_out).extend(left_behind.into_iter().map(|it| (it, Outcome::LeftBehind)));
-            self.excuse_lost_clusters(&mut worlds)?;
-        }
-        for world in worlds.extract_if(.., |it| it.ends_early) {
-            let problem = anyhow::anyhow!(
-                "the recording ends before that time, at position {}, and nothing shows that the world was idle. \
-                 If `reprise backups` shows no end that is too early, add --assume-idle",
-                world.asked
-            );
-            plan.failed.insert(world.name, problem);
-        }
+        self.sift(&mut worlds, &absent, &mut plan)?;
         (plan.together, plan.alone) = self.divide(worlds, !plan.failed.is_empty());
 
         let agreement = match plan.failed.is_empty() {
@@ -227,6 +226,29 @@ impl Planner<'_> {
             agreement => agreement?,
         }
         Ok(plan)
+    }
+
+    /// Takes out the worlds that were left behind, and those that do not reach the time.
+    fn sift(&self, worlds: &mut Vec<Planned>, absent: &Cut, plan: &mut Plan) -> Result<()> {
+        if self.scope == Scope::All {
+            let stranded = self.stranded(worlds)?;
+            let left_behind = self.left_behind(worlds, &stranded, absent)?;
+            worlds.retain(|it| !left_behind.contains(&it.name));
+            (plan.left_out).extend(left_behind.into_iter().map(|it| (it, Outcome::LeftBehind)));
+            // Those have had no input since their cluster was lost.
+            worlds
+                .iter_mut()
+                .for_each(|it| it.ends_early &= !stranded.contains(&it.name));
+        }
+        for world in worlds.extract_if(.., |it| it.ends_early) {
+            let problem = anyhow::anyhow!(
+                "the recording ends before that time, at position {}, and nothing shows that the world was idle. \
+                 If `reprise backups` shows no end that is too early, add --assume-idle",
+                world.asked
+            );
+            plan.failed.insert(world.name, problem);
+        }
+        Ok(())
     }
 
     /// Parts the worlds that are tied to another, on either side, from the rest. A world that cannot be read may

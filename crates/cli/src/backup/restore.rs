@@ -340,8 +340,7 @@ impl Restore {
             old.settings = settings::under_another_name(old.settings.clone());
         }
         let settings = old.settings.clone();
-        let nonce = old.past.recording.nonce().map(|it| it.0);
-        let replaces = if self.makes_copies()? { None } else { nonce };
+        let replaces = old.past.recording.nonce().map(|it| it.0);
         Ok(Successor {
             target,
             settings,

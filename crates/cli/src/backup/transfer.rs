@@ -32,7 +32,7 @@ pub(super) const QUIETLY: Output = Output { json: true };
 pub(super) struct Successor {
     pub target: Target,
     pub settings: WorldSettings,
-    /// The old one's nonce, unless this is only a copy of it.
+    /// The old one's nonce, unless this is a fork.
     pub replaces: Option<u64>,
 }
 

@@ -94,3 +94,50 @@ fn an_earlier_life_does_not_undo_the_messages_of_a_later_one() {
         &format!("restore --world west --life {life} {archive}"),
     );
 }
+
+#[test]
+fn a_restore_in_two_steps_compares_the_second_with_what_the_first_had_heard() {
+    let cut = cut_at_the_first_message("west", "east");
+    let new = Stage::start("caravan", &[], &[]);
+    new.order(&format!("restore --all --except east {}", flag(&cut)));
+
+    assert_refused_for("east", &new, &format!("restore --all {}", flag(&cut)));
+}
+
+#[test]
+fn an_earlier_life_does_not_bring_back_a_message_that_its_peer_has_undone() {
+    let (stage, _folder, archive) = trading_pair();
+    let before = now();
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.order("world delete west --yes");
+    stage.order("world delete east --yes");
+    let both = stage.order(&format!(
+        "restore --world west --with east --at {before} {archive}"
+    ));
+    stage.order("world delete east --yes");
+
+    let life = both["worlds"][0]["life"].as_str().unwrap();
+    assert_refused_for(
+        "west",
+        &stage,
+        &format!("restore --world east --life {life} {archive}"),
+    );
+}
+
+#[test]
+fn a_message_that_had_yet_to_leave_at_the_point_counts_as_undone() {
+    let (stage, _folder, archive) = trading_pair();
+    let sent = stage
+        .attempt("ship", serde_json::json!({"to": "east"}))
+        .body["position"]
+        .take();
+    wait_for_outbox(&stage);
+    stage.order("world delete west --yes");
+
+    assert_refused_for(
+        "east",
+        &stage,
+        &format!("restore --world west --at {sent} {archive}"),
+    );
+}

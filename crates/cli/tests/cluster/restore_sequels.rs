@@ -97,6 +97,26 @@ fn a_world_that_an_unfinished_restore_has_yet_to_open_is_not_left_behind() {
 }
 
 #[test]
+fn a_world_that_was_played_on_beside_a_lone_restore_is_not_left_behind() {
+    let (mut old, _folder, archive) = trading_pair();
+    let before = now();
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    old.order("world delete west --yes");
+    old.order(&format!(
+        "restore --world west --at {before} --accept-loss {archive}"
+    ));
+    wait_for_archives(&mut old);
+    drop(old);
+    let new = Stage::start("caravan", &[], &[]);
+    new.order(&format!("restore --all --except east {archive}"));
+
+    new.order(&format!("restore --all {archive}"));
+
+    assert_eq!(new.listed_worlds().len(), 2);
+}
+
+#[test]
 fn a_restore_that_is_cut_short_once_a_sender_is_finished_finishes_its_receiver() {
     let (mut old, _folder, archive) = trading_pair();
     old.order("outbox hold --world west");
@@ -181,7 +201,7 @@ fn an_export_from_before_two_restores_brings_no_deleted_row_back_but_fills_a_for
         let life = stage.copy(stage.leader(), old)["archive"]["life"].take();
         stage.order(&format!("world delete {old} --yes"));
         stage.order(&format!(
-            "restore --world {old} --life {} --as {new} {archive}",
+            "restore --world {old} --life {} --as {new} --closed {archive}",
             life.as_str().unwrap()
         ));
     }
