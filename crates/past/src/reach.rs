@@ -120,6 +120,18 @@ impl Past {
         })
     }
 
+    /// Whether the last that the log says of the world's own quota, from about a position on, is that it has none.
+    pub fn has_lifted_quota(&self, since: reprise_types::Position) -> Result<bool> {
+        let is_lifted = std::cell::Cell::new(false);
+        self.has_input(self.origin_before(Point::Position(since))?.index, |input| {
+            if let Some(Action::SetQuota(bytes)) = input.keyed().map(|it| &it.action) {
+                is_lifted.set(bytes.is_none());
+            }
+            false
+        })?;
+        Ok(is_lifted.get())
+    }
+
     /// Whether the log has such an input beyond an entry. Reading a log is far quicker than running it.
     pub(crate) fn has_input(
         &self,

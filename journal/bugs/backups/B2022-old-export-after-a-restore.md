@@ -11,5 +11,6 @@
 **Not chosen.** Putting the name in the stamp would refuse an export that fills a world which was published again, and would miss a restore under a new name.
 
 **Test.** `restore_sequels::an_export_from_before_two_restores_brings_no_deleted_row_back_but_fills_a_fork`.
+The last step of `inputs::an_export_erases_nothing_in_a_world_that_has_been_restored_under_its_name` had asserted this very bug. It now expects the refusal, and then adds `--overwrite`.
 
 **Cost.** One more step in a restore, and a section in the snapshot. A world remembers its last 256 ancestors, and none from before revision 7.

@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
-use reprise_past::{Cut, Point, Standing};
+use reprise_past::{Cut, Point, Standing, Unrecorded, last_time};
+use reprise_types::Timestamp;
 
 use super::jobs::side_by_side;
 use super::peers::Records;
 use super::plan::{LEAST_USUAL_LAG, Planned, Planner, Scope};
 use crate::past::live::guarded;
-use crate::past::lives::Lineage;
+use crate::past::lives::{Lineage, is_unopened};
 
 const UNKNOWN: &str = "cannot tell whether other worlds keep the effects of messages that this would undo; \
                        to restore all the same, add --accept-loss";
@@ -151,6 +152,8 @@ impl Planner<'_> {
             return Ok((names, false));
         }
 
+        names = self.beyond_passing_worlds(names, world, named)?;
+
         let lives = self.source.lives(&world.name)?;
         let own = lives.iter().find(|it| it.life() == world.life);
         is_settled &= own.map_or(Ok(false), Archive::is_complete)?;
@@ -168,6 +171,49 @@ impl Planner<'_> {
             }
         }
         Ok((names, is_settled))
+    }
+
+    /// A peer that has both come and gone since the point is undone whole, so only its own peers count.
+    fn beyond_passing_worlds(
+        &self,
+        peers: BTreeSet<String>,
+        world: &Planned,
+        named: &[String],
+    ) -> Result<BTreeSet<String>> {
+        let (mut seen, mut lasting) = (BTreeSet::from_iter(named.iter().cloned()), BTreeSet::new());
+        let mut unseen = Vec::from_iter(peers);
+        while let Some(name) = unseen.pop() {
+            if seen.insert(name.clone()) {
+                match self.peers_if_passing(&name, world.standing.time)? {
+                    Some(peers) => unseen.extend(peers),
+                    None => _ = lasting.insert(name),
+                }
+            }
+        }
+        Ok(lasting)
+    }
+
+    fn peers_if_passing(&self, name: &str, since: Timestamp) -> Result<Option<Vec<String>>> {
+        let mut peers = None;
+        for life in self.source.lives(name)? {
+            if !life.is_complete()? || is_unopened(&life)? {
+                return Ok(None);
+            } else if last_time(&life)? < Some(since) {
+                continue;
+            }
+            let then = self
+                .source
+                .open_life(life.clone())?
+                .state_at(Point::Time(since));
+            if !then.is_err_and(|it| matches!(it.downcast_ref(), Some(Unrecorded::Unpublished(_))))
+            {
+                return Ok(None);
+            }
+            peers
+                .get_or_insert_with(Vec::new)
+                .extend(self.end_of(&life)?.1);
+        }
+        Ok(peers)
     }
 
     /// Those of its peers that were lost with it, and whose archives end before or after what it knows of them.

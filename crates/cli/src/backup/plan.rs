@@ -86,6 +86,8 @@ pub(super) struct Plan {
     pub together: Vec<Planned>,
     pub left_out: BTreeMap<String, Outcome>,
     pub failed: BTreeMap<String, anyhow::Error>,
+    /// The ended matches that know more than the others do, and cannot come back since their keys were used again.
+    pub superseded: Vec<String>,
 }
 
 /// One world that is to be restored.
@@ -306,6 +308,12 @@ impl Planner<'_> {
             };
             let mut worlds = Vec::from_iter(ended.extract_if(.., is_ahead));
             if worlds.is_empty() {
+                let known = (ended.iter().chain(&plan.together))
+                    .filter(|it| self.scope == Scope::All && it.settings.match_of.is_some());
+                let earlier = side_by_side(known, self.jobs, |it| self.earlier_matches(it))?;
+                let mut earlier =
+                    self.replay_recent(plan, &mut earlier.into_iter().flatten().collect())?;
+                plan.superseded = earlier.extract_if(.., is_ahead).map(|it| it.name).collect();
                 return Ok(());
             }
             worlds
@@ -316,6 +324,28 @@ impl Planner<'_> {
             (plan.together, plan.alone) = self.divide(worlds, false);
             self.agree(&mut plan.together, absent)?;
         }
+    }
+
+    fn earlier_matches<'a>(&self, world: &'a Planned) -> Result<Vec<Deleted<'a>>> {
+        let (name, mut earlier) = (&world.name, Vec::new());
+        let is_own = |nonce| {
+            nonce == world.life.nonce
+                || world.ancestors.iter().any(|it| it.nonce == nonce)
+                || world.nonces.contains(&nonce)
+        };
+        for life in self.source.lives(name)? {
+            if !is_own(life.life().nonce)
+                && let Some(deletion) = life.deletion()?
+                && !lives::is_unopened(&life)?
+            {
+                earlier.push(Deleted {
+                    name,
+                    life,
+                    time: deletion.time,
+                });
+            }
+        }
+        Ok(earlier)
     }
 
     /// Takes and replays those that were deleted late enough to know of something that the plan lacks.
@@ -486,7 +516,9 @@ impl Planner<'_> {
         let mut world = self.replay(name, self.source.open_life(life.clone())?)?;
         world.life = life.life();
         let deletion = life.deletion()?;
-        let own_quota = world.settings.quota_bytes;
+        let is_lifted = || world.past.has_lifted_quota(world.asked).unwrap_or(false);
+        let own_quota =
+            (world.settings.quota_bytes).filter(|_| self.at == Point::End || !is_lifted());
         (world.settings, world.is_deleted) = (life.settings()?, deletion.is_some());
         // One that came from a token or a template is in the state alone.
         world.settings.quota_bytes = world.settings.quota_bytes.or(own_quota);

@@ -119,6 +119,11 @@ impl Restore {
         let mut plan = planner.plan(&wanted, output)?;
         let planned = Vec::from_iter(wanted.into_iter().map(|it| it.0));
         if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
+            ensure!(
+                plan.superseded.is_empty(),
+                "the archive has only one side of the last messages of an earlier match named {}; add --accept-loss",
+                plan.superseded.join(", ")
+            );
             let worlds = Vec::from_iter(plan.alone.iter().chain(&plan.together));
             output.during("comparing with the other worlds", || {
                 planner.check_outsiders(&worlds, &planned)

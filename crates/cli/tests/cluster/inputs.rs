@@ -169,15 +169,19 @@ fn an_export_erases_nothing_in_a_world_that_has_been_restored_under_its_name() {
 
     for words in ["import account", "import account --replace"] {
         let refusal = pipe(&stage, words, &mended).unwrap_err();
-        assert_says(&refusal, "from before a restore, and `balance` has changed");
+        assert_says(&refusal, "`balance` has changed");
     }
     assert_eq!(balances(&stage), [10, 10, 500]);
     pipe(&stage, "import account", mended.lines().next().unwrap()).unwrap();
     assert_eq!(balances(&stage), [11, 10, 500]);
 
-    // An empty table has nothing to lose.
+    // Its rows have been deleted since the export, even if no other is left.
     pipe(&stage, "import account --replace --allow-empty", "").unwrap();
-    pipe(&stage, "import account", &exported).unwrap();
+    assert_says(
+        pipe(&stage, "import account", &exported).unwrap_err(),
+        "deleted",
+    );
+    pipe(&stage, "import account --overwrite", &exported).unwrap();
     assert_eq!(balances(&stage), [10, 10, 10]);
 }
 

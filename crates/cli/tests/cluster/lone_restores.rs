@@ -4,7 +4,7 @@ use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{
     attempt, copy_world, cut_at_the_first_message, flag, now, publish, wait_for_archives,
 };
-use crate::rig::{Stage, assert_says};
+use crate::rig::{Stage, assert_says, wait_until};
 
 fn assert_refused_for(peer: &str, stage: &Stage, restore: &str) {
     assert_says(
@@ -99,7 +99,7 @@ fn an_earlier_life_does_not_undo_the_messages_of_a_later_one() {
 fn a_restore_in_two_steps_compares_the_second_with_what_the_first_had_heard() {
     let cut = cut_at_the_first_message("west", "east");
     let new = Stage::start("caravan", &[], &[]);
-    new.order(&format!("restore --all --except east {}", flag(&cut)));
+    new.order(&format!("restore --all --except west {}", flag(&cut)));
 
     assert_refused_for("east", &new, &format!("restore --all {}", flag(&cut)));
 }
@@ -140,4 +140,29 @@ fn a_message_that_had_yet_to_leave_at_the_point_counts_as_undone() {
         &stage,
         &format!("restore --world west --at {sent} {archive}"),
     );
+}
+
+#[test]
+fn a_world_that_has_come_and_gone_since_the_point_counts_only_for_what_it_passed_on() {
+    for to in ["west", "east"] {
+        let (mut stage, _folder, archive) = trading_pair();
+        stage.order("messages accept we* --world west");
+        let restore = format!("restore --world west --at {} {archive}", now());
+        publish(&stage, "caravan", "west-fair");
+        stage.order("messages accept west --world west-fair");
+        ship(&stage, "west-fair");
+        wait_for_outbox(&stage);
+        stage.worlds = vec!["west-fair"];
+        ship(&stage, to);
+        wait_until("the outcome", || {
+            stage.order("outbox show --world west-fair")["outbox"]["delivered"] == 1
+        });
+        stage.order("world delete west-fair --yes");
+        stage.order("world delete west --yes");
+
+        match to {
+            "west" => _ = stage.order(&restore),
+            _ => assert_refused_for("east", &stage, &restore),
+        }
+    }
 }

@@ -219,3 +219,52 @@ fn an_export_from_before_two_restores_brings_no_deleted_row_back_but_fills_a_for
     assert_says(import("north").unwrap_err(), "deleted");
     import("copy").unwrap();
 }
+
+#[test]
+fn an_ended_match_whose_key_was_used_again_does_not_lose_its_last_message_unnoticed() {
+    let (mut old, folder, _) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    old.order("world template west --expire-after 3600");
+    wait_for_archives(&mut old);
+    copy_world("east", folder.path(), cut.path());
+    old.worlds = vec!["west--x"];
+    for sends in [true, false] {
+        old.order("world match west x");
+        if sends {
+            ship(&old, "east");
+            wait_until("the outcome", || {
+                old.order("outbox show --world west--x")["outbox"]["delivered"] == 1
+            });
+        }
+        old.order("world delete west--x --yes");
+    }
+    copy_world("west--x", folder.path(), cut.path());
+    drop(old);
+
+    let refusal = attempt(
+        &Stage::start("caravan", &[], &[]),
+        &format!("restore --all {}", flag(&cut)),
+    );
+
+    assert_says(refusal.unwrap_err(), "an earlier match named west--x");
+}
+
+#[test]
+fn a_quota_that_has_been_lifted_does_not_come_back_with_an_earlier_time() {
+    let (stage, _folder, archive) = trading_pair();
+    let set = |method, path| {
+        let send = |node| stage.http(node, method, path, &stage.token, b"");
+        stage.insist(NODES, send).success().unwrap();
+    };
+    set("PUT", "worlds/west/quota?bytes=7654321");
+    let time = now();
+    set("DELETE", "worlds/west/quota");
+    stage.order("world delete west --yes");
+
+    stage.order(&format!("restore --world west --at {time} {archive}"));
+
+    assert_eq!(
+        stage.order("copy list --world west")["quota_bytes"],
+        json!(null)
+    );
+}
