@@ -11,3 +11,5 @@
 **The test.** `json_that_names_a_field_twice_is_refused`, in `cluster/inputs.rs`. A unit test in `types/src/json/read.rs` asserted that the last counts, and now asserts the refusal.
 
 **What it cost.** The command parses each JSON row three times.
+
+A second reading accepted the replaced test.

@@ -17,3 +17,5 @@ The second game's clients read the truth, and are promised to outlast a new colu
 **Test.** `a_client_does_not_read_a_column_that_a_migration_function_has_widened` in the conformance suite, and the plan in `crates/types/src/upgrade/review/tests.rs`. `cluster/conversions.rs` has the function that has left, and what is open, which is expected to fail.
 
 **Cost.** A client also closes if the function only widened the column.
+
+A second reading did not refute the argument.

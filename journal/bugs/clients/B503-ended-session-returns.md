@@ -14,3 +14,5 @@ Had the laptop signed in a minute after the expiry, there would have been no ses
 **Test.** `a_client_that_was_offline_is_told_that_the_game_ended_its_session` in the world's `payroll.rs`.
 
 **Cost.** 512 bytes of the sessions' room for ten minutes.
+
+A second reading did not refute the argument.

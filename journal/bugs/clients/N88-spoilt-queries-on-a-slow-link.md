@@ -18,3 +18,5 @@ Once a retry has been refused, all three clients now have one more request out f
 Each query is asked for as often as the guide always said. Going back to single requests at each success was tried first, and brought back only 309 of 380 when every twentieth stayed spoilt.
 
 Its tests are `so_are_those_that_are_possible_among_hundreds_that_are_not`, whose stand-in for a node now answers every request and not only the last, and `among_dozens_that_stay_spoilt_several_requests_are_out_at_once` for all three clients.
+
+A second reading accepted the replaced test.

@@ -6,6 +6,8 @@
 
 **Cause and fix** are those of [B806](B806-checked-column-is-dropped.md): the macro guessed which columns were kept, and a function now declares them.
 
-**What is left** is no slip. `consumes(items)` is the author's word that the column may go, as `--destroy` is. A module that an earlier SDK built carries the guess as if it were that word, and a node cannot tell them apart, so it must be built again.
+**Left.** **Open** for a Rust module that 495c5681 built. It carries the guess as if it were a declaration, so it must be built again.
+This page first argued that nothing was left, and a second reading refuted that: a node could ask for `--destroy` unless the module shows that its SDK no longer guesses.
+No module shows that yet. `marks_cursors` was looked at, but it is true of 495c5681's modules too. The fix needs a new marker in both SDKs' descriptions and a rule that goes by the revision, and has not been built.
 
-**Test.** `a_migration_consumes_only_the_columns_that_it_declares` in `sdk/macros/src/tests.rs`.
+**Test.** `a_migration_consumes_only_the_columns_that_it_declares` in `sdk/macros/src/tests.rs`. `an_earlier_sdks_guess_that_a_column_is_kept_is_no_consent` in `types/src/upgrade/review/tests.rs` is expected to fail.

@@ -11,3 +11,5 @@ return a megabyte of its own for each row, which no sharing or late conversion m
 and than its nodes' memory, which would end its neighbours too. Any allowance beyond the quota only moves the refusal. An upgrade that leaves a world no larger is never refused, and the cluster's administrator can raise the quota first.
 
 **Test.** `the_quota_never_refuses_an_upgrade` in `world/tests/scenarios/bulk.rs`, which is expected to fail.
+
+A second reading did not refute the argument.

@@ -422,6 +422,21 @@ fn a_column_that_a_function_consumes_needs_no_consent_but_a_real_loss_does() {
     );
 }
 
+/// See `journal/bugs/modules/KN-16-part-of-a-value.md`.
+#[test]
+#[should_panic(expected = "the items are dropped without consent")]
+fn an_earlier_sdks_guess_that_a_column_is_kept_is_no_consent() {
+    // This is all that such a module says of a function that keeps only `old.items.len()`.
+    let next = purse("id count").function("count_up", "id items");
+    let next = next.heritage(|it| it.reads.push(("count_up".into(), "items".into())));
+
+    let verdict = purse("id items")
+        .plan(&next)
+        .check_consent(&[], Revision::NEWEST);
+
+    assert!(verdict.is_err(), "the items are dropped without consent");
+}
+
 #[test]
 fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
     let breaks = |old, new| {
