@@ -145,14 +145,15 @@ fn every_door_turns_away_a_token_that_is_not_for_its_world() {
 fn every_door_turns_away_a_token_that_was_good_when_it_last_came() {
     let scene = Scene::set(&[]);
     let stage = &scene.stage;
-    let expect_after = |token: &str, change: &dyn Fn(), reason| {
+    let expect_after = |token: &str, change: &dyn Fn(), reason: &str| {
         let mut entrances = scene.visited_by(token);
         change();
-        // A closure and a calendar take effect as each node hears.
+        // A closure and a calendar take effect as each node hears. A revocation and a ban must hold at once.
+        let may_lag = matches!(reason, "closed to players" | "expired");
         for mut entrance in scene
             .entrances()
             .into_iter()
-            .filter(|it| it.door == Door::Schema)
+            .filter(|it| may_lag && it.door == Door::Schema)
         {
             wait_until("the node to hear", || {
                 entrance.knock(token).is_err_and(|it| it.contains(reason))
