@@ -24,6 +24,6 @@ Two runs of the final form and two of e74c00ea met a load of up to 300. Three of
 **What is left.** Calls that queued must still be carried, and the night's matches had raised the need to about 67 Mbit/s, so a full queue for a while is no fault. But clients are still made to move when nodes lose their links, they then try nodes that have no copy, and each new client starts impatient.
 Trying the next node without giving up the first would waste less, and was not built.
 
-**Tests.** `conformance::failover::nodes_that_are_all_slow_are_not_each_tried_and_given_up_on`, which was seen to fail for the Rust client, and that client's `one_silent_node_of_many_…`. `tests/known-bugs/full-size/kn2_churn_outlasts_its_cause.py` is for what is left.
+**Tests.** `conformance::failover::nodes_that_are_all_slow_are_not_each_tried_and_given_up_on`, which was seen to fail for the Rust client, and that client's `one_silent_node_of_many_…`. `tests/known-bugs/full-size/kn2_churn_outlasts_its_cause.py` shows what is left: 331 connections a second from 10 to 30 s after the squeeze, where 28 were usual.
 
-**Cost.** A second dead node in a row costs a client about 1.5 s, where it cost 0.2.
+**Cost.** A second dead node in a row costs a client 1,460 ms or a little more, where it cost 200. The Rust client's test of its patience now expects that looser limit.

@@ -14,7 +14,7 @@ The size is estimated from the manifest: each index's mean entry in its bases, t
 
 - A check in `wake` was the first plan. It misses a new disk, whose copies were never asleep.
 - Leaving it to the primary, by the room in its peers' pings, lets every primary spend the same room. It was not built.
-- The first version filled the whole 75%. With the room that is kept for [the largest sleeper](B301-sleepers-escape-the-cap.md), that capped the worlds that were being played, and four of eight honest calls failed. Loading now leaves that margin. It gives that up after five seconds with no progress, so on a slow machine a cap can still come. The test's calls at first added no rows, and a second reader found that it would pass without the margin. It now plays a world throughout, and allows no cap in those five seconds. It fails without the margin.
+- The first version filled the whole 75%. With the room that is kept for [the largest sleeper](B301-sleepers-escape-the-cap.md), that capped the worlds that were being played, and four of eight honest calls failed. Loading now leaves that margin. It gives that up after five seconds with no progress, so on a slow machine a cap can still come. The test's calls at first added no rows, and a second reader found that it would pass without the margin. It now plays a world throughout, and allows no cap in those five seconds. It failed without the margin, when it had five sleepers and only the repair. It now has six, and wakes them once before the repair too, so that a slow restart cannot use those seconds up.
 - Its outside test then found [B2402](B2402-senders-keep-their-receiver-out.md) and [B2403](B2403-waking-takes-the-last-memory.md).
 - The script still showed 1,542 MB in one start of three. Rows that had been dropped were counted as free at once, though a job frees them and the heap gives pages back only each second. They now count for two more seconds.
 

@@ -13,4 +13,4 @@ The whole lane is given up only if it is still behind 4 s later, or at 128 MiB. 
 
 **Tests.** `tenants::lanes::a_lane_that_holds_up_an_upgrade_closes_its_costly_watcher_and_no_other`, on a real node. Two tests in `node/tests/views/lanes.rs` hold a round for ever, and now expect the later bounds.
 
-**Cost.** In the worst case an upgrade's switch holds replies for 4.5 s, and a lane holds 128 MiB. Those who are closed are penalised, as for any query that is too costly to follow. If a join's reading cannot be put down to anyone, all of that join's watchers are closed.
+**Cost.** Two limits are looser. In the worst case an upgrade's switch holds replies for 4.5 s in place of 0.5, and a lane holds 128 MiB in place of 64. Those who are closed are penalised, as for any query that is too costly to follow. If a join's reading cannot be put down to anyone, all of that join's watchers are closed.

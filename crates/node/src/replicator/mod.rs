@@ -206,11 +206,8 @@ impl Replicator {
         now: Now,
     ) -> Self {
         (recovered.lost.iter()).for_each(|&disk| process.lost_disks.note(disk));
-        let peers = Peers::new(
-            process.clone(),
-            recovered.lost.iter().copied().collect(),
-            now.steady,
-        );
+        let lost = recovered.lost.iter().copied().collect();
+        let peers = Peers::new(process.clone(), lost, now.steady);
         Self {
             placement: Placement::default(),
             partners: Partners::default(),

@@ -121,7 +121,7 @@ fn say(stage: &Stage, node: usize, world: &str, reducer: &str, text: &str) {
 
 #[test]
 fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaired() {
-    let worlds = ["a", "b", "c", "d", "e"];
+    let worlds = ["a", "b", "c", "d", "e", "f"];
     let mut stage = Stage::start(
         "mischief",
         &[&worlds[..], &["played"]].concat(),
@@ -134,12 +134,18 @@ fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaire
         pair.iter().for_each(|world| wait_for_sleep(&stage, world));
     }
     grow(&stage, "played", 0).success().unwrap();
-    let began = Instant::now();
+    visit_together(&stage, worlds, Instant::now());
+
     stage.kill(2).unwrap();
     stage.wipe(2).unwrap();
+    let began = Instant::now();
     stage.restart(2).unwrap();
+    visit_together(&stage, worlds, began);
+}
 
-    let (stage, mut most) = (&stage, 0);
+/// Adds a row to each, and to `played` until they sleep again. No copy waited for memory before `began`.
+fn visit_together(stage: &Stage, worlds: [&'static str; 6], began: Instant) {
+    let mut most = 0;
     // Only a copy that has waited five seconds may take the room in which the others grow, as on a busy machine.
     let add_row = |node, world| {
         let call = |node| stage.call(node, world, "write", &json!({"text": "hi"}), None);
@@ -165,7 +171,7 @@ fn sleeping_worlds_that_do_not_fit_together_take_turns_to_wake_and_to_be_repaire
             thread::sleep(Duration::from_millis(50));
         }
     });
-    // All would take 49 MiB. A copy that is being repaired may take a node to nine tenths of its 50.
+    // All would take 59 MiB. A copy that is being repaired may take a node to nine tenths of its 50.
     assert!((9..=45).contains(&most), "a node loaded {most} MB of rows");
 }
 
