@@ -15,7 +15,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 
 | Row | On | Verdict | Why |
 |---|---|---|---|
-| LESS-1 | TIME-2, TIME-3 and RUN-16's day | PENDING | KN-7 |
+| LESS-1 | TIME-2, TIME-3 and RUN-16's day | Holds | KN-7 is fixed, but for an hour that each leap may take from the day |
 | LESS-2 | LIVE-1: a voter that was away | Bug | B201 |
 | LESS-3 | LIVE-18: one caller's debt delays no one who has used less | Bug | One thread runs each call to its end, so a light caller can always wait for one call. Waiting for more is N30 |
 | LESS-4 | LIVE-18: "while every voter has time" | Cannot | Every voter runs every call. Taking more than the slowest can run grows its backlog without bound, against LIVE-19, and makes it useless at a failover |
@@ -29,7 +29,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | LESS-12 | Gaps at a failover | Speed | |
 | LESS-13 | Others' replies while a reducer loops | Bug | N30 |
 | LESS-14 | One voter beside a drained node | Holds | Repair now uses a drained node if there is no other |
-| LESS-15 | VIEW-7: an honest watcher in a costly lane | PENDING | KN-39 |
+| LESS-15 | VIEW-7: an honest watcher in a costly lane | Holds | KN-39 is fixed |
 | LESS-16 | LIVE-20: a small world's players stay on its primary | Speed | Where a player is connected changes no answer, and costs about 100 ms at a failover |
 | LESS-17 | Watchers' latency, and transfers a second | Speed | |
 | LESS-18 | Any text is a good key | Cannot | A key that is dated far ahead must be remembered until that date, or run twice. Memory is bounded, so it is refused before it first runs |
@@ -39,10 +39,10 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | LESS-22 | Indexes are counted as if no row were hidden | Cannot | One call can show every row, and copies must all have room for it |
 | LESS-23 | SEC-18: SQL only reads | None | Writes by SQL are a feature. A `--write` token could already replace any table by an import |
 | LESS-24 | Six sentences that left the manual | Holds | They are back. Their tests are in `archive_losses.rs`, `rewinds.rs`, `losses.rs`, `conformance/waiting.rs` and `tenants/crowding.rs`. Damage inside an old archived file takes a drill, as it did |
-| LESS-25 | A test for each open bug | PENDING | |
-| LESS-26 | Messages that end as `Unknown`; `restore --all` | PENDING | KN-8 |
+| LESS-25 | A test for each open bug | Bug | A few open bugs have not been reproduced, and so have no test. `tests/known-bugs/bugs` names them |
+| LESS-26 | Messages that end as `Unknown`; `restore --all` | Bug | KN-8, of which little is left |
 | LESS-27 | macOS, Windows, and pods that cannot tell a restore | Bug | The pod is a case of WEAK-2. No release has claimed to keep data on the other systems, where it has never run |
-| LESS-28 | Catching up before voting | PENDING | R19 |
+| LESS-28 | Catching up before voting | Bug | R19 |
 | LESS-29 | A machine that is restored with its memory, or replaced | Bug | WEAK-2, WEAK-3 |
 | LESS-30 | One node, two histories, and `recover` | Bug | WEAK-1, WEAK-4, N46, N96 |
 | LESS-31 | Two machines of three serve | Bug | WEAK-12, R17 |
@@ -58,20 +58,20 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | Row | On | Verdict | Why |
 |---|---|---|---|
 | CON-1 | No promise may be weakened | | See LESS-1 to LESS-6, LESS-16 and LESS-23 |
-| CON-2 | Catching up before voting | PENDING | R19 |
+| CON-2 | Catching up before voting | Bug | R19 |
 | CON-3 | Positions only increase | Cannot | As LESS-33. A cluster that is founded again is another history, and its clients get a new session |
 | CON-4 | RUN-18 and writes by SQL | Holds | They were guarded, and the page did not say so. `names.rs` now tests it. A cluster that is founded again is WEAK-4 |
 | CON-5 | UPG-8 | Holds | As LESS-7 |
 | CON-6 | WEAK-18 was not listed | Bug | N40. The list of exceptions now names it |
 | CON-7 | The last voter has every write | Words | It does only once the world has gone down to two seats |
-| CON-8 | A silent joiner | PENDING | R17 |
+| CON-8 | A silent joiner | Bug | R17 |
 | CON-9 | When a seat is given up | Bug | While the directory is down none is, which is KN-43 |
-| CON-10 | ORD-18: an upgrade is never refused | PENDING | U12 |
-| CON-11 | UPG-1: no player is disconnected | Cannot | A client that would misread the new schema must be told so (RUN-14), and the publish asks first, as UPG-1 now says. Closing a watcher whose thread is behind is KN-39 |
+| CON-10 | ORD-18: an upgrade is never refused | Bug | U12 |
+| CON-11 | UPG-1: no player is disconnected | Cannot | A client that would misread the new schema must be told so (RUN-14), and the publish asks first, as UPG-1 now says. Since KN-39's fix, a thread that is behind closes only the watchers who make it slow |
 | CON-12 | 128 ms, of time or of work | Words | It is metered work. The stall itself is N30 |
 | CON-13 | FLT-3: a full or stalled disk | Holds | Its copies are replaced (`repairs.rs`), and FLT-3 now promises that |
 | CON-14 | DUR-15 and DUR-16 | Bug | WEAK-7, WEAK-12 |
-| CON-15 | No promise depends on the clocks | PENDING | |
+| CON-15 | No promise depends on the clocks | Holds | As LESS-1. A pass is judged by the median of the clocks. A step ahead is KN-6 |
 | CON-16 | A step ahead is "for good" | Words | The time never goes back, and runs 5% slow until the clocks have caught up. What is for good is that timers have fired |
 | CON-17 | LIVE-18: cheap calls do not wait | Bug | As LESS-3: a cheap call passes the queue, but waits for the call that is running. That is N30 |
 | CON-18 | LIVE-17: neighbours | None | LIVE-17 is about one world. How many a token may make, and how large, is the operator's grant (SEC-11) |
@@ -80,10 +80,10 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-21 | What makes an outcome unknown | Words | RUN-12 and the guide now name a restore and an accepted loss. RUN-13 names the two answers that no further looking can change: a refused token, and a deleted world |
 | CON-22 | A UUIDv7 without hyphens | Bug | WEAK-14. One hexadecimal digest in 64 looks like such a key, with a random date, and would be refused if they counted |
 | CON-23 | LIVE-14: no fault stops a node | Words | After a failed flush no one knows what the disk holds, so the node must exit. LIVE-14 now names that, a disk that cannot be read, and a poison input |
-| CON-24 | A message runs once | PENDING | KN-8 |
+| CON-24 | A message runs once | Bug | KN-8 |
 | CON-25 | OUT-5, and a secret that a service echoes in another encoding | Cannot | A service that has the secret can return any function of it. The page names the forms that are blanked |
 | CON-26 | LIVE-21: `status` without the directory | Cannot | As LESS-10. LIVE-21 now says which tokens |
-| CON-27 | Calls go through when types grow | PENDING | KN-55 |
+| CON-27 | Calls go through when types grow | Holds | KN-55 is fixed |
 | CON-28 | TIME-8 and TIME-13 | Words | TIME-8 is about the timers that wait. A repeating timer that fails loses nothing, since it runs again |
 | CON-29 | A deleted world's archive | Holds | It has the last write (`names.rs`), and BAK-6 now promises that. The name is free once the command returns |
 | CON-30 | RUN-15: an import of any size | Holds | `imports.rs` tests it, and RUN-15 now promises it |
@@ -92,11 +92,11 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-33 | PostgreSQL's settings | Words | Time zones are now honoured or refused. Drivers and tools send timeouts unasked, so refusing those would shut them out. A write may then commit that PostgreSQL would have cancelled, and is reported as committed. The page says that they have no effect |
 | CON-34 | FLT-19: sleep changes no answer | None | A module's log is a buffer of recent lines, which a restart empties too. "Try again" is no answer about the world |
 | CON-35 | A repeating timer and sleep | Words | A world with an hourly timer does sleep |
-| CON-36 | A lost query is back in half a minute | PENDING | N88 |
+| CON-36 | A lost query is back in half a minute | Holds | N88 is fixed |
 | CON-37 | FLT-7: a retired node exits | Bug | K20 |
-| CON-38 | Memory for rows | PENDING | KN-33 |
+| CON-38 | Memory for rows | Bug | KN-33 |
 | CON-39 | Each known issue has a line in `bugs` | Holds | `./x test` checks it |
-| CON-40 | The promises are checked after the last fix | PENDING |  |
+| CON-40 | The promises are checked after the last fix | Owed | The check must be repeated after the last fix, before the release |
 
 ## Older reports
 
