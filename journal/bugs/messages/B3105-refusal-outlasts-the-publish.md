@@ -1,6 +1,6 @@
 # B3105. A remembered refusal said that a reducer which existed did not
 
-**Found by** the outside test of keys, messages and matches. It came from the fix to [KN-20](KN-20-refused-import-runs.md).
+**Open** in part. **Found by** the outside test of keys, messages and matches. It came from the fix to [KN-20](KN-20-refused-import-runs.md).
 
 **How it showed.** A backend called a reducer before its module was published. Its retry after the publish was still told that there was no such reducer.
 

@@ -526,11 +526,12 @@ fn own_refusal(input: &Input, told: &[(Origin, Told)]) -> Option<ErrorCode> {
     match (&input.keyed()?.action, told) {
         (
             Action::Sent {
-                packing: Packing::Unfit(_) | Packing::NoLongerFit(_),
+                packing: Packing::Unfit(error) | Packing::NoLongerFit(error),
                 ..
             },
-            _,
-        ) => None,
+            // Any other code is from a receipt or a horizon, and so is not just the gateway's word.
+            [(_, Told::Answered(Fate::NotRun(code)))],
+        ) if *code == error.code => None,
         (_, [(_, Told::Answered(Fate::NotRun(code)))]) => Some(*code),
         _ => None,
     }
