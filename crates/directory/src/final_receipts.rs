@@ -4,7 +4,7 @@ use reprise_store::{Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::{Blob, Data, Position, WorldId};
 
-use super::limits::MAX_FINAL_RECEIPTS;
+use super::limits::{BLANK_FINAL_RECEIPTS_BYTES, MAX_FINAL_RECEIPTS};
 use super::rules::Refusal;
 use super::schema::{BY_AGE, FINAL_RECEIPTS, Rule};
 use super::{Direction, FinalReceipts, KeyRange, calls, get, key, unpack};
@@ -33,15 +33,12 @@ pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<
     if super::world(tables, world).is_none() {
         return Ok(());
     }
-    let first = |direction| {
-        let all = KeyRange::all();
-        let mut rows = tables.scan(FINAL_RECEIPTS, BY_AGE, &all, direction);
-        rows.next().map(unpack::<FinalReceipts>)
-    };
-    let number = first(Direction::Backward).map_or(0, |it| it.number + 1);
+    let number = by_age(tables, Direction::Backward)
+        .next()
+        .map_or(0, |it| it.number + 1);
     let is_full = tables.len(FINAL_RECEIPTS) >= MAX_FINAL_RECEIPTS;
-    if let Some(oldest) = first(Direction::Forward).filter(|_| is_full) {
-        store.delete(FINAL_RECEIPTS, &key(&oldest.world.0));
+    if let Some(dropped) = is_full.then(|| least_needed(tables)).flatten() {
+        store.delete(FINAL_RECEIPTS, &key(&dropped.world.0));
     }
     let row = FinalReceipts {
         world,
@@ -50,4 +47,18 @@ pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<
     };
     store.upsert(FINAL_RECEIPTS, &row.to_packed())?;
     Ok(())
+}
+
+/// Most matches take no message, and must not push out a world that did. But a first message may be on its way to
+/// any world, so the newer half is always kept.
+fn least_needed(tables: &Tables) -> Option<FinalReceipts> {
+    let older = || by_age(tables, Direction::Forward).take(MAX_FINAL_RECEIPTS as usize / 2);
+    let blank = older().find(|it| it.receipts.0.len() <= BLANK_FINAL_RECEIPTS_BYTES);
+    blank.or_else(|| older().next())
+}
+
+fn by_age(tables: &Tables, direction: Direction) -> impl Iterator<Item = FinalReceipts> {
+    tables
+        .scan(FINAL_RECEIPTS, BY_AGE, &KeyRange::all(), direction)
+        .map(unpack)
 }

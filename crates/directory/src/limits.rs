@@ -46,6 +46,8 @@ pub(crate) const OVERHEAD_NEWS_DIVISOR: u64 = 100;
 pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
 /// How many deleted worlds' final receipts are kept, for senders that have yet to hear of the deletion.
 pub(crate) const MAX_FINAL_RECEIPTS: u64 = 1024;
+/// Final receipts that are no longer than this name no sender.
+pub(crate) const BLANK_FINAL_RECEIPTS_BYTES: usize = 12;
 /// The most that the rows and indexes of a template may come to. It crosses to each match in one message.
 pub const MAX_TEMPLATE_BYTES: u64 = 16 << 20;
 /// With those that are overdue, a template or a player may have this many times their limit on matches.

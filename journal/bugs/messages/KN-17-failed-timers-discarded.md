@@ -1,6 +1,6 @@
 # KN-17. Failed timers are discarded when their room is full
 
-**Open,** and no fix keeps every promise. The check of the promises at revision 6 lost 67 of 400 large ones, with an alarm.
+**Open.** Some bound is needed, and a larger room was not built. The check of the promises at revision 6 lost 67 of 400 large ones, with an alarm.
 
 A game may fail a timer to say that there is nothing to do, and never look at the list. It then makes failures without end, while its rows stay the same size. A world cannot tell those from a bug's, since both are errors from a reducer. Its room is finite, so in time it must do one of three things.
 

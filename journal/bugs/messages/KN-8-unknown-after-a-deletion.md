@@ -20,7 +20,9 @@ Five ways to end left no digest at first, and each needed its own mend.
 
 Counting the attempts in the sender's memory was considered in place of the greeting. A failover loses the count, and a deposed primary's verdict could be logged after its successor had sent the message.
 
-**What has no fix.** A message that has left as its receiver loses two disks ends as `Unknown`. In one run those two disks committed it, and in another they never saw it. Every surviving disk is the same in both, and `Refused` is false in the first. The same outcome goes to those that were bound with it, within a route's half second, and to the senders that the digest has no room for. `messages::a_crate_that_was_on_its_way_as_its_receiver_lost_its_disks_comes_back` shows that.
+**What has no fix.** A message that has left as its receiver loses two disks ends as `Unknown`. In one run those two disks committed it, and in another they never saw it. Every surviving disk is the same in both, and `Refused` is false in the first. The same outcome goes to those that were bound with it, within a route's half second. `messages::a_crate_that_was_on_its_way_as_its_receiver_lost_its_disks_comes_back` shows that.
+
+**Still open, and not built.** A digest holds about 200 senders, and the directory 1,024 digests. A sender that is left out hears `Unknown`. The older digests that name no sender go first, so quiet matches do not push out the others, as `directory::worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_did` checks.
 
 **Other ways.** With 4,096 rows, the test that deleted worlds do not pile up in memory failed, so it keeps 1,024. That still gave 472 bytes a world against a bound of 460, and 512 rows gave 480, so the rows were not the cause. Most of it is keyed receipts. The new call is safe to repeat, and now leaves none, which gave 365.
 

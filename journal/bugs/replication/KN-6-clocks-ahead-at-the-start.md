@@ -1,6 +1,6 @@
 # KN-6. A world's time steps ahead if most clocks are ahead as its voters start
 
-**Open,** and no fix exists. [The design that withholds leaps](../../decisions/vetting-the-calendar.md) listed it.
+**Open.** No fix exists after reboots, and none was built for restarts. [The design that withholds leaps](../../decisions/vetting-the-calendar.md) listed it.
 
 Take two runs in which every voter stops, and starts again with its calendar two days later. In one the machines were off for two days. In the other they were off for a minute, and their clocks are wrong. No steady clock has run in between, and the disks and the messages are the same. So the nodes do the same in both. In the first, a timer that was due in a day is owed its firing, and so it fires in the second too. Time never goes back (TIME-1), so the step cannot be undone.
 

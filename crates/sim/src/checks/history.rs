@@ -64,6 +64,10 @@ pub(crate) struct History {
     /// Where the model has last refused a keyed request, by the name of the code. A gateway's refusals are left out.
     pub(crate) refusals: BTreeMap<&'static str, Position>,
     pub(crate) has_been_capped: bool,
+    /// The most of its quota that it has used.
+    pub(crate) peak_bytes: u64,
+    /// The least quota or cap under which a step of a restore has been refused.
+    pub(crate) least_refusing_bound: u64,
     /// The caps that were in force when a step of a restore was refused.
     pub(crate) restore_caps: Vec<u64>,
     /// Set if it follows a game's history.
@@ -131,6 +135,8 @@ impl History {
             sent: SentMessages::default(),
             refusals: BTreeMap::new(),
             has_been_capped: false,
+            peak_bytes: 0,
+            least_refusing_bound: u64::MAX,
             restore_caps: Vec::new(),
             sequel: None,
         }
@@ -338,6 +344,7 @@ impl History {
             super::parcels::check_arrival(&batch.inputs[0], &self.replay)?;
         }
         (self.sent).note_input(LogIndex(self.entries.len() as u64 + 1), &self.replay);
+        self.peak_bytes = self.peak_bytes.max(self.replay.room().used_bytes);
         self.has_been_capped |= matches!(batch.inputs[0], Input::Cap(Some(_)));
         self.note_refusal_of_restore(&batch.inputs[0], &output);
         if self.revision() != revision {
@@ -369,6 +376,11 @@ impl History {
             |it: &Notice| matches!(it.body, NoticeBody::Answered(Answer::NeverRuns(_)));
         if is_step && output.notices.iter().any(is_refusal) {
             self.restore_caps.extend(self.replay.cap_bytes());
+            let bounds = [self.replay.cap_bytes(), self.replay.room().quota_bytes];
+            self.least_refusing_bound = bounds
+                .into_iter()
+                .flatten()
+                .fold(self.least_refusing_bound, u64::min);
         }
     }
 

@@ -89,16 +89,20 @@ impl Simulation {
     }
 
     /// A match of a template is refused for good only if a template has been deleted, which frees its name for a world
-    /// that is no template, or whose keys the old one's matches have. It lacks room only under a quota or a cap.
+    /// that is no template, or whose keys the old one's matches have. It lacks room only under a quota or a cap
+    /// that is below its template's size.
     pub(super) fn check_match_refusal(&self, error: &Error) -> Option<Checked> {
         if error.message.contains("do not fit the match") {
-            let has_bounds = self.settings.has_quotas
-                || self
-                    .checker
-                    .histories
-                    .iter()
-                    .any(|it| !it.restore_caps.is_empty());
-            return has_bounds.then_some(Ok(()));
+            let histories = || self.checker.histories.iter();
+            let mut templates =
+                histories().filter(|it| error.message.contains(&format!("`{}`", it.name)));
+            let is_too_large = templates.any(|template| {
+                let prefix = directory::match_name(&template.name, "");
+                histories().any(|it| {
+                    it.name.starts_with(&prefix) && it.least_refusing_bound < template.peak_bytes
+                })
+            });
+            return is_too_large.then_some(Ok(()));
         }
         let reasons = ["is not a template", "the name that this match would"];
         reasons.iter().find(|it| error.message.contains(*it))?;

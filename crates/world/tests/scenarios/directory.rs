@@ -264,3 +264,23 @@ fn deleted_worlds_take_a_row_only_between_worlds_that_exist() {
     let runs = directory::deletion_runs(stage.world.tables()).map(|it| (it.first.0, it.last.0));
     assert_eq!(Vec::from_iter(runs), [(1, 8), (10, 20)]);
 }
+
+#[test]
+fn worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_did() {
+    let mut stage = Stage::over(founded().world.at_newest_revision());
+    let blank = stage.world.outside().final_receipts();
+
+    for id in 1..=1100 {
+        let receipts = if id == 1 { &[7; 40][..] } else { &blank };
+        let delete = directory::delete_world_with(WorldId(id), Position(1), Some(receipts));
+        for (key, action) in [
+            (1 << 32, create("match", id)),
+            (2 << 32, Action::Invoke(delete)),
+        ] {
+            value(stage.answer(keyed(Identity::OWNER, (key + id).into(), action)));
+        }
+    }
+
+    let is_kept = |id| directory::final_receipts(stage.world.tables(), WorldId(id)).is_some();
+    assert_eq!([1, 2, 1100].map(is_kept), [true, false, true]);
+}
