@@ -20,6 +20,8 @@ pub(super) struct Storing {
     step: Step,
     /// Where a primary's log begins, if this copy's does not reach it.
     behind: Option<LogIndex>,
+    /// Whether a whole snapshot has come, so that no earlier one can be needed.
+    has_stored: bool,
 }
 
 /// One thing at a time, since tidying would remove what is being fetched.
@@ -71,7 +73,10 @@ impl Storing {
         match &mut self.step {
             Step::Idle => {
                 let base = sources.log.base().index;
-                if let Some(mut kept) = snapshot_store.take_clutter() {
+                // The awaited snapshot has not been read. If it is damaged, another may be the world's only state.
+                if (awaited.is_none() || self.has_stored)
+                    && let Some(mut kept) = snapshot_store.take_clutter()
+                {
                     kept.extend(awaited.cloned());
                     let (folder, world) = (context.folder(), context.world);
                     let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
@@ -87,7 +92,10 @@ impl Storing {
                 let snapshot = fetch.advance(terms, context)?;
                 reached("node: a stopped copy stores a snapshot that it cannot run");
                 snapshot_store.anchor_at(snapshot.clone());
-                *self = Self::default();
+                *self = Self {
+                    has_stored: true,
+                    ..Self::default()
+                };
                 context.again();
                 return Some(snapshot);
             }
