@@ -67,6 +67,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2105](replication/B2105-paused-voter-looks-silent.md) | A paused voter's peers make its machine look silent |
 | | [Seed 40017471. A new world's time was thrown ahead by one wrong calendar](replication/new-world-begins-by-one-calendar.md) |
 | [WEAK-1 and others](replication/old-limits.md) | The old limits of seats, clocks and memory |
+| [B1104](replication/B1104-young-directory-starts-its-clock-again.md) | A young directory started its clock again, on calendars that were days ahead |
+| [B3109](replication/B3109-slow-failover-after-flaps.md) | After a spell of flapping, a failover took a second |
+| [KN-6](replication/KN-6-clocks-ahead-at-the-start.md) | A world's time steps ahead if most clocks are ahead as its voters start |
+| [KN-36](replication/KN-36-links-flap-on-a-starved-machine.md) | Two starved voters kept losing their link, and committed nothing for 10 s |
+| [KN-43](replication/KN-43-world-placed-on-a-dead-machine.md) | A world that is made just after a machine dies can wait for `node lost` |
+| [WEAK-1](replication/WEAK-1-old-disk-after-node-lost.md) | After `node lost`, a second disk that is secretly old loses writes |
+| [WEAK-2](replication/WEAK-2-restored-memory-or-two-old-disks.md) | A machine that is restored with its memory, or two old disks, can lose writes |
+| [WEAK-3](replication/WEAK-3-replaced-machine-with-two-seats.md) | With two seats, a replaced machine that runs on and a wiped disk lose writes unnoticed |
+| [WEAK-4](replication/WEAK-4-lost-majority-serves-on.md) | Two lost machines go on serving a world that was deleted by force |
+| [WEAK-5](replication/WEAK-5-rewind-accepts-a-loss.md) | `rewind --accept-loss` can undo acknowledged writes |
+| [WEAK-12](replication/WEAK-12-power-cut-beside-a-seated-absentee.md) | A world waits if one voter loses power while another is away with its seat |
 
 ## Storage and corruption
 
@@ -107,6 +118,14 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1002](storage/B1002-no-room-for-a-snapshot.md) | A world outgrew its disks before it was capped |
 | [B1007](storage/B1007-calls-take-the-last-files.md) | HTTP calls to a silent service took the log's files, and every node exited |
 | [B1606](storage/B1606-no-deletion-on-full-disks.md) | Once two of three disks are full, no world can be deleted to free them |
+| [B1002b](storage/B1002b-rows-that-stop-compressing.md) | Rows that stopped compressing could outgrow their disks |
+| [B1105](storage/B1105-bad-sector-in-the-padding.md) | A scrub missed a bad sector that the log was about to grow into |
+| [B3003](storage/B3003-other-worlds-spend-the-ballast.md) | Worlds that played on elsewhere spent the room for a deletion |
+| [KN-10](storage/KN-10-entry-damaged-everywhere.md) | A world stops if every copy of one committed entry is damaged |
+| [KN-23](storage/KN-23-folder-copied-while-in-use.md) | A folder that was copied while its node ran can seem damaged |
+| [TIDY-1](storage/TIDY-1-waiting-copy-removes-its-state.md) | A copy that waited for memory removed the world's only sound snapshot |
+| [WEAK-6](storage/WEAK-6-corrupt-memory-answers-wrongly.md) | A copy with corrupted memory answers wrongly until it is caught |
+| [WEAK-7](storage/WEAK-7-lone-state-is-trusted.md) | The state of a voter that no other can check is trusted |
 
 ## Backups and time travel
 
@@ -240,6 +259,24 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-19](backups/KN-19-totals-without-a-label.md) | A row of totals was imported if it had no label |
 | [KN-54](backups/KN-54-piecemeal-from-another-world.md) | `import --piecemeal` of another world's export stopped after its first part |
 | [N17b](backups/N17b-snapshot-hides-one-that-broke-meanwhile.md) | A new snapshot could hide that the one before it had just lost its pieces |
+| [B2801](backups/B2801-undone-world-returns.md) | `restore --all` brought back a world that an earlier restore had undone |
+| [B2802](backups/B2802-ended-match-loses-its-message.md) | `restore --all` lost the last messages of a match that had just ended |
+| [B2803](backups/B2803-restore-lifts-quotas.md) | A restore dropped a quota that came from a token or a template |
+| [B2805](backups/B2805-feed-keeps-undone-table.md) | A feed that was begun again kept the rows of a table that a restore had undone |
+| [B2806](backups/B2806-feed-withholds-last-changes.md) | A feed whose table had been dropped stored neither its last changes nor the reset |
+| [B2807](backups/B2807-cut-restore-cannot-finish.md) | A `restore --all` that was cut short while it removed its marks failed at every later run |
+| [B3004](backups/B3004-label-keeps-its-mark.md) | An export's `'Total` was stored with its apostrophe |
+| [B3201](backups/B3201-live-world-left-behind.md) | `restore --all` left out a world that was whole |
+| [B3202](backups/B3202-undone-world-still-returns.md) | An undone world still came back, in three ways |
+| [B3203](backups/B3203-ended-match-with-a-reused-key.md) | The last message of a match that had just ended was lost if its key was used again |
+| [B3204](backups/B3204-closed-restore-has-no-ancestors.md) | An old export revived deleted rows in a world that had been restored closed, or beside its original |
+| [B3205](backups/B3205-return-to-an-old-life.md) | Going back to the end of an old life doubled a message |
+| [B3206](backups/B3206-waiting-message-runs-again.md) | A message that was waiting at a restore's point ran again in another world |
+| [B3207](backups/B3207-restore-of-all-undoes-one-side.md) | `restore --all` doubled a message that a live world kept |
+| [B3208](backups/B3208-lifted-quota-returns.md) | A restore to an earlier time brought back a quota that the owner had since lifted |
+| [B3209](backups/B3209-lossless-restore-is-refused.md) | A restore that lost nothing was refused for a match that had come and gone since its point |
+| [B5301](backups/B5301-field-given-twice.md) | A JSON object that named a field twice kept the last value |
+| [KN-14](backups/KN-14-archive-lags-and-may-have-a-gap.md) | The archive is a few seconds behind, and has a gap after a very long outage |
 
 ## The fleet
 
@@ -298,6 +335,19 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-9](fleet/KN-9-last-voter-beside-a-drained-node.md) | A world with one voter left stayed down beside a drained node |
 | | [A sleeping world kept an old revision, or its cap](fleet/sleeping-world-keeps-its-revision-or-cap.md) |
 | [B2601](fleet/B2601-ready-before-third-seats.md) | A lost node's replacement is ready while the worlds that were made meanwhile have two seats |
+| [B1001b](fleet/B1001b-waiting-copy-keeps-its-log.md) | A copy that waited for memory kept its whole log |
+| [B2701](fleet/B2701-first-publish-is-redirected.md) | A first publish over HTTP made its world, and was then answered 307 |
+| [B3002](fleet/B3002-running-copies-stay-unloaded.md) | After a restart, copies that had been running were never loaded |
+| [B3005](fleet/B3005-idle-worlds-keep-touched-memory.md) | A world was capped for memory that idle worlds could have given back |
+| [B3006](fleet/B3006-confined-reader-ignores-its-flag.md) | `cluster reader --every-world` did nothing for a reader that was listed already |
+| [KN-5](fleet/KN-5-long-gap-after-a-zones-loss.md) | After a zone's power cut, some calls waited for 36 s |
+| [KN-18](fleet/KN-18-flip-in-the-directory.md) | A node could read a flipped bit in a quiet directory for five minutes |
+| [KN-33](fleet/KN-33-memory-beyond-the-caps.md) | Declared memory, heavy calls, imports and joint restores were beyond the caps |
+| [KN-46](fleet/KN-46-dead-node-holds-the-revision.md) | One dead node holds the revision back |
+| [SPREAD-1](fleet/SPREAD-1-leads-stay-put-on-a-busy-machine.md) | Primaries were never evened out while every node was short of processor time |
+| [STALL-1](fleet/STALL-1-dispute-as-a-seat-goes.md) | The directory's two voters differed, and the third node did not settle it |
+| [STALL-2](fleet/STALL-2-joiner-finds-no-primary.md) | A new node never caught up with the directory |
+| [STALL-3](fleet/STALL-3-players-are-not-gathered.md) | A primary that had been slow did not gather its players for over 20 s |
 
 ## Messages and calls
 
@@ -326,6 +376,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-17](messages/KN-17-failed-timers-discarded.md) | Failed timers are discarded when their room is full |
 | [KN-20](messages/KN-20-refused-import-runs.md) | A keyed import was refused, and an earlier attempt then ran |
 | [WEAK-14](messages/WEAK-14-plain-keys-expire.md) | A retry with a plain key runs again once its receipt has gone |
+| [B3101](messages/B3101-refusal-hides-a-receipt.md) | A refusal hid another token's receipt, and a key ran twice |
+| [B3102](messages/B3102-older-token-has-no-heir.md) | A key runs twice if a token of an earlier release is issued again |
+| [B3104](messages/B3104-backends-share-their-keys.md) | Two backends could not both use an order's UUIDv7 as their key |
+| [B3105](messages/B3105-refusal-outlasts-the-publish.md) | A remembered refusal said that a reducer which existed did not |
+| [KN-7](messages/KN-7-leap-ends-a-keys-day.md) | An administrator's plain key ran twice after the world's time stepped ahead |
+| [KN-21](messages/KN-21-players-behind-a-cut-link.md) | A node that could not reach its primary was thought to leave its players present |
 
 ## Matches
 
@@ -348,6 +404,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1909](matches/B1909-call-runs-in-the-next-match.md) | A call that was made in one match runs in the next match of that key |
 | [B2104](matches/B2104-answered-match-stays.md) | An empty match never expires if a hub answers its reports |
 | [B2106](matches/B2106-never-ready.md) | While matches expired, no node was ever ready |
+| [B321](matches/B321-match-over-its-quota.md) | A match that was over its quota got 504 for ever |
+| [B2804](matches/B2804-restored-template-disowns-matches.md) | A restored template refused the keys of its living matches |
+| [B3103](matches/B3103-match-expires-under-shipments.md) | A match expired while a hub's timers sent it coins |
+| [B3106](matches/B3106-namesake-gives-an-old-match.md) | A new template handed out the match of an earlier one with its name |
+| [B3107](matches/B3107-overdue-matches-pass-the-limit.md) | More matches can be in play than `--max-matches`, after an outage of the archive |
 
 ## Modules and upgrades
 
@@ -398,6 +459,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2301](modules/B2301-sweep-overwrites-its-job.md) | A sweep overwrote what its reducer had written to a repeating job's row |
 | [B2306](modules/B2306-period-moved.md) | Giving `every` to a new column ended every repeating timer, without `--destroy` |
 | [B2307](modules/B2307-update-of-an-inserted-row.md) | `update` refused the row that `insert` had just returned |
+| [B2903](modules/B2903-totals-of-a-repeating-job.md) | A rebuilt repeating job's totals go on from period to period |
+| [B3001](modules/B3001-tick-waits-behind-its-neighbour.md) | A game's tick stopped for a whole burst, if a slower timer shared its table |
+| [KN-16](modules/KN-16-part-of-a-value.md) | A migration that kept only part of a value needed no `--destroy` |
+| [LESS-5](modules/LESS-5-timers-pass-each-other.md) | Any timer could pass a table that had over 1,024 due |
+| [U12](modules/U12-upgrade-past-the-quota.md) | An upgrade that would pass the quota is refused |
 
 ## Queries
 
@@ -460,6 +526,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2207](queries/B2207-large-batch.md) | A large `executemany` is refused whole |
 | [B2210](queries/B2210-deliberate-breaks.md) | Some statements that worked are refused, or store another value |
 | [KN-4](queries/KN-4-twenty-wrong-views.md) | One run gave twenty wrong views |
+| [B1003b](queries/B1003b-one-world-takes-the-frozen-pool.md) | One world's readers could get another's large reads refused |
+| [B5302](queries/B5302-untyped-division.md) | `SET d = d * ($1 / 100)` with 50.0 stored 0 |
+| [KN-38](queries/KN-38-more-than-1024-values.md) | A subquery that finds over 1,024 values is refused |
+| [KN-39](queries/KN-39-honest-watchers-closed-with-their-lane.md) | Honest watchers were closed with the costly one in their lane |
 
 ## Clients
 
@@ -543,6 +613,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2303](clients/B2303-former-player-stays.md) | `useWorld` could still keep the former player |
 | [B2401](clients/B2401-one-change-for-many-subqueries.md) | A large change was still copied for each player who named its rows by a subquery |
 | [KN-55](clients/KN-55-refused-as-a-result-grows.md) | Calls are refused if their connection breaks as a result type grows |
+| [B2901](clients/B2901-token-asked-at-each-render.md) | A React page asks its issuer for ten tokens a second |
+| [B2902](clients/B2902-sign-in-gives-up.md) | One failed request for a token left a React page without a world |
+| [B2904](clients/B2904-guests-without-end.md) | A React page for guests connected again without end |
+| [KN-2](clients/KN-2-overload-feeds-itself.md) | On a full network, clients keep moving, and that keeps it full |
 
 ## Abuse and overload
 
@@ -606,6 +680,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2019](security/B2019-secret-in-a-quoted-url.md) | A secret was not blanked when a service quoted the URL in JSON |
 | [KN-28](security/KN-28-closed-world-stays-open.md) | A node that had lost the directory served a closed world, and `restore --data` opened one |
 | [KN-31](security/KN-31-document-of-another-issuer.md) | Keys were taken from a discovery document that named another issuer |
+| [KN-24](security/KN-24-reader-is-shown-the-owners-token.md) | A confined reader was shown the owner's token, and had a say in what time it is |
 
 ## The checks themselves
 
@@ -629,3 +704,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [T3](checks/T3-the-simulators-excuses.md) | The simulator's excuses hid bugs, and its generator drew forbidden views |
 | [U5](checks/U5-soak-misses-panics.md) | A staged publish missed its canary's panics |
 | [KN-12](checks/KN-12-apt-lock.md) | Installing failed while another program had apt's lock |
+| [KN-66](checks/KN-66-any-refusal-passed.md) | The simulator let almost any refusal pass |
+| [KN-67](checks/KN-67-any-wait-passed.md) | The simulator's operator rescued any world that had too few seats |
+| [T4](checks/T4-init-before-a-death-is-noticed.md) | The test of `cluster init` gave its order before a death could be noticed |

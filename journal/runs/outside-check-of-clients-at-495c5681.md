@@ -41,7 +41,7 @@ B302, B304 and B306 showed again.
 
 ## The finds
 
-The scripts are in [`tests/known-bugs/clients-1`](../../tests/known-bugs/clients-1), and its `cases` lists them.
+The scripts were in `tests/known-bugs/clients-1`, and its `cases` lists them.
 Run one with `run.sh NAME [ARGUMENT] [--control]`. It needs Node 20, `$REPRISE`, and `npm ci` in `$PROJECT`. B1916 also needs Mono.
 Each showed in 3 runs of 3, and its control passed. Causes were read, and not confirmed by a patch.
 

@@ -6,7 +6,7 @@ It found six bugs, four of which came with those fixes. No confirmed write was l
 ## Method
 
 The changes were read, and the likeliest ways to break them were tried on release builds, as separate processes on loopback.
-Disks were tmpfs of 400 MB or 4 GB, or ext4 of 8 GB. The scripts are in [`tests/known-bugs/disks-1`](../../tests/known-bugs/disks-1).
+Disks were tmpfs of 400 MB or 4 GB, or ext4 of 8 GB. The scripts were in `tests/known-bugs/disks-1`.
 Each bug showed at least twice, and each script passes with `--control`.
 
 ## Finds

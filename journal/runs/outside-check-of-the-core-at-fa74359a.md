@@ -40,7 +40,7 @@ These verdicts come from reading alone.
 
 LIVE-1 now says "unless it leaves a note", and LIVE-24 "that it saw fail". Both promise less, so the waits that they excuse are still open.
 
-[The old limits](../bugs/replication/old-limits.md) were not refuted for WEAK-1, WEAK-2, WEAK-4, WEAK-5 and KN-6. R17, R19 and N46 were not read. These rows do not show that no fix is possible:
+The old limits were not refuted for WEAK-1, WEAK-2, WEAK-4, WEAK-5 and KN-6. R17, R19 and N46 were not read. These rows do not show that no fix is possible:
 
 | Row | Why |
 |---|---|

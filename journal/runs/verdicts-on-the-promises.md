@@ -75,7 +75,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-16 | A step ahead is "for good" | Words | The time never goes back, and runs 5% slow until the clocks have caught up. What is for good is that timers have fired |
 | CON-17 | LIVE-18: cheap calls do not wait | Bug | As LESS-3: a cheap call passes the queue, but waits for the call that is running. That is N30 |
 | CON-18 | LIVE-17: neighbours | None | LIVE-17 is about one world. How many a token may make, and how large, is the operator's grant (SEC-11) |
-| CON-19 | RUN-7: a refused call did not run | PENDING | KN-20 |
+| CON-19 | RUN-7: a refused call did not run | Holds | KN-20 is fixed, at the price of B3105 |
 | CON-20 | A committed call's effects are in the cache | Cannot | If no node has room for the view, either the outcome is withheld for ever or it is given without a view. The view is emptied, and the game is told first, so it never shows a state from before the call |
 | CON-21 | What makes an outcome unknown | Words | RUN-12 and the guide now name a restore and an accepted loss. RUN-13 names the two answers that no further looking can change: a refused token, and a deleted world |
 | CON-22 | A UUIDv7 without hyphens | Bug | WEAK-14. One hexadecimal digest in 64 looks like such a key, with a random date, and would be refused if they counted |
