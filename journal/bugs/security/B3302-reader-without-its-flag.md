@@ -1,9 +1,13 @@
-# B3302. A reader that restarts without its flag refuses commands, and stops `recover`
+# B3302. A reader that restarted without its flag refused commands, and stopped `recover`
 
-**Open.** Found by the outside check of the changes to access.
+**Found by** the outside check of the fix to KN-24, which caused it. No release had it.
 
-**How it shows.** A reader that is not confined needs `--reader` or `--every-world` only to join. After a restart without the flag it serves, but refuses the token that commands now show it. `status` prints "this cluster did not issue that token", and `node accept-clocks` gets no answer. `recover --accept-loss` stops with "no answer from r" and suggests `node lost`, though r is running and has the newest writes.
+**How it showed.** A reader that is not confined needs `--reader` only to join. After a restart without it, the node refused the token that commands show a reader. `recover` said that it did not answer, and suggested `node lost`.
 
-**Cause.** `Node::config` in `cli/src/node/mod.rs` sets `SignIn::reader` from the flags, while `reader_tokens` goes by the listed duty. `recover::survey` also drops each refusal's reason.
+**Cause.** Commands went by the listed duty, and the node by its flags.
 
-**Test.** In `tests/known-bugs/access-1`, `b3302_reader_without_its_flag.py` showed it in 2 of 2 runs. With `control`, the flag stays and `recover` succeeds. 495c5681 does not have it.
+**Fix.** A node that has joined takes its own reader's token unless `node.json` says that it votes.
+
+**Test.** `security::readers::the_token_that_it_is_shown_…` now restarts its reader so.
+
+**Cost.** None.

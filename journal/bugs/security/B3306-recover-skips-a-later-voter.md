@@ -7,3 +7,5 @@
 **Cause.** `Cluster::reader_token` refuses a URL that no voter lists, and `recover::survey` drops that refusal's reason.
 
 **Test.** In `tests/known-bugs/access-1`, `b3306_recover_skips_a_later_voter.py` showed it in 2 of 2 runs. With `control`, d joins before a goes down and `recover` succeeds. 495c5681 does not have it.
+
+`recover` now says to add a running node to `--url`. It still does not tell such a node from a silent one.

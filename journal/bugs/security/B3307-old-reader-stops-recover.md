@@ -6,4 +6,6 @@
 
 **Cause.** The old reader answers 401 to a reader's token, and `recover::survey` drops the reason.
 
-**Test.** In `tests/known-bugs/access-1`, `b3302_reader_without_its_flag.py old` showed it in 2 of 2 runs, with `$REPRISE_BEFORE` naming 495c5681. With `control`, all nodes are new and `recover` succeeds. A cluster that is all 495c5681 does not have it.
+**Test.** In `tests/known-bugs/access-1`, `reader_stops_recover.py old` showed it in 2 of 2 runs, with `$REPRISE_OLD` naming 495c5681. With `control`, all nodes are new and `recover` succeeds. A cluster that is all 495c5681 does not have it.
+
+`recover` now says to add a running node to `--url`. It still does not tell such a node from a silent one.

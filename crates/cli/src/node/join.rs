@@ -97,6 +97,11 @@ impl Joined {
         self.known.member.clone()
     }
 
+    /// A reader needs its flag only to join, so the flags cannot tell.
+    pub(super) fn may_be_reader(&self) -> bool {
+        self.known.duty != Some(Duty::Votes)
+    }
+
     /// The founders that wait for this node to dial them, if it is a later one, and any who can tell it that it is retired.
     pub(super) fn contacts(&self) -> Vec<Member> {
         let own = self.known.member.id;

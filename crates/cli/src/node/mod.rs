@@ -254,10 +254,11 @@ impl Node {
 
         let joined = self.as_newcomer(url, &secrets)?;
         let own = joined.member();
-        let config = Config {
+        let mut config = Config {
             contacts: joined.contacts(),
             ..self.config(own.id, Vec::new(), secrets)?
         };
+        config.auth.sign_in.reader = joined.may_be_reader().then_some(own.id);
         let settings = self.settings(&own, config)?;
         joined.run(|| serve(settings))
     }

@@ -265,7 +265,8 @@ impl Recover {
         ensure!(
             silent.is_empty(),
             "nothing was changed: no answer from {}, which may have what the others lack; start each, or if \
-             it is gone for good run `reprise node lost` with its name",
+             it is gone for good run `reprise node lost` with its name. If one is running, and you trust it with \
+             your token, add it to --url",
             joined(&silent)
         );
         ensure!(

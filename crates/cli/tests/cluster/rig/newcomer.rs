@@ -1,5 +1,6 @@
 //! A node that joins a cluster which is already running.
 
+use std::ffi::OsString;
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -69,7 +70,7 @@ impl Newcomer {
         fs::read_to_string(self.folder.path().join("log")).unwrap()
     }
 
-    fn wait_for_health(&self) {
+    pub(crate) fn wait_for_health(&self) {
         wait_until("the new node to follow the directory", || {
             let health = self.api.http(0, "GET", "health", &self.api.token, &[]);
             health.is_ok_and(|it| it.status == 200)
@@ -92,9 +93,15 @@ impl Newcomer {
 
     /// With another URL after `--join`.
     pub(crate) fn restart_by_way_of(&mut self, url: &str) {
-        let mut words = Vec::from_iter(self.command.get_args());
-        let place = words.iter().position(|&it| it == "--join").unwrap();
-        words[place + 1] = url.as_ref();
+        self.restart_edited(|words| {
+            let place = words.iter().position(|it| it == "--join").unwrap();
+            words[place + 1] = url.into();
+        });
+    }
+
+    pub(crate) fn restart_edited(&mut self, edit: impl FnOnce(&mut Vec<OsString>)) {
+        let mut words = Vec::from_iter(self.command.get_args().map(OsString::from));
+        edit(&mut words);
         let log = fs::File::create(self.folder.path().join("log")).unwrap();
         let mut command = Command::new(self.command.get_program());
         self.process = command.args(words).stderr(log).spawn().unwrap();

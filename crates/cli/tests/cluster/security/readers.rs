@@ -133,7 +133,11 @@ fn no_node_sends_the_owner_to_it() {
 #[test]
 fn the_token_that_it_is_shown_is_good_on_no_other_node_and_ends_with_a_revocation() {
     let stage = Stage::with("mischief");
-    let readers = [confined(&stage), Newcomer::join(&stage, "e", &["--reader"])];
+    let mut readers = [confined(&stage), Newcomer::join(&stage, "e", &["--reader"])];
+    // It needs its flag only to join.
+    readers[1].kill();
+    readers[1].restart_edited(|words| words.retain(|it| it != "--reader"));
+    readers[1].wait_for_health();
     let issued = stage.order("token issue console --worlds=*")["token"].take();
     let token_for = |token: &str, reader: &Newcomer| {
         find("a token", || {

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """B3302. A reader restarts without --every-world, which it needs only to join. Two voters then lose their disks, and the operator
-runs `recover`. With `control`, the reader keeps its flag. With `old`, it keeps it and runs $REPRISE_BEFORE, which is B3307."""
+runs `recover`. With `control`, the reader keeps its flag. With `old`, it keeps it and runs $REPRISE_OLD, which is B3307."""
 from scene import *
 
-use(os.environ["REPRISE_BEFORE"] if "old" in sys.argv else REPRISE)
+use(os.environ["REPRISE_OLD"] if "old" in sys.argv else REPRISE)
 a, b, c = nodes = cluster()
 must(nodes, "publish", GAME, "--world", "game")
 reader = Node("r", ["--every-world"])
