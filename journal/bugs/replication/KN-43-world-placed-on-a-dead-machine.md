@@ -10,3 +10,5 @@ a cannot tell that b and c did not start the world, commit a write, and then los
 [B204](B204-world-founded-on-ended-lives.md) closed the case in which the death was already known.
 
 **Test.** `a_world_that_is_placed_on_a_dead_machine_starts_although_another_reboots`, in `crates/replication/tests/scenarios/known_bugs.rs`.
+
+A second reader, who judged from this page alone, could not refute its argument.

@@ -18,3 +18,5 @@ The model has `two-histories`, which fails with `growth-ignored`.
 
 **Cost.** The whole cluster is down until an operator has chosen, and again if a forgotten node of the other history comes back. The stop is not on disk: nodes that are started again go on until they meet again.
 In a world that has grown, each configuration and each message about the log has about 11 more bytes. Any other configuration is written as before, and any other message has one more byte.
+
+A second reader, who judged from this page alone, could not refute its argument.

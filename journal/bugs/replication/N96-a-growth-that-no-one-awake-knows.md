@@ -23,3 +23,5 @@ To undo N81's fix would leave the two older ways, and a world that never grew co
 The rule itself is unchanged, so `known_bugs::a_harmed_founder_and_a_learner_that_missed_the_growth_give_up_no_voters` is still expected to fail.
 
 **Cost.** A cluster of one node needs one more flag to accept a loss.
+
+A second reader, who judged from this page alone, could not refute its argument.

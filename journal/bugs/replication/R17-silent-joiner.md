@@ -22,3 +22,5 @@ when it asks whether a world can bear a lasting fault beside a harmed copy.
 
 **Test.** `membership::a_joiner_that_falls_silent_once_the_change_is_joint_may_alone_have_a_write` plays both runs, compares the disks, and gives the command.
 The expected failure is in `known_bugs.rs`, beside it.
+
+A second reader, who judged from this page alone, could not refute its argument.

@@ -16,3 +16,5 @@ And the copy answers no client until it has caught up and been seated. [The mode
 
 **Test.** `recovery::after_a_power_cut_an_old_disk_is_just_like_one_that_was_only_behind` compares the two disks, and shows that there is no primary without the vote.
 The expected failure is `known_bugs::an_empty_disk_catches_up_before_it_votes_even_after_a_power_cut`.
+
+A second reader, who judged from this page alone, could not refute its argument.

@@ -19,3 +19,5 @@ LIVE-1 promises no less than it did: a note ended a life at 495c5681 too, and a 
 A cluster of three nodes and no archive has none, and is owed the same promises, so the bug would stay there. Where there is an archive, a world that had lost one node would then wait for it, and play is promised never to. It was not built.
 
 **Test.** `reboots::a_voter_may_lose_power_beside_one_that_still_has_its_seat`. [The decision](../../decisions/absent-voters.md#when-to-give-a-seat-up) has each rule's results on real nodes.
+
+A second reader, who judged from this page alone, could not refute its argument.

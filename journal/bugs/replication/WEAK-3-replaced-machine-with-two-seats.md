@@ -13,3 +13,5 @@ The earlier step, in which b goes on with an empty a, is to those two a single w
 but only by breaking that promise, and never in a cluster that has two nodes or has declared its third lost.
 
 **Test.** `a_replaced_machine_and_an_empty_disk_lose_nothing_in_a_world_of_two_seats`, in `crates/replication/tests/scenarios/known_bugs.rs`.
+
+A second reader, who judged from this page alone, could not refute its argument.

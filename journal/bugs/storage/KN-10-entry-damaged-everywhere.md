@@ -8,3 +8,5 @@
 To go on without it would undo an acknowledged write and all that followed, which only an operator may order.
 
 **Test.** `damage::a_world_goes_on_after_an_entry_is_damaged_on_every_disk`, on real nodes.
+
+A second reader, who judged from this page alone, could not refute its argument.

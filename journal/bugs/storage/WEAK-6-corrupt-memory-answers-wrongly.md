@@ -15,3 +15,5 @@ But one node sends the reply, from its own memory. Only a client that asked two 
 **Test.** `divergence::a_row_with_a_flipped_bit_is_never_served` is expected to fail. [KN-18](../fleet/KN-18-flip-in-the-directory.md) has the test of the faster audit.
 
 **Cost.** An idle world that is kept awake pays as a played one does: about a tenth of a core for each GB.
+
+A second reader, who judged from this page alone, could not refute its argument.

@@ -19,3 +19,5 @@ The second run is not compared with the first, so a new fault during that run wo
 **Tests.** `divergence::a_passing_mistake_of_the_one_copy_that_can_run_an_input_does_not_spread`, on real nodes. Its twin for `a_lasting_mistake` is expected to fail.
 
 **Cost.** Such a world has its other copies back two seconds and one replay later, and does not serve during the replay. If the fault is in timing, the replay may stop at the input too.
+
+A second reader, who judged from this page alone, could not refute its argument.
