@@ -10,6 +10,7 @@ None showed a lost or doubled write. They are too few to say how often a seed no
 | 0..400 | 2 | 213 by the last of those. In 321 a match's rows did not fit, a new refusal that the check had yet to learn |
 | 0..400, and later 0..300 | 0 | |
 | 920,001,000..920,002,500 | 2 | 920001180 by the second check on lives. In 920001617 `node lost` was refused as too early, which the new check on orders did not allow for |
+| 920,010,000..920,011,500 | 0 | This had every mend but the next |
 
 Seed 14 of `trading_primaries_cannot_talk` also failed by the check on calls. It took the world's refusal of a key's date for the gateway's, since the call was unfit too.
 
