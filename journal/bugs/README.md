@@ -66,7 +66,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2103](replication/B2103-stop-is-forgotten.md) | A node that had restarted took a stopped peer for a failed one |
 | [B2105](replication/B2105-paused-voter-looks-silent.md) | A paused voter's peers make its machine look silent |
 | | [Seed 40017471. A new world's time was thrown ahead by one wrong calendar](replication/new-world-begins-by-one-calendar.md) |
-| [WEAK-1 and others](replication/old-limits.md) | The old limits of seats, clocks and memory |
 | [B1104](replication/B1104-young-directory-starts-its-clock-again.md) | A young directory started its clock again, on calendars that were days ahead |
 | [B3109](replication/B3109-slow-failover-after-flaps.md) | After a spell of flapping, a failover took a second |
 | [KN-6](replication/KN-6-clocks-ahead-at-the-start.md) | A world's time steps ahead if most clocks are ahead as its voters start |

@@ -117,6 +117,9 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | KN-51 | LIVE-4, and the fleet's gap of 2.1 s | Speed | As LESS-12 |
 | KN-53 | FLT-3 | Holds | As CON-13 |
 | KN-56 | The container, Kubernetes and Unity files have never run, nor has a build for macOS or Windows | None | No fault is known in them, and they remain untested |
+| KN-58, KN-61, KN-70 | A bent storm, two planted bugs that were not caught, and a false alarm | Holds | [They are mended](seeds-under-stricter-checks.md) |
+| KN-59 | Seeds of old branches | None | Those that were traced were faults of the checks. The others were not run again |
+| KN-69 | What the simulator and the fault test cannot show | None | These are limits of the methods |
 | KN-64 | The world of 20 GB was not measured | None | It is still untested |
 | N67 | On a link of 8 Mbit/s, a large input makes another world wait for 2.4 s | Bug | [Its file](../bugs/replication/N67-one-queue-for-all-worlds.md) has the attempts |
 | WEAK-8, WEAK-10, WEAK-11 | | | See LESS-33, LESS-34 and LESS-13 |
