@@ -1,6 +1,6 @@
 # KN-14. The archive is a few seconds behind, and has a gap after a very long outage
 
-**Open.** No fix exists while play never waits for the archive.
+**Open.** No fix exists for the lag, or for a gap once the disks are full, while play never waits for the archive. A gap while there is room on disk can be fixed, and that was not built.
 
 **Found by** the project's own list of limits.
 
@@ -11,6 +11,6 @@ and then every outage of the store stops every world. A shorter `--archive-inter
 It drops log, with an alarm. No state is lost, since the next snapshot has every write. Only the moments in between cannot be restored, and a feed that needs them fails.
 
 **What could move the bound.** The backlog is held in memory as well as on disk, which is why its default is 1 GiB. Keeping it on disk alone would put the gap off until the disk filled.
-That was not built: it leaves the same choice at a later time, and spends the room that live worlds need.
+It needs the archiver to read entries back from the log's files, and to give that room up before live worlds lack it. No attempt was made.
 
 **Test.** `tests/known-bugs/operator-1/archive_gap.py` shows the gap, with a backlog of 100 kB.
