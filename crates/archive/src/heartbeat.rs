@@ -86,6 +86,11 @@ impl Archive {
         Ok(times.rfind(|&it| heartbeats.was_idle(self.life(), end, it)))
     }
 
+    /// When a voter last spoke of it, by that voter's clock.
+    pub fn last_vouched(&self) -> Result<Option<Timestamp>> {
+        Ok(self.vouchers(&self.heartbeats)?.pop_last())
+    }
+
     /// The times until which its voters have vouched for it, each by its own clock.
     pub(crate) fn vouchers(&self, heartbeats: &HeartbeatCache) -> Result<BTreeSet<Timestamp>> {
         let lulls = heartbeats.get(&*self.bucket)?.of(self.life());

@@ -12,7 +12,7 @@ use reprise_types::Timestamp;
 
 use super::jobs::side_by_side;
 use super::peers::Records;
-use super::plan::{LEAST_USUAL_LAG, Planned, Planner, Scope};
+use super::plan::{Planned, Planner, Scope};
 use crate::past::live::guarded;
 use crate::past::lives::{Lineage, is_unopened};
 
@@ -228,7 +228,7 @@ impl Planner<'_> {
         }
         let mut peers = world.peers()?;
         peers.retain(|(nonce, name)| !named.contains(name) && !records.has(name, *nonce));
-        let departures = records.departures();
+        let (departures, since) = (records.departures(), self.recent_since(world)?);
         let found = side_by_side(peers, self.jobs, |(nonce, name)| {
             if (departures.0.get(&nonce))
                 .is_some_and(|it| world.standing.has_heard_beyond(nonce, it.position))
@@ -236,9 +236,7 @@ impl Planner<'_> {
                 return Ok(Some(name));
             }
             let has_long_ended = |life: &Archive| {
-                let is_early = life
-                    .deletion()?
-                    .is_some_and(|it| it.time + LEAST_USUAL_LAG < world.standing.time);
+                let is_early = life.deletion()?.is_some_and(|it| it.time < since);
                 anyhow::Ok(is_early && life.is_complete()?)
             };
             Ok(match &self.life_with(&name, nonce)? {

@@ -352,21 +352,24 @@ impl Planner<'_> {
     fn replay_recent(&self, plan: &Plan, deleted: &mut Vec<Deleted<'_>>) -> Result<Vec<Planned>> {
         let peers = (plan.together.iter().chain(&plan.alone))
             .filter(|it| it.reaches_outside && !deleted.is_empty());
-        let whole_until = side_by_side(peers, self.jobs, |world| {
-            Ok(match self.at.time() {
-                _ if world.standing.position < world.asked => world.standing.time,
-                Some(time) => time,
-                None => (self.life_of(world)?.whole_until()?.unwrap_or_default())
-                    .max(world.standing.time),
-            })
+        let times = side_by_side(peers, self.jobs, |it| {
+            Ok((self.recent_since(it)?, self.cluster_of(it)?))
         })?;
-        // The margin is for clocks that differ.
-        let since = whole_until.into_iter().min().map(|it| it - LEAST_USUAL_LAG);
-        let recent = deleted.extract_if(.., |it| since.is_some_and(|since| it.time >= since));
-        side_by_side(
+        let times = BTreeSet::from_iter(times);
+        let earliest =
+            BTreeMap::from_iter(times.iter().rev().map(|&(time, cluster)| (cluster, time)));
+        let recent = deleted.extract_if(.., |it| {
+            times.first().is_some_and(|first| it.time >= first.0)
+        });
+        let replayed = side_by_side(
             Vec::from_iter(recent),
             self.jobs,
-            |Deleted { name, life, .. }| {
+            |Deleted { name, life, time }| {
+                if (earliest.get(&life.birth()?.map(|it| it.cluster)))
+                    .is_none_or(|&since| time < since)
+                {
+                    return Ok(None);
+                }
                 let problem = || {
                     format!(
                         "cannot replay `{name}`, which was deleted just before; name it in --except"
@@ -374,9 +377,27 @@ impl Planner<'_> {
                 };
                 let mut world = self.replay_life(name, life).with_context(problem)?;
                 world.kept = Mutex::default();
-                Ok(*world)
+                Ok(Some(*world))
             },
-        )
+        )?;
+        Ok(replayed.into_iter().flatten().collect())
+    }
+
+    /// A world that was deleted before this time, by the nodes' clocks, knows of nothing that this one's state lacks.
+    pub(super) fn recent_since(&self, world: &Planned) -> Result<Timestamp> {
+        let life = self.life_of(world)?;
+        let whole_until = match self.at.time() {
+            _ if world.standing.position < world.asked || matches!(self.at, Point::Position(_)) => {
+                world.standing.time
+            }
+            Some(time) => time,
+            None => life
+                .whole_until()?
+                .unwrap_or_default()
+                .max(world.standing.time),
+        };
+        // A world's time never goes back, so it may be far ahead of those clocks. The margin is for their differences.
+        Ok(whole_until.min(life.last_vouched()?.unwrap_or(whole_until)) - LEAST_USUAL_LAG)
     }
 
     fn rollback_limit(&self) -> Result<Duration> {

@@ -200,8 +200,11 @@ fn a_time_gives_the_worlds_of_that_time_whether_they_were_idle_or_have_come_or_g
     old.worlds.push("young");
     wait_for_archives(&mut old);
     let restore = format!("restore --all --at {time} {archive}");
+    // It is given no cluster, since a live world would vouch for itself.
+    let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    drill.args(restore.split(' ')).arg("--dry-run");
     wait_until("the nodes to vouch for the idle worlds", || {
-        attempt(&old, &format!("{restore} --dry-run")).is_ok()
+        output(&mut drill).is_ok()
     });
     drop(old);
 

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use crate::clocks::{allow_skew, skew};
 use crate::outside::crates;
-use crate::restore_plans::{attempt, flag, now, publish, wait_for_archives};
+use crate::restore_plans::{flag, now, publish, wait_for_archives};
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
 
@@ -241,9 +241,8 @@ impl Story {
         let mut point = "latest".to_owned();
         if self.dice.random() && !self.has_had_wrong_clocks {
             point = now();
-            let drill = format!("{} --dry-run", self.command(&point));
             wait_until("the archive to reach that time", || {
-                attempt(&stage, &drill).is_ok()
+                self.drill(&point).is_ok()
             });
         }
         let goal = outbox(&stage, "ash", "delivered") + self.dice.random_range(1..10);
@@ -252,7 +251,29 @@ impl Story {
             self.play_match(&mut stage, round);
         }
         stage.kill_together(&NODES);
+        // A copy that is between primaries at its node's last heartbeat vouches for nothing, and a refusal is then right.
+        if self
+            .drill(&point)
+            .is_err_and(|it| it.contains("nothing shows that the world was idle"))
+        {
+            eprintln!("the last heartbeats do not vouch for {point}");
+            point += " --assume-idle";
+        }
         point
+    }
+
+    /// It is given no cluster, since a live world would vouch for itself.
+    fn drill(&self, point: &str) -> Result<(), String> {
+        let mut drill = std::process::Command::new(env!("CARGO_BIN_EXE_reprise"));
+        let done = drill
+            .args(self.command(point).split(' '))
+            .arg("--dry-run")
+            .output()
+            .unwrap();
+        done.status
+            .success()
+            .then_some(())
+            .ok_or_else(|| String::from_utf8_lossy(&done.stdout).into())
     }
 
     /// On a busy machine one world's archive may be any way behind another's.

@@ -42,6 +42,47 @@ fn a_world_that_was_deleted_comes_back_if_its_peers_archive_lacks_its_last_messa
 }
 
 #[test]
+#[cfg(debug_assertions)]
+fn so_it_does_if_the_clocks_were_behind_the_worlds_time() {
+    let (mut first, folder, archive) = trading_pair();
+    wait_for_archives(&mut first);
+    drop(first);
+    let mut old = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -600));
+    crate::clocks::allow_skew(&mut old);
+    old.order(&format!("restore --all {archive}"));
+    old.order("outbox release --world west");
+    old.worlds = vec!["west", "east"];
+    wait_for_archives(&mut old);
+    let cut = TempDir::new().unwrap();
+    let bucket = reprise_server::open_bucket(cut.path().to_str().unwrap()).unwrap();
+    let life = old.listed("east")["nonce"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap();
+    wait_until("a heartbeat", || {
+        copy_world(".heartbeats", folder.path(), cut.path());
+        reprise_archive::Archive::new(bucket.clone(), "east", life)
+            .last_vouched()
+            .unwrap()
+            .is_some()
+    });
+    copy_world("east", folder.path(), cut.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    old.order("world delete west --yes");
+    copy_world("west", folder.path(), cut.path());
+
+    let drill = old.order(&format!(
+        "restore --all --dry-run --max-rollback=1h {}",
+        flag(&cut)
+    ));
+
+    assert_eq!(drill["worlds"], json!({"checked": ["east", "west"]}));
+}
+
+#[test]
 fn a_world_that_one_restore_has_undone_is_not_brought_back_by_the_next() {
     let (mut first, _folder, archive) = trading_pair();
     let time = now();
