@@ -39,7 +39,7 @@ Measurements and checks, each of its own day.
 
 | What | Entries |
 |---|---|
-| Speed | [The baseline](runs/baseline.md), [what the first fixes cost](runs/what-the-first-fixes-cost.md), [two fresh games](runs/two-fresh-games.md), [mending the benchmark](runs/mending-the-benchmark.md), [the peers](runs/peers.md), [a profile at 15,000 players](runs/profile-at-15000.md), [fleets on real machines](runs/real-fleets.md), [the figures before revision 6](runs/figures-before-revision-6.md), [at it](runs/figures-at-revision-6.md), [and at 68209f9b](runs/figures-at-68209f9b.md), [the scenarios in full](runs/scenarios-in-full.md) |
+| Speed | [The baseline](runs/baseline.md), [what the first fixes cost](runs/what-the-first-fixes-cost.md), [and the second](runs/what-the-second-fixes-cost.md), [two fresh games](runs/two-fresh-games.md), [mending the benchmark](runs/mending-the-benchmark.md), [the peers](runs/peers.md), [a profile at 15,000 players](runs/profile-at-15000.md), [fleets on real machines](runs/real-fleets.md), [the figures before revision 6](runs/figures-before-revision-6.md), [at it](runs/figures-at-revision-6.md), [and at 68209f9b](runs/figures-at-68209f9b.md), [the scenarios in full](runs/scenarios-in-full.md) |
 | Promises | [What the simulator found](runs/simulator-bugs.md), [the check at 20722a13](runs/promise-check-at-20722a13.md), [the check at ad61fbfd](runs/promise-check-at-ad61fbfd.md), [refuting the limits](runs/refuting-the-limits.md), [the check at efa92482](runs/promise-check-at-efa92482.md), [its verdicts](runs/promises-at-efa92482.md), [the check at revision 6](runs/promise-check-at-revision-6.md) |
 | Outside checks | At 495c5681, [the core](runs/outside-check-of-the-core-at-495c5681.md) and [clients](runs/outside-check-of-clients-at-495c5681.md). Then the fixes to [seats and messages](runs/outside-check-of-seats-and-messages-at-ba7f61de.md), [restores and SQL](runs/outside-check-of-restores-and-sql-at-ba7f61de.md), [modules and clients](runs/outside-check-of-modules-and-clients-at-fe80f595.md), [memory and access](runs/outside-check-of-memory-and-access-at-fe80f595.md), [stops and guards](runs/outside-check-of-stops-and-guards-at-fa74359a.md), [the core again](runs/outside-check-of-the-core-at-fa74359a.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
