@@ -17,4 +17,7 @@ Meanwhile it still says that its disk is full, so calls are refused and do not u
 
 **Tests.** `full_disks::a_world_can_be_deleted_from_disks_that_are_full`, in which the disks are being filled throughout a first deletion; `so_it_can_after_the_nodes_have_been_restarted_on_them`; and the scenario `deleted_from_full_disks`.
 
+The first of those failed once on a very busy machine: one node's disk stayed full after the deletion, while the other two served. The likely cause, which was inferred and not reproduced, is that the set-up had taken a snapshot that was still being written for one
+that was there. That failed when the disk was filled, so the deleted world had nothing to free. The set-up now waits for each node to say that it has saved one.
+
 **Cost.** Up to 128 MiB, or a thirty-second of a small disk, and a new message from revision 7. A disk that goes from 2 GiB free to none within a second has only 4 MiB, which a waiting import can exceed. Deleting a world frees its snapshots, so one that has none frees nothing.

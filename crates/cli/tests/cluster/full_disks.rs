@@ -207,6 +207,15 @@ fn stage_with_full_disks() -> (Stage, [PathBuf; 3]) {
         let saved = |disk| files(disk, "snapshot-").iter().map(size).sum::<u64>();
         disks.iter().all(|it| saved(it) > 3 << 20)
     });
+    // One that is still being written would fail, and leave its room to the filler.
+    let has_saved = |node| {
+        stage.log(node).unwrap().lines().any(|line| {
+            let said = line.split_once(r#" bytes event="saved" world="junk""#);
+            let bytes = said.and_then(|it| it.0.rsplit(' ').next()?.parse::<u64>().ok());
+            bytes > Some(3 << 20)
+        })
+    };
+    wait_until("those to be finished", || NODES.into_iter().all(has_saved));
     let text = "x".repeat(100_000);
     wait_until("the disks to be full", || {
         fill(&disks);
