@@ -7,6 +7,7 @@ use reprise_types::{Type, json};
 use serde_json::Value;
 
 use super::decimals::{Decimal, with_point};
+use super::long_floats::Rounded;
 use super::marks::{Apostrophes, is_spoiled, text_of, unmarked};
 
 /// What becomes of spaces around a text.
@@ -28,6 +29,9 @@ pub(super) struct CellReader {
     /// In CSV, what to do with the apostrophe of a text such as '007. It is needed only if the file does not say
     #[arg(long)]
     pub(super) apostrophes: Option<Apostrophes>,
+    /// In CSV, what to do with a float that has been rounded since a plain export. It is needed only if one has
+    #[arg(long)]
+    pub(super) rounded: Option<Rounded>,
     /// In CSV, take every row as data, even one that looks like the totals of those above it
     #[arg(long)]
     pub(super) no_totals: bool,

@@ -9,6 +9,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
+use super::long_floats::settle_rounded;
 use super::marks::{Apostrophes, MARKED_FIELD, NULL_ROW};
 use super::reader::Rows;
 use super::records::Records;
@@ -115,8 +116,13 @@ impl<R: BufRead> Body<R> {
         (self.header.iter().flatten()).all(|it| may_be_null(it) && it.name != STAMP_FIELD)
     }
 
+    fn take_marked_cell(&self, cells: &mut [String]) -> Option<String> {
+        let place = self.names.iter().position(|it| says_marked(it))?;
+        cells.get_mut(place).map(std::mem::take)
+    }
+
     /// What a row that an export wrote says of its apostrophes. Takes the mark off its stamp.
-    fn take_export_sign(&self, cells: &mut [String]) -> Option<Apostrophes> {
+    fn take_export_sign(&self, cells: &mut [String], marked_cell: &str) -> Option<Apostrophes> {
         let is_stamp = |it: &Option<Field>| it.as_ref().is_some_and(|it| it.name == STAMP_FIELD);
         if let Some(place) = self.header.iter().position(is_stamp) {
             let stamp = cells.get_mut(place).filter(|it| !it.trim().is_empty())?;
@@ -128,14 +134,13 @@ impl<R: BufRead> Body<R> {
                 Apostrophes::Keep
             });
         }
-        let place = self.names.iter().position(|it| says_marked(it))?;
-        let sign = std::mem::take(cells.get_mut(place)?);
-        (!sign.trim().is_empty()).then_some(Apostrophes::Remove)
+        (!marked_cell.trim().is_empty()).then_some(Apostrophes::Remove)
     }
 
     fn read(&mut self, cells: &mut [String], line: u64) -> Result<Map<String, Value>> {
         ensure!(cells != self.names, "line {line} repeats the header");
-        let sign = self.take_export_sign(cells);
+        let marked_cell = self.take_marked_cell(cells).unwrap_or_default();
+        let sign = self.take_export_sign(cells, &marked_cell);
         self.latest_sign = sign.or(self.latest_sign);
         if cells[0] == NULL_ROW && is_blank(&cells[1..]) && self.may_be_all_null() {
             cells[0].clear();
@@ -153,7 +158,7 @@ impl<R: BufRead> Body<R> {
         );
         let read = |spaces| read_row(cells, header, CellReader { spaces, ..reader }, line);
         // That a row has totals matters more than the spaces around its label.
-        let (row, verdict) = match read(reader.spaces) {
+        let (mut row, verdict) = match read(reader.spaces) {
             Ok(row) => (row, Ok(())),
             Err(error) if reader.spaces.is_none() => (read(Some(Spaces::Keep))?, Err(error)),
             Err(error) => return Err(error),
@@ -170,6 +175,8 @@ impl<R: BufRead> Body<R> {
                 self.evidence.note(word, line);
             }
         }
+        let columns = header.iter().flatten();
+        settle_rounded(&mut row, columns, &marked_cell, reader.rounded, line)?;
         verdict.map(|()| row)
     }
 }

@@ -6,11 +6,9 @@ use reprise_world::edit::STAMP_FIELD;
 use serde_json::Value;
 
 use super::cells::without_option;
+use super::long_floats::{has_long, is_long, marked_cell};
 use super::marks::{BREAKS, MARKED_FIELD, NULL_ROW, marked, marked_inside, text_of};
 use super::totals::Totals;
-
-/// A spreadsheet keeps this many digits of a number.
-const SPREADSHEET_DIGITS: usize = 15;
 
 /// Gives `emit` the header and then each record, without their endings. Rows that have no stamps are read twice.
 pub(super) fn write_csv<Rows: Iterator<Item = Result<Value>>>(
@@ -24,17 +22,18 @@ pub(super) fn write_csv<Rows: Iterator<Item = Result<Value>>>(
     names.extend(says_marked.then_some(MARKED_FIELD));
     emit(names.join(","))?;
     for row in rows() {
-        let mut cells = cells_of(&row?, columns, is_stamped);
+        let row = row?;
+        let mut cells = cells_of(&row, columns, is_stamped);
         if cells.iter().all(String::is_empty) {
             NULL_ROW.clone_into(&mut cells[0]);
         }
-        cells.extend(says_marked.then(|| "yes".to_owned()));
+        cells.extend(says_marked.then(|| marked_cell(&row, columns)));
         emit(Vec::from_iter(cells.into_iter().map(quoted)).join(","))?;
     }
     Ok(())
 }
 
-/// Whether an import would ask about an apostrophe, or take a row for totals.
+/// Whether an import would ask about an apostrophe, take a row for totals, or miss that a float has been rounded.
 fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>>) -> Result<bool> {
     let mut totals = Totals::default();
     for row in rows {
@@ -42,6 +41,7 @@ fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>
         let cells = cells_of(&row, columns, false);
         let named = (columns.iter().zip(&cells)).map(|(it, cell)| (it, &row[&it.name], &**cell));
         if totals.check(named, false, 0).is_err()
+            || has_long(&row, columns)
             || cells.iter().any(|it| text_of(it, None).is_err())
         {
             return Ok(true);
@@ -53,7 +53,6 @@ fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>
 /// A row that `is_stamped` is meant to be imported again, and not to be read by other programs, so its long floats are
 /// marked too.
 pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<String> {
-    let is_long = |float: f64| format!("{float:.*e}", SPREADSHEET_DIGITS - 1).parse() != Ok(float);
     let cell = |Field { name, ty }: &Field| match (&row[name], without_option(ty)) {
         (Value::Null, _) => String::new(),
         (Value::String(stamp), _) if name == STAMP_FIELD => format!("'{stamp}"),

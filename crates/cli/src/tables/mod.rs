@@ -8,6 +8,7 @@ mod export;
 mod import;
 mod json_rows;
 mod lines;
+mod long_floats;
 mod marks;
 mod reader;
 mod records;

@@ -11,6 +11,7 @@ use serde_json::{Map, Value, json};
 
 use super::cells::CellReader;
 use super::csv_writer::{cells_of, write_csv};
+use super::long_floats::Rounded;
 use super::reader::read_rows;
 
 const PIECES: [&str; 30] = [
@@ -44,22 +45,31 @@ fn export(types: &[&str], rows: &[Vec<Value>], is_stamped: bool) -> String {
 }
 
 fn import(types: &[&str], file: &str) -> Vec<Vec<Value>> {
+    try_import(types, file, None).unwrap_or_else(|it| panic!("{file:?}: {it}"))
+}
+
+fn try_import(
+    types: &[&str],
+    file: &str,
+    rounded: Option<Rounded>,
+) -> anyhow::Result<Vec<Vec<Value>>> {
     let columns = columns(types);
     let read = read_rows(
         Cursor::new(file.to_owned()),
         columns.clone(),
-        CellReader::default(),
+        CellReader {
+            rounded,
+            ..CellReader::default()
+        },
     );
-    let read: Vec<_> = read
-        .and_then(Iterator::collect)
-        .unwrap_or_else(|it| panic!("{file:?}: {it}"));
+    let read: Vec<_> = read.and_then(Iterator::collect)?;
     let values = |(_, row): (u64, Map<_, _>)| {
         let value = |Field { name, ty }: &Field| {
             json::from_value(ty, &json::to_value(ty, &row[name]).unwrap())
         };
         columns.iter().map(value).collect()
     };
-    read.into_iter().map(values).collect()
+    Ok(read.into_iter().map(values).collect())
 }
 
 fn assert_comes_back(types: &[&str], rows: &[Vec<Value>]) {
@@ -188,20 +198,94 @@ fn a_plain_export_has_only_its_tables_columns_unless_a_row_would_be_in_doubt() {
     );
 }
 
-/// See `journal/bugs/backups/B1203-spreadsheet-rounds-ids.md`.
-#[test]
-#[should_panic(expected = "a spreadsheet has changed it")]
-fn a_plain_exports_longest_floats_outlast_a_spreadsheet() {
-    let rows = [vec![json!(0.1 + 0.2)]];
-    let save = |cell: &str| {
+/// Rewrites each cell that is a number, as a spreadsheet does.
+fn saved(file: &str, digits: usize) -> String {
+    let cell = |cell: &str| {
         cell.parse()
-            .map_or(cell.to_owned(), |it: f64| format!("{it:.14e}"))
+            .map_or(cell.to_owned(), |it: f64| format!("{it:.*E}", digits - 1))
     };
-    let saved = Vec::from_iter(export(&["f64"], &rows, false).lines().map(save)).join("\n");
+    let line = |line: &str| Vec::from_iter(line.split(',').map(cell)).join(",");
+    Vec::from_iter(file.lines().map(line)).join("\n")
+}
 
+#[test]
+fn a_plain_exports_longest_floats_outlast_a_spreadsheet() {
+    let types = ["f64", "f64", "option<f64>"];
+    let mut random = StdRng::seed_from_u64(3);
+    for _ in 0..500 {
+        let float = random.random_range(-1.0..1.0) * 10_f64.powi(random.random_range(-300..300));
+        let rows = [vec![json!(0.3), json!(0.1 + 0.2), json!(float)]];
+        let file = saved(&export(&types, &rows, false), 15);
+        let with_commas = file.replace(',', ";").replacen('.', ",", 3);
+
+        for file in [file, with_commas] {
+            let refusal = try_import(&types, &file, None).unwrap_err().to_string();
+            assert!(
+                refusal.starts_with("line 2, column `c1`")
+                    && refusal.contains("exported as 0.30000000000000004, and a spreadsheet"),
+                "{refusal}"
+            );
+            let restored = try_import(&types, &file, Some(Rounded::Restore));
+            assert_eq!(restored.unwrap(), rows, "{file}");
+        }
+    }
+}
+
+#[test]
+fn an_edit_of_a_long_float_goes_in_and_only_a_rounding_is_asked_about() {
+    let file = export(&["option<f64>"], &[vec![json!(2.0 / 3.0)]], false);
     assert_eq!(
-        import(&["f64"], &saved),
-        rows,
-        "a spreadsheet has changed it"
+        file,
+        "c0,@marked\n0.6666666666666666,yes c0=0.6666666666666666"
     );
+    let read = |cell, rounded| {
+        let edited = file.replacen("0.6666666666666666", cell, 1);
+        try_import(&["option<f64>"], &edited, rounded).map(|it| it[0][0].as_f64())
+    };
+
+    for edit in [
+        "0.7",
+        "0.667",
+        "1",
+        "-0.666666666666667",
+        "0.6666666666666667",
+        "",
+    ] {
+        for rounded in [None, Some(Rounded::Restore), Some(Rounded::Keep)] {
+            assert_eq!(read(edit, rounded).unwrap(), edit.parse().ok());
+        }
+    }
+    for cell in [
+        "0.666666666666667",
+        "0.666666666666666",
+        "0.666666667",
+        "6.6667E-01",
+    ] {
+        assert!(read(cell, None).is_err(), "{cell}");
+        assert_eq!(read(cell, Some(Rounded::Restore)).unwrap(), Some(2.0 / 3.0));
+        assert_eq!(read(cell, Some(Rounded::Keep)).unwrap(), cell.parse().ok());
+    }
+    assert_eq!(
+        import(&["f64"], "c0,@marked\n0.66667,yes"),
+        [[json!(0.66667)]]
+    );
+}
+
+#[test]
+fn small_floats_outlast_being_saved_with_twenty_decimals() {
+    for (float, saved) in [
+        (5.24560164915884e-14, "0.00000000000005245602"),
+        (1.2345675e-14, "0.00000000000001234568"),
+    ] {
+        let rows = [vec![json!(float)]];
+        let file = export(&["f64"], &rows, false).replacen(&format!("{float:e}"), saved, 1);
+
+        assert!(try_import(&["f64"], &file, None).is_err(), "{file}");
+        assert_eq!(
+            try_import(&["f64"], &file, Some(Rounded::Restore)).unwrap(),
+            rows
+        );
+        assert_eq!(cell(&json!(float), "f64"), format!("'{float:e}"));
+        assert_comes_back(&["f64"], &rows);
+    }
 }

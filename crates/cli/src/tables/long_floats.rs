@@ -1,0 +1,101 @@
+//! Floats with more digits than a spreadsheet keeps.
+//!
+//! An export without stamps leaves them as numbers, for other programs, and repeats them as text in [`MARKED_FIELD`]:
+//! `yes x=0.30000000000000004`. So an import can tell that a cell has been rounded. It cannot tell by whom, and asks.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use reprise_types::{Field, Type};
+use serde_json::{Map, Value};
+
+use super::cells::without_option;
+use super::marks::MARKED_FIELD;
+
+/// A spreadsheet keeps this many digits of a number.
+const MOST_DIGITS: usize = 15;
+/// It may save only those that it shows, as in `1.2346E+100`.
+const FEWEST_DIGITS: usize = 5;
+/// LibreOffice saves no more than this many after the point.
+const MOST_DECIMALS: usize = 20;
+/// Cutting a number off after [`MOST_DIGITS`] changes it by less than this part of it.
+const CUT_OFF: f64 = 2e-14;
+
+/// What becomes of a float that has been rounded since its export.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum Rounded {
+    Restore,
+    Keep,
+}
+
+pub(super) fn is_long(float: f64) -> bool {
+    let is_too_fine = || format!("{float:.MOST_DECIMALS$}").parse() != Ok(float);
+    !fits(float, MOST_DIGITS) || (!fits(float, FEWEST_DIGITS) && is_too_fine())
+}
+
+pub(super) fn has_long(row: &Value, columns: &[Field]) -> bool {
+    long_columns(row, columns).next().is_some()
+}
+
+/// A row's cell under [`MARKED_FIELD`].
+pub(super) fn marked_cell(row: &Value, columns: &[Field]) -> String {
+    let copies = long_columns(row, columns).map(|name| format!(" {name}={}", row[name]));
+    std::iter::once("yes".to_owned()).chain(copies).collect()
+}
+
+/// Compares the floats that were read from a line, which are still text, with the copies in its [`marked_cell`].
+pub(super) fn settle_rounded<'a>(
+    row: &mut Map<String, Value>,
+    columns: impl Iterator<Item = &'a Field>,
+    marked_cell: &str,
+    choice: Option<Rounded>,
+    line: u64,
+) -> Result<()> {
+    let words = marked_cell.split_whitespace();
+    let copies = BTreeMap::from_iter(words.filter_map(|it| it.split_once('=')));
+    for Field { name, .. } in columns.filter(is_f64) {
+        let (Some(&exact), Some(Value::String(cell))) = (copies.get(&**name), row.get_mut(name))
+        else {
+            continue;
+        };
+        if !matches!((cell.parse(), exact.parse()), (Ok(found), Ok(exact)) if is_rounding(found, exact))
+        {
+            continue;
+        }
+        match choice {
+            Some(Rounded::Restore) => exact.clone_into(cell),
+            Some(Rounded::Keep) => {}
+            None => bail!(
+                "line {line}, column `{name}`: {cell:.40} was exported as {exact:.40}, and a spreadsheet may have rounded it; \
+                 add `--rounded restore` or `--rounded keep`, or to keep only this one, remove `{name}={exact:.40}` from `{MARKED_FIELD}`"
+            ),
+        }
+    }
+    Ok(())
+}
+
+fn long_columns<'a>(row: &'a Value, columns: &'a [Field]) -> impl Iterator<Item = &'a str> {
+    let names = columns.iter().filter(is_f64).map(|it| &*it.name);
+    names.filter(move |name| row[name].as_f64().is_some_and(is_long))
+}
+
+fn is_f64(column: &&Field) -> bool {
+    *without_option(&column.ty) == Type::F64
+}
+
+fn is_rounding(found: f64, exact: f64) -> bool {
+    let is_cut_off = fits(found, MOST_DIGITS) && ((found - exact) / exact).abs() < CUT_OFF;
+    let rounds_to_it =
+        |float| (FEWEST_DIGITS..=MOST_DIGITS).any(|it| rounded(float, it) == Some(found));
+    // A spreadsheet rounds a last 5 up, even if the float lies just below it.
+    let above = exact * (1.0 + CUT_OFF);
+    found != exact && (is_cut_off || rounds_to_it(exact) || rounds_to_it(above))
+}
+
+fn fits(float: f64, digits: usize) -> bool {
+    rounded(float, digits) == Some(float)
+}
+
+fn rounded(float: f64, digits: usize) -> Option<f64> {
+    format!("{float:.*e}", digits - 1).parse().ok()
+}
