@@ -680,13 +680,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-28](security/KN-28-closed-world-stays-open.md) | A node that had lost the directory served a closed world, and `restore --data` opened one |
 | [KN-31](security/KN-31-document-of-another-issuer.md) | Keys were taken from a discovery document that named another issuer |
 | [KN-24](security/KN-24-reader-is-shown-the-owners-token.md) | A confined reader was shown the owner's token, and had a say in what time it is |
-| [B3301](security/B3301-rejoining-node-shows-the-owners-token.md) | A node that rejoins during an outage sends a confined reader the owner's token |
+| [B3301](security/B3301-rejoining-node-shows-the-owners-token.md) | A node that rejoined during an outage sent a confined reader the owner's token |
 | [B3302](security/B3302-reader-without-its-flag.md) | A reader that restarted without its flag refused commands, and stopped `recover` |
 | [B3303](security/B3303-subscribe-shows-an-issued-token.md) | `reprise subscribe` shows a confined reader an issued token that writes |
-| [B3304](security/B3304-forwarded-through-a-proxy.md) | Strangers still get forwarded calls refused if nodes' URLs lead through a proxy |
-| [B3305](security/B3305-one-worlds-token-lists-nodes.md) | A token for one world is told every node's URL |
-| [B3306](security/B3306-recover-skips-a-later-voter.md) | `recover` says that a running voter does not answer, and has never asked it |
-| [B3307](security/B3307-old-reader-stops-recover.md) | During an upgrade, an old reader stops `recover` with the wrong advice |
+| [B3304](security/B3304-forwarded-through-a-proxy.md) | Strangers still got forwarded calls refused if nodes' URLs led through a proxy |
+| [B3305](security/B3305-one-worlds-token-lists-nodes.md) | A token for one world was told every node's URL |
+| [B3306](security/B3306-recover-skips-a-later-voter.md) | `recover` said that a running voter did not answer, and had never asked it |
+| [B3307](security/B3307-old-reader-stops-recover.md) | During an upgrade, an old reader stopped `recover` with the wrong advice |
 
 ## The checks themselves
 

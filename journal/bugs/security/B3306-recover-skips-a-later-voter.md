@@ -1,11 +1,13 @@
-# B3306. `recover` says that a running voter does not answer, and has never asked it
+# B3306. `recover` said that a running voter did not answer, and had never asked it
 
-**Open.** Found by the outside check of the changes to access.
+**Found by** the outside check of the changes to access.
 
-**How it shows.** Node d joins while a is down. Then b and c lose their disks, so that only a reader, and d itself, list d. `recover --accept-loss` with the founders' URLs stops with "no answer from d", and says to start it or declare it lost. It is running. Nothing suggests adding it to `--url`.
+**How it showed.** Node d joined while a was down. Then b and c lost their disks, so that only a reader, and d itself, listed d. `recover --accept-loss` stopped with "no answer from d", and said to start it or declare it lost. No release had it.
 
-**Cause.** `Cluster::reader_token` refuses a URL that no voter lists, and `recover::survey` drops that refusal's reason.
+**Cause.** `Cluster::reader_token` refuses a URL that no voter lists, and the survey dropped that refusal's reason.
 
-**Test.** In `tests/known-bugs/access-1`, `b3306_recover_skips_a_later_voter.py` showed it in 2 of 2 runs. With `control`, d joins before a goes down and `recover` succeeds. 495c5681 does not have it.
+**Fix.** The survey keeps each failure. `recover` probes a node that it has not asked, with no token. If that answers, it says that the node is running and was not asked, and suggests `--url` in place of `node lost`.
 
-`recover` now says to add a running node to `--url`. It still does not tell such a node from a silent one.
+**Test.** `security::readers::recover_does_not_take_a_node_that_it_has_not_asked_for_lost`.
+
+**Cost.** The operator must still name that node, since a reader's word is no reason to show it the owner's token.

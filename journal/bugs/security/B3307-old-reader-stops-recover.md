@@ -1,11 +1,13 @@
-# B3307. During an upgrade, an old reader stops `recover` with the wrong advice
+# B3307. During an upgrade, an old reader stopped `recover` with the wrong advice
 
-**Open.** Found by the outside check of the changes to access.
+**Found by** the outside check of the changes to access.
 
-**How it shows.** The voters are upgraded, and a reader still runs 495c5681. `recover` and `node accept-clocks` say that it does not answer, and `recover` says to start it or declare it lost. KN-24 records the refusal as a cost. The message, the changelog and recovery.md do not, and security.md warns against the remedy of naming a confined reader in `--url`.
+**How it showed.** The voters were upgraded, and a reader still ran 495c5681. `recover` said that it did not answer, and to start it or declare it lost.
 
-**Cause.** The old reader answers 401 to a reader's token, and `recover::survey` drops the reason.
+**Cause.** The old reader answers 401 to a reader's token, and the survey dropped the reason.
 
-**Test.** In `tests/known-bugs/access-1`, `reader_stops_recover.py old` showed it in 2 of 2 runs, with `$REPRISE_OLD` naming 495c5681. With `control`, all nodes are new and `recover` succeeds. A cluster that is all 495c5681 does not have it.
+**Fix.** As in [B3306](B3306-recover-skips-a-later-voter.md), the survey keeps each failure. `recover` says that the node is running, quotes its refusal, and suggests upgrading it.
 
-`recover` now says to add a running node to `--url`. It still does not tell such a node from a silent one.
+**Test.** `security::readers::recover_does_not_take_a_reader_that_refuses_its_token_for_lost`. A relay spoils the token, in place of an old binary.
+
+**Cost.** `recover` still stops, and `node accept-clocks` does not reach that reader, until it is upgraded or named in `--url`.

@@ -480,7 +480,7 @@ impl Cluster {
         last.is_some_and(|(nodes, _)| nodes.iter().any(|it| it == url)) || self.probe(url, timeout)
     }
 
-    fn probe(&self, url: &str, timeout: Duration) -> bool {
+    pub(crate) fn probe(&self, url: &str, timeout: Duration) -> bool {
         let probe = (http::Request::get(uri_of(url, "alive")), &[][..]);
         let answer = exchange(url, self.authority.as_deref(), probe, timeout, || false);
         !answer.is_err_and(|it| matches!(it.status, 503 | 504))

@@ -14,10 +14,19 @@ use super::{Cluster, Refusal, Request, TIMEOUT, uri_of};
 /// What has been said of each URL, for each of the operator's tokens.
 static KNOWN: Mutex<BTreeMap<String, BTreeMap<String, Listed>>> = Mutex::new(BTreeMap::new());
 
+const UNASKED: &str = "was not asked, since no node that votes and answers lists it";
+
 struct Listed {
     /// A node that votes has none.
     reader_token: Option<String>,
     at: Instant,
+}
+
+impl Refusal {
+    /// Whether the request was never sent, for want of a token that the node may be shown.
+    pub(crate) fn is_unasked(&self) -> bool {
+        self.message.ends_with(UNASKED)
+    }
 }
 
 impl Cluster {
@@ -52,7 +61,8 @@ impl Cluster {
                 .filter(|it| !self.urls.contains(it)),
         );
 
-        let request = Request::get("reader-tokens").within(TIMEOUT);
+        let escaped = String::from_iter(url.bytes().map(|it| format!("%{it:02X}")));
+        let request = Request::get(format!("reader-tokens?url={escaped}")).within(TIMEOUT);
         for guide in guides {
             let answer = self.attempt(&guide, &uri_of(&guide, &request.path), &request, || false);
             let at = Instant::now();
@@ -73,7 +83,7 @@ impl Cluster {
                 return Ok(reader_token);
             }
         }
-        let problem = format!("{url} was not asked, since no node that votes and answers lists it");
+        let problem = format!("{url} {UNASKED}");
         Err(ErrorCode::Unavailable.because(problem).into())
     }
 }

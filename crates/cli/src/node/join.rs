@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use super::start_again;
 use crate::api::{Cluster, Request};
 use crate::output::list;
-use crate::recover::survey;
+use crate::recover::survey_from;
 
 const FILE: &str = "node.json";
 /// How often a node asks about an id that has not been confirmed, and how long it waits for the directory.
@@ -50,6 +50,9 @@ struct Known {
     /// The nodes that were listed beside it.
     #[serde(default)]
     others: Vec<Member>,
+    /// The URLs among theirs that are not known to be voters', and so may lead to a confined reader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    untrusted: Vec<String>,
     /// The directory's voters, as of a directory snapshot that did not have this node.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stewards: Vec<Member>,
@@ -183,11 +186,14 @@ impl Joined {
 
     fn review(&mut self) -> Result<()> {
         let (own, mut cluster) = (self.member(), self.cluster.clone());
-        (cluster.urls).extend(self.known.others.iter().map(|it| it.url.clone()));
+        // Those in `cluster.urls` are shown the owner's token.
+        let others = self.known.others.iter().map(|it| it.url.clone());
+        (cluster.urls).extend(others.filter(|it| !self.known.untrusted.contains(it)));
         cluster.urls.push(own.url.clone());
         cluster.urls.sort();
         cluster.urls.dedup();
-        let (survey, urls) = survey(&cluster, &own.name)?;
+        let first = [&cluster.urls[..], &self.known.untrusted[..]].concat();
+        let (survey, urls) = survey_from(&cluster, first, &own.name, |_, _| {})?;
         let Some(newest) = survey.0.iter().max_by_key(|it| it.stamp) else {
             return Ok(());
         };
@@ -205,12 +211,14 @@ impl Joined {
                 "another machine runs as node {new}"
             );
             tracing::warn!("an old listing gave this node the id {old}; starting again as {new}");
+            let others = newest.nodes.iter().map(|it| it.url.clone());
             let known = Known {
                 member: Member { id: new, ..own },
                 duty: None,
                 as_of: Some(newest.stamp),
                 former: Some(old),
                 others: newest.nodes.clone(),
+                untrusted: others.filter(|it| !cluster.urls.contains(it)).collect(),
                 stewards: Vec::new(),
             };
             known.save(&self.data)?;
@@ -234,6 +242,11 @@ fn join(cluster: &Cluster, own: &Newcomer) -> Result<Known> {
     // An old listing may be of an earlier node with this name, and must not keep a voter out.
     let duty = duty.filter(|_| answer["as_of"].is_null() || own.duty != Duty::Votes);
     duty.map_or(Ok(()), |listed| check_duty(listed, own))?;
+    let readers = (list(&answer["nodes"]).iter())
+        .filter(|it| it["duty"] != json!(Duty::Votes) && it["name"] != own.name);
+    let untrusted = readers
+        .filter_map(|it| it["url"].as_str().map(str::to_owned))
+        .collect();
     let mut others: Vec<Member> = serde_json::from_value(answer["nodes"].take())?;
     let member = others.extract_if(.., |it| it.name == own.name).next();
     Ok(Known {
@@ -242,6 +255,7 @@ fn join(cluster: &Cluster, own: &Newcomer) -> Result<Known> {
         as_of: serde_json::from_value(answer["as_of"].take())?,
         former: None,
         others,
+        untrusted,
         stewards: Vec::new(),
     })
 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use reprise_node::survey::{DIRECTORY_NAME, Inventory, Survey, Verdict};
 use reprise_types::membership::EntryId;
-use reprise_types::{NodeId, WorldId};
+use reprise_types::{ErrorCode, Escaped, NodeId, WorldId};
 use serde_json::{Value, json};
 
 use self::account::{Account, Backups};
@@ -112,9 +112,11 @@ impl Recover {
         let (began, mut news_at) = (Instant::now(), Instant::now());
         let (mut progress, mut backups) = (Progress::default(), None);
         while news_at.elapsed() < WATCH {
-            let (survey, urls) = survey(&self.cluster, "")?;
+            let mut failures = BTreeMap::new();
+            let note = |url: &str, failure| _ = failures.insert(url.to_owned(), failure);
+            let (survey, urls) = survey_from(&self.cluster, self.cluster.urls.clone(), "", note)?;
             if progress.revived.is_empty() {
-                self.check(&survey)?;
+                self.check(&survey, &failures)?;
             }
             let backups =
                 backups.get_or_insert_with(|| Backups::open(self.archive.as_deref(), &survey));
@@ -260,13 +262,33 @@ impl Recover {
         self.only.as_ref().is_none_or(|only| only == world)
     }
 
-    fn check(&self, survey: &Survey) -> Result<()> {
+    /// Why a node that is running is missing from a survey. Nothing, if it may well be gone.
+    fn obstacle(&self, url: &str, failure: &Refusal) -> Option<String> {
+        if failure.is(ErrorCode::Unauthenticated) || failure.is_forbidden() {
+            return Some(format!(
+                "it refused: {failure}. If it is a reader of an earlier release, upgrade it"
+            ));
+        }
+        (failure.is_unasked() && self.cluster.probe(url, SURVEY_TIMEOUT))
+            .then(|| "it was not asked, since no node that votes and answers lists it".to_owned())
+    }
+
+    fn check(&self, survey: &Survey, failures: &BTreeMap<String, Refusal>) -> Result<()> {
+        let running = String::from_iter(survey.silent().iter().filter_map(|node| {
+            let obstacle = self.obstacle(&node.url, failures.get(&node.url)?)?;
+            let (name, url) = (Escaped(&node.name), Escaped(&node.url));
+            Some(format!("\nnode {name} is running at {url}, but {obstacle}"))
+        }));
+        ensure!(
+            running.is_empty(),
+            "nothing was changed, since these may have what the others lack:{running}\n\
+             if you trust one with your token, add it to --url; never add a confined reader"
+        );
         let silent = BTreeSet::from_iter(survey.silent().iter().map(|it| it.name.clone()));
         ensure!(
             silent.is_empty(),
             "nothing was changed: no answer from {}, which may have what the others lack; start each, or if \
-             it is gone for good run `reprise node lost` with its name. If one is running, and you trust it with \
-             your token, add it to --url",
+             it is gone for good run `reprise node lost` with its name",
             joined(&silent)
         );
         ensure!(
@@ -355,12 +377,24 @@ pub(crate) fn survey(
     cluster: &Cluster,
     except: &str,
 ) -> Result<(Survey, BTreeMap<NodeId, String>)> {
+    survey_from(cluster, cluster.urls.clone(), except, |_, _| {})
+}
+
+/// The same, beginning with the URLs in `first`. `on_failure` is told of each URL that gives no inventory.
+pub(crate) fn survey_from(
+    cluster: &Cluster,
+    first: Vec<String>,
+    except: &str,
+    mut on_failure: impl FnMut(&str, Refusal),
+) -> Result<(Survey, BTreeMap<NodeId, String>)> {
     let request = Request::get("survey").within(SURVEY_TIMEOUT);
     let (mut survey, mut urls) = (Survey::default(), BTreeMap::new());
-    let (mut asked, mut next) = (BTreeSet::new(), cluster.urls.clone());
+    let (mut asked, mut next) = (BTreeSet::new(), first);
     while !next.is_empty() {
         for (url, answer) in next.iter().zip(ask_each(cluster, &next, &request)) {
-            let Ok(answer) = answer else { continue };
+            let Ok(answer) = answer.map_err(|it| on_failure(url, it)) else {
+                continue;
+            };
             let inventory: Inventory = serde_json::from_value(answer)?;
             if urls.insert(inventory.node, url.clone()).is_none() {
                 survey.0.push(inventory);

@@ -9,11 +9,11 @@ use reprise_types::wire;
 use serde_json::json;
 
 use super::ask;
-use super::confinement::{confined, give_copy, make_secrets};
+use super::confinement::{confined, give_copy, make_secrets, read_json};
 use super::relay::relay;
 use super::sign_in::{Key, Studio};
 use crate::clocks::{DAY, write_skew};
-use crate::rig::{Newcomer, Socket, Stage, assert_says, browse, find, output};
+use crate::rig::{Newcomer, Socket, Stage, assert_says, browse, find, output, wait_until};
 
 /// A confined reader with a copy of `mischief`, and all that has been sent to its public port.
 struct Tapped {
@@ -23,6 +23,10 @@ struct Tapped {
 
 impl Tapped {
     fn join(stage: &Stage) -> Self {
+        Self::join_behind(stage, |bytes| bytes)
+    }
+
+    fn join_behind(stage: &Stage, edit: fn(Vec<u8>) -> Vec<u8>) -> Self {
         let hidden = TcpListener::bind("127.0.0.1:0")
             .unwrap()
             .local_addr()
@@ -42,7 +46,7 @@ impl Tapped {
                 move || TcpStream::connect(hidden).ok(),
                 move |bytes| {
                     heard.lock().unwrap().extend(&bytes);
-                    bytes
+                    edit(bytes)
                 },
             );
             make_secrets(stage, folder, flags)
@@ -78,6 +82,26 @@ fn the_commands_that_ask_every_node_do_not_show_it_the_owners_token() {
 
     assert!(!said.contains("not told"), "{said}");
     reader.assert_asked_without(&stage.token, &["/survey", "/accept-clock", "/c/lost"]);
+}
+
+#[test]
+fn nor_does_a_node_whose_id_has_yet_to_be_confirmed() {
+    let stage = Stage::with("mischief");
+    let reader = Tapped::join(&stage);
+    let mut node = Newcomer::join(&stage, "e", &["--reader"]);
+    node.kill();
+    // It is left so by joining while the directory is down.
+    let file = node.folder.path().join("data/node.json");
+    let mut known = read_json(&file);
+    known["as_of"] = json!([0, 0]);
+    std::fs::write(file, known.to_string()).unwrap();
+
+    node.restart();
+
+    wait_until("the reader to be asked", || {
+        String::from_utf8_lossy(&reader.heard.lock().unwrap()).contains("/survey")
+    });
+    reader.assert_asked_without(&stage.token, &["/survey"]);
 }
 
 #[test]
@@ -166,6 +190,71 @@ fn the_token_that_it_is_shown_is_good_on_no_other_node_and_ends_with_a_revocatio
     let made = token_for(issued.as_str().unwrap(), &readers[0]);
     stage.order("token revoke console");
     assert_eq!(statuses(&made), [401; 3]);
+}
+
+#[test]
+fn a_token_for_one_world_is_told_only_of_the_node_that_it_names() {
+    let stage = Stage::with("mischief");
+    let issued = stage.order("token issue one --worlds=mischief")["token"].take();
+    let tokens = |query: &str| {
+        let (path, token) = (format!("reader-tokens{query}"), issued.as_str().unwrap());
+        stage
+            .insist([0], |_| stage.http(0, "GET", &path, token, b""))
+            .body["tokens"]
+            .take()
+    };
+
+    assert_eq!(tokens(""), json!({}));
+    let url = &stage.urls[1];
+    assert_eq!(tokens(&format!("?url={url}")), json!({url: null}));
+}
+
+fn replace(bytes: &[u8], old: &str, new: &str) -> Vec<u8> {
+    String::from_utf8_lossy(bytes).replace(old, new).into()
+}
+
+#[test]
+fn recover_does_not_take_a_reader_that_refuses_its_token_for_lost() {
+    let stage = Stage::with("mischief");
+    let _reader = Tapped::join_behind(&stage, |it| replace(&it, ".reader-", ".unknown"));
+
+    let said = output(stage.command().args(["recover", "--dry-run"])).unwrap_err();
+
+    assert_says(&said, "node d is running");
+    assert_says(&said, "it refused");
+    assert!(!said.contains("node lost"), "{said}");
+}
+
+#[test]
+fn recover_does_not_take_a_node_that_it_has_not_asked_for_lost() {
+    let mut stage = Stage::with("mischief");
+    let port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", port.local_addr().unwrap());
+    let first = stage.urls[0].replace("http://", "");
+    // The only node that is named vouches for no other.
+    relay(
+        port,
+        move || TcpStream::connect(&first).ok(),
+        |it| match it.starts_with(b"GET /v1/reader-tokens") {
+            true => replace(&it, "Bearer ", "Bearer x"),
+            false => it,
+        },
+    );
+    stage.kill(2).unwrap();
+
+    let said = output(
+        stage
+            .command()
+            .args(["recover", "--dry-run", "--url", &url]),
+    )
+    .unwrap_err();
+
+    assert_says(&said, "node b is running");
+    assert_says(&said, "it was not asked");
+    assert!(
+        !said.contains("node lost") && !said.contains("node c"),
+        "{said}"
+    );
 }
 
 #[test]

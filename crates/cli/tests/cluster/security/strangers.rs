@@ -7,6 +7,7 @@ use std::thread;
 use reprise_types::protocol::{ClientMessage, VERSION};
 use reprise_types::wire;
 
+use super::confinement::{key_in, read_json};
 use crate::rig::{Newcomer, Player, Socket, Stage, assert_says, connect_from, wait_until};
 
 /// More than a node's hello, and less than that and its proof.
@@ -106,6 +107,21 @@ fn a_request_that_a_node_passes_on_counts_against_its_client_and_not_against_the
     wait_until("the stranger to be throttled", || deliver(2) == Some(429));
 
     wait_until("another to be answered", || deliver(3) == Some(404));
+}
+
+#[test]
+fn a_nodes_word_for_its_client_holds_after_a_proxy_has_added_the_nodes_address() {
+    let stage = guarded("--arrivals-per-second=1");
+    let secrets = read_json(&stage.data(0).with_file_name("secrets.json"));
+    let proof = blake3::keyed_hash(&key_in(&secrets["secret"]), b"forwarded127.0.0.2");
+    let headers =
+        format!("X-Forwarded-For: 127.0.0.2, 127.0.0.1\r\nProxy-Authorization: {proof}\r\n");
+    let webhook = "POST /v1/worlds/mischief/webhooks/paid";
+
+    // The node's own address is trusted, so only the client's can be throttled.
+    wait_until("the client to be throttled", || {
+        status(&connect_from(1, &stage.urls[0]), webhook, &headers) == Some(429)
+    });
 }
 
 #[test]

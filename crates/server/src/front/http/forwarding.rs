@@ -70,10 +70,16 @@ impl Front {
         let proof = request.headers().get(FORWARDED_PROOF);
         let (headers, limiter) = (request.headers(), &self.address_limiter);
         let named = headers.get(FORWARDED_FOR).and_then(|it| it.to_str().ok());
-        let address = named.unwrap_or_default();
-        match proof.is_some_and(|it| self.config.auth.is_vouched_for(address, it.as_bytes())) {
-            true => limiter.on_behalf_of(address.parse().ok(), connection, headers),
-            false => limiter.behind_proxy(connection, headers),
+        // Proxies on the way append to what the node wrote, which is one address or nothing.
+        let first = named
+            .and_then(|it| it.split(',').next())
+            .unwrap_or_default();
+        let is_proven = |address: &&str| {
+            proof.is_some_and(|it| self.config.auth.is_vouched_for(address, it.as_bytes()))
+        };
+        match [first.trim(), ""].into_iter().find(is_proven) {
+            Some(address) => limiter.on_behalf_of(address.parse().ok(), connection, headers),
+            None => limiter.behind_proxy(connection, headers),
         }
     }
 

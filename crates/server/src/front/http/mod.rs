@@ -72,7 +72,7 @@ pub(crate) type Pass = OwnedRwLockReadGuard<()>;
 /// What a request asks for, once all of it has been read.
 enum Route {
     Probe(Probe),
-    ReaderTokens,
+    ReaderTokens(Option<String>),
     /// One of the console's files.
     File(HttpResponse),
     History(Box<HistoryRequest>),
@@ -267,7 +267,7 @@ impl Front {
         }
         match route {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
-            Route::ReaderTokens => self.reader_tokens(&mut request, visit).await,
+            Route::ReaderTokens(url) => self.reader_tokens(url, &mut request, visit).await,
             Route::File(response) => Ok(response),
             Route::History(asked) => self.history(*asked, visit).await,
             Route::Connect(handshake) => {
@@ -286,7 +286,7 @@ impl Front {
             return Ok(Route::Probe(probe));
         }
         if (request.method(), request.uri().path()) == (&hyper::Method::GET, "/v1/reader-tokens") {
-            return Ok(Route::ReaderTokens);
+            return Ok(Route::ReaderTokens(options::parameter(request, "url")?));
         }
         if let Some(response) = console::serve(request) {
             return Ok(Route::File(response));
