@@ -537,6 +537,8 @@ pub struct Ancestor {
     pub nonce: u64,
     /// Where its successor left its history.
     pub position: Position,
+    /// The time to which every world was taken back with it, if they were.
+    pub all_at: Option<Timestamp>,
 }
 
 /// Rows from outside the game, such as its static data.

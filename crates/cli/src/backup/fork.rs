@@ -75,6 +75,7 @@ impl Fork {
         let new = Successor {
             target: new,
             replaces: None,
+            all_at: None,
             settings,
         };
         let opened_at = transfer::restore_alone(&mut state, &[], &new, output)?;

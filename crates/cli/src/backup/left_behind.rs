@@ -6,7 +6,7 @@ use anyhow::Result;
 use reprise_archive::Archive;
 use reprise_past::Cut;
 use reprise_types::input::Ancestor;
-use reprise_types::{FoundingId, Position};
+use reprise_types::{FoundingId, Position, Timestamp};
 
 use super::jobs::side_by_side;
 use super::plan::{Planned, Planner};
@@ -25,6 +25,8 @@ pub(super) struct Departure {
     pub is_direct: bool,
     /// The nonce of the one that does.
     successor: u64,
+    /// The time to which that restore took every world back, if it did.
+    all_at: Option<Timestamp>,
 }
 
 impl Departures {
@@ -41,6 +43,7 @@ impl Departures {
                     name: name.to_owned(),
                     is_direct: next.is_none(),
                     successor: next.map_or(nonce, |it| it.nonce),
+                    all_at: it.all_at,
                 };
                 self.0.insert(it.nonce, departure);
             }
@@ -49,8 +52,8 @@ impl Departures {
 }
 
 impl Planner<'_> {
-    /// The worlds that have heard from another beyond where a restore into a later cluster left it, and those that
-    /// have heard from them.
+    /// The worlds that have heard from another beyond where a restore into a later cluster left it, those that began
+    /// after the time to which one took every world back, and those that have heard from either.
     pub(super) fn left_behind(
         &self,
         worlds: &[Planned],
@@ -88,9 +91,16 @@ impl Planner<'_> {
         departures.0.retain(|nonce, _| !open.contains(nonce));
 
         let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
+        let undoings = self.undoings(&departures)?;
+        let judged = side_by_side(worlds.iter().filter(|it| !is_wanted(it)), self.jobs, |it| {
+            Ok((
+                it,
+                self.was_undone(it, &departures)? || self.began_too_late(it, &undoings)?,
+            ))
+        })?;
         let (mut left, mut rest) = (Vec::new(), Vec::new());
-        for world in worlds.iter().filter(|it| !is_wanted(it)) {
-            match self.was_undone(world, &departures)? {
+        for (world, is_undone) in judged {
+            match is_undone {
                 true => left.push(world),
                 false => rest.push(world),
             }
@@ -106,6 +116,45 @@ impl Planner<'_> {
                 .collect();
         }
         Ok(names)
+    }
+
+    /// Each time to which a restore took every world back, with each cluster that it took over from.
+    fn undoings(
+        &self,
+        departures: &Departures,
+    ) -> Result<BTreeSet<(Timestamp, Option<FoundingId>)>> {
+        let wholesale = (departures.0.values()).filter_map(|it| Some((it, it.all_at?)));
+        let found = side_by_side(wholesale, self.jobs, |(departure, time)| {
+            let mut earlier = self.source.lives(&departure.name)?;
+            let successor = earlier
+                .iter()
+                .find(|it| it.life().nonce == departure.successor);
+            let birth = successor.map(Archive::birth).transpose()?.flatten();
+            earlier.retain(|life| match &birth {
+                Some(birth) => (birth.namesakes.iter().flatten()).any(|it| it.0 == life.life()),
+                None => departure.is_direct && life.life().nonce != departure.successor,
+            });
+            let (own, mut undoings) = (birth.map(|it| it.cluster), Vec::new());
+            for life in earlier {
+                let cluster = life.birth()?.map(|it| it.cluster);
+                undoings.extend((own.is_none() || cluster != own).then_some((time, cluster)));
+            }
+            Ok(undoings)
+        })?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    fn began_too_late(
+        &self,
+        world: &Planned,
+        undoings: &BTreeSet<(Timestamp, Option<FoundingId>)>,
+    ) -> Result<bool> {
+        for &(time, cluster) in undoings {
+            if self.cluster_of(world)? == cluster && self.was_absent(&world.name, time) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A world has been played on beside a restore in its own cluster, so that has not undone it.

@@ -127,7 +127,7 @@ impl Planner<'_> {
     }
 
     /// It is `None` if they cannot be read. What follows the point may be the very input that no one can run.
-    fn peers_after(&self, world: &Planned) -> Option<BTreeSet<String>> {
+    pub(super) fn peers_after(&self, world: &Planned) -> Option<BTreeSet<String>> {
         let peers = || {
             guarded("--at", || {
                 world.with_state(|it| world.past.peers_after(&it.world))

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use reprise_types::Position;
 use reprise_types::input::Ancestor;
+use reprise_types::{Position, Timestamp};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
@@ -98,6 +98,7 @@ impl Records {
             Some(Ancestor {
                 nonce: nonce(it)?,
                 position: Position(it["position"].as_u64()?),
+                all_at: it["all_at"].as_i64().map(Timestamp),
             })
         };
         let mut departures = Departures::default();

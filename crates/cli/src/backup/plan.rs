@@ -110,6 +110,8 @@ pub(super) struct Planned {
     /// The run that made the life that it comes from, if that run never finished.
     parent: Option<Attempt>,
     pub ancestors: Vec<Ancestor>,
+    /// The time to which every world is taken back, if they are.
+    pub all_at: Option<Timestamp>,
     /// Whether its recording ends before the time that was asked for, and nothing shows that it was idle since.
     pub ends_early: bool,
     is_deleted: bool,
@@ -293,8 +295,9 @@ impl Planner<'_> {
     ) -> Result<()> {
         self.agree(&mut plan.together, absent)?;
         let (mut unread, mut ended) = (deleted, Vec::new());
+        let later = self.later_peers(plan, &unread)?;
         loop {
-            ended.extend(self.replay_recent(plan, &mut unread)?);
+            ended.extend(self.replay_recent(plan, &later, &mut unread)?);
             let stands = (plan.together.iter().chain(&plan.alone))
                 .map(|it| (it.standing.nonce, it.standing.position));
             let cut = Cut::from_iter(absent.clone().into_iter().chain(stands));
@@ -312,7 +315,7 @@ impl Planner<'_> {
                     .filter(|it| self.scope == Scope::All && it.settings.match_of.is_some());
                 let earlier = side_by_side(known, self.jobs, |it| self.earlier_matches(it))?;
                 let mut earlier =
-                    self.replay_recent(plan, &mut earlier.into_iter().flatten().collect())?;
+                    self.replay_recent(plan, &later, &mut earlier.into_iter().flatten().collect())?;
                 plan.superseded = earlier.extract_if(.., is_ahead).map(|it| it.name).collect();
                 return Ok(());
             }
@@ -348,25 +351,38 @@ impl Planner<'_> {
         Ok(earlier)
     }
 
-    /// Takes and replays those that were deleted late enough to know of something that the plan lacks.
-    fn replay_recent(&self, plan: &Plan, deleted: &mut Vec<Deleted<'_>>) -> Result<Vec<Planned>> {
-        let peers = (plan.together.iter().chain(&plan.alone))
-            .filter(|it| it.reaches_outside && !deleted.is_empty());
-        let times = side_by_side(peers, self.jobs, |it| {
+    /// The worlds that these are recorded to have dealt with after where they stand. A world's time may be any way
+    /// ahead of the clocks that date a deletion, so those dates cannot tell.
+    fn later_peers(&self, plan: &Plan, deleted: &[Deleted<'_>]) -> Result<BTreeSet<String>> {
+        let worlds = plan.possible_peers(deleted);
+        let peers = side_by_side(worlds, self.jobs, |it| Ok(self.peers_after(it)))?;
+        Ok(peers.into_iter().flatten().flatten().collect())
+    }
+
+    /// Takes and replays those that may know of something that the plan lacks, as they are `later` peers or were
+    /// deleted late enough.
+    fn replay_recent(
+        &self,
+        plan: &Plan,
+        later: &BTreeSet<String>,
+        deleted: &mut Vec<Deleted<'_>>,
+    ) -> Result<Vec<Planned>> {
+        let times = side_by_side(plan.possible_peers(deleted), self.jobs, |it| {
             Ok((self.recent_since(it)?, self.cluster_of(it)?))
         })?;
         let times = BTreeSet::from_iter(times);
         let earliest =
             BTreeMap::from_iter(times.iter().rev().map(|&(time, cluster)| (cluster, time)));
         let recent = deleted.extract_if(.., |it| {
-            times.first().is_some_and(|first| it.time >= first.0)
+            later.contains(it.name) || times.first().is_some_and(|first| it.time >= first.0)
         });
         let replayed = side_by_side(
             Vec::from_iter(recent),
             self.jobs,
             |Deleted { name, life, time }| {
-                if (earliest.get(&life.birth()?.map(|it| it.cluster)))
-                    .is_none_or(|&since| time < since)
+                if !later.contains(name)
+                    && (earliest.get(&life.birth()?.map(|it| it.cluster)))
+                        .is_none_or(|&since| time < since)
                 {
                     return Ok(None);
                 }
@@ -386,23 +402,39 @@ impl Planner<'_> {
     /// A world that was deleted before this time, by the nodes' clocks, knows of nothing that this one's state lacks.
     pub(super) fn recent_since(&self, world: &Planned) -> Result<Timestamp> {
         let life = self.life_of(world)?;
-        let whole_until = match self.at.time() {
+        let (whole_until, time) = (life.whole_until()?, world.standing.time);
+        let reached = match self.at.time() {
             _ if world.standing.position < world.asked || matches!(self.at, Point::Position(_)) => {
-                world.standing.time
+                time
             }
-            Some(time) => time,
-            None => life
-                .whole_until()?
-                .unwrap_or_default()
-                .max(world.standing.time),
+            Some(asked) => asked,
+            None => whole_until.unwrap_or_default().max(time),
         };
-        // A world's time never goes back, so it may be far ahead of those clocks. The margin is for their differences.
-        Ok(whole_until.min(life.last_vouched()?.unwrap_or(whole_until)) - LEAST_USUAL_LAG)
+        // A world's time never goes back, so it may be far ahead of those clocks. Only its voters know by them how
+        // long its archive was whole. Those of a new world have yet to say, and its time is then close to theirs.
+        let vouched = match (
+            whole_until.filter(|it| *it > Timestamp(0)),
+            life.last_vouched()?,
+        ) {
+            (Some(until), _) => until,
+            (None, Some(last)) if world.is_deleted => last,
+            (None, Some(last)) => {
+                let end = last_time(&life)?.unwrap_or(time);
+                let is_close = end.max(last).since(end.min(last)) <= self.usual_lag()?;
+                if is_close {
+                    end.min(last)
+                } else {
+                    Timestamp(0)
+                }
+            }
+            (None, None) => reached,
+        };
+        // The margin is for the differences between the clocks.
+        Ok(reached.min(vouched) - LEAST_USUAL_LAG)
     }
 
-    fn rollback_limit(&self) -> Result<Duration> {
-        let usual_lag = (self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG);
-        Ok(self.max_rollback.unwrap_or(usual_lag))
+    fn usual_lag(&self) -> Result<Duration> {
+        Ok((self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG))
     }
 
     fn agree(&self, worlds: &mut [Planned], absent: &Cut) -> Result<()> {
@@ -415,7 +447,8 @@ impl Planner<'_> {
             standing: it.standing.clone(),
             is_deleted: it.is_deleted,
         }));
-        make_consistent(&mut members, absent, self.rollback_limit()?)?;
+        let limit = self.max_rollback.unwrap_or(self.usual_lag()?);
+        make_consistent(&mut members, absent, limit)?;
         let standings = Vec::from_iter(members.into_iter().map(|it| it.standing));
         for (world, standing) in worlds.iter_mut().zip(standings) {
             world.standing = standing;
@@ -446,6 +479,20 @@ impl Planner<'_> {
         };
         ensure!(named.next().is_none(), "--life names two lives of `{name}`");
         self.replay_life(name, life).map(Found::World)
+    }
+
+    /// Whether a restore of every world to that time leaves this name out.
+    pub(super) fn was_absent(&self, name: &str, time: Timestamp) -> bool {
+        let then = Planner {
+            at: Point::Time(time),
+            spares: self.spares.clone(),
+            departures: Departures::default(),
+            ..*self
+        };
+        matches!(
+            then.find(name, None),
+            Ok(Found::LeftOut(..) | Found::Deleted(..))
+        )
     }
 
     /// Takes the world that had the name at the point.
@@ -590,6 +637,7 @@ impl Planner<'_> {
             parent,
             ends_early,
             ancestors: state.world.ancestors().to_vec(),
+            all_at: self.at.time().filter(|_| self.scope == Scope::All),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),
             takes_messages: outside.accepted().next().is_some(),
@@ -599,6 +647,14 @@ impl Planner<'_> {
 }
 
 impl Plan {
+    /// The worlds that may have dealt with one of those.
+    fn possible_peers(&self, deleted: &[Deleted<'_>]) -> Vec<&Planned> {
+        let worlds = self.together.iter().chain(&self.alone);
+        worlds
+            .filter(|it| it.reaches_outside && !deleted.is_empty())
+            .collect()
+    }
+
     /// None of the worlds that are tied to each other is restored unless all are.
     pub(super) fn fail_together(&mut self, error: &anyhow::Error) {
         let failures = self.together.drain(..);

@@ -350,6 +350,7 @@ impl Restore {
             target,
             settings,
             replaces,
+            all_at: old.all_at,
         })
     }
 

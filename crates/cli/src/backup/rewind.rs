@@ -230,7 +230,7 @@ impl Rewind {
             .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
             .world;
 
-        world.bequeath(self.target.nonce.map(|it| it.0));
+        world.bequeath(self.target.nonce.map(|it| it.0), None);
         let steps = world
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;

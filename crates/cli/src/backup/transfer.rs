@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use reprise_past::{Point, State};
 use reprise_types::input::Restoration;
 use reprise_types::settings::WorldSettings;
-use reprise_types::wire;
+use reprise_types::{Timestamp, wire};
 use serde_json::Value as Json;
 
 use super::attempt::Attempt;
@@ -34,6 +34,8 @@ pub(super) struct Successor {
     pub settings: WorldSettings,
     /// The old one's nonce, unless this is a fork.
     pub replaces: Option<u64>,
+    /// The time to which every world is taken back, if they are.
+    pub all_at: Option<Timestamp>,
 }
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
@@ -76,7 +78,7 @@ pub(super) fn restore_alone(
         }
     }
     Attempt::unmark(state);
-    state.world.bequeath(new.replaces);
+    state.world.bequeath(new.replaces, new.all_at);
     let opened_at = fill(state, &created, &new.settings, output)?;
     settings::give_terms(&new.settings, &created)?;
     Ok(opened_at)
@@ -127,7 +129,7 @@ pub(super) fn restore_together(
             let mut state = old.state()?;
             addresses.rebind(&mut state);
             Attempt::new(old, at, digest).mark(&mut state);
-            state.world.bequeath(new.replaces);
+            state.world.bequeath(new.replaces, new.all_at);
             let opened_at =
                 (old.earlier.is_none()).then(|| fill(&state, created, &new.settings, QUIETLY));
             bar.inc(1);

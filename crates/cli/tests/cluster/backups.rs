@@ -113,6 +113,14 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
     tallies.assert_kept(&stage);
 }
 
+/// Moves a folder of the archive away, and leaves a file in its place.
+pub(crate) fn block_archive(stage: &Stage, folder: &Path, away: &Path) {
+    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
+    fs::rename(folder, away).unwrap();
+    fs::write(folder, "").unwrap();
+    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+}
+
 #[test]
 fn entries_that_are_archived_already_do_not_fill_the_backlog() {
     let folder = TempDir::new().unwrap();
@@ -139,11 +147,11 @@ fn entries_that_are_archived_already_do_not_fill_the_backlog() {
     wait_until("the node to find them archived", || {
         stage.copy(0, "amber")["archive"]["position"].as_u64() >= position
     });
-    let (world, away) = (folder.path().join("amber"), folder.path().join("away"));
-    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
-    fs::rename(&world, away).unwrap();
-    fs::write(&world, "").unwrap();
-    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+    block_archive(
+        &stage,
+        &folder.path().join("amber"),
+        &folder.path().join("away"),
+    );
     let (old_base, old_saves) = (base(), saves());
 
     (0..24).for_each(|_| stage.add_scores(0..100));

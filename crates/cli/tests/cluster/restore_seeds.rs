@@ -9,13 +9,13 @@ use std::ops::Range;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use reprise_archive::Archive;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::clocks::{allow_skew, skew};
 use crate::outside::crates;
 use crate::restore_plans::{flag, now, publish, wait_for_archives};
+use crate::restore_sequels::life_in;
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
 
@@ -181,13 +181,7 @@ impl Story {
     fn wait_for_archive(&self, stage: &mut Stage, world: &'static str, expected: &Expected) {
         stage.worlds = vec![world];
         wait_for_archives(stage);
-        let bucket = reprise_server::open_bucket(self.archive.path().to_str().unwrap()).unwrap();
-        let life = stage.listed(world)["nonce"]
-            .as_str()
-            .unwrap()
-            .parse()
-            .unwrap();
-        let life = Archive::new(bucket, world, life);
+        let life = life_in(&self.archive, stage, world);
         wait_until("the settings to be archived", || {
             let settings = life.settings().unwrap();
             life.birth().unwrap().is_some()

@@ -1,5 +1,8 @@
 //! What a restore must know of the worlds that came and went before it, and leave for the next.
 
+use std::time::{Duration, UNIX_EPOCH};
+
+use reprise_archive::Archive;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -9,6 +12,13 @@ use crate::restore_plans::{
 };
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
+
+/// What a folder has of a live world.
+pub(crate) fn life_in(folder: &TempDir, stage: &Stage, world: &str) -> Archive {
+    let bucket = reprise_server::open_bucket(folder.path().to_str().unwrap()).unwrap();
+    let life = stage.listed(world)["nonce"].as_str().unwrap().parse();
+    Archive::new(bucket, world, life.unwrap())
+}
 
 #[test]
 fn a_world_that_was_deleted_comes_back_if_its_peers_archive_lacks_its_last_message() {
@@ -43,7 +53,7 @@ fn a_world_that_was_deleted_comes_back_if_its_peers_archive_lacks_its_last_messa
 
 #[test]
 #[cfg(debug_assertions)]
-fn so_it_does_if_the_clocks_were_behind_the_worlds_time() {
+fn so_it_does_if_the_clocks_were_behind_the_worlds_time_however_long_that_archive_lags() {
     let (mut first, folder, archive) = trading_pair();
     wait_for_archives(&mut first);
     drop(first);
@@ -55,31 +65,96 @@ fn so_it_does_if_the_clocks_were_behind_the_worlds_time() {
     old.worlds = vec!["west", "east"];
     wait_for_archives(&mut old);
     let cut = TempDir::new().unwrap();
-    let bucket = reprise_server::open_bucket(cut.path().to_str().unwrap()).unwrap();
-    let life = old.listed("east")["nonce"]
-        .as_str()
-        .unwrap()
-        .parse()
-        .unwrap();
-    wait_until("a heartbeat", || {
+    let copy_heartbeats = || {
         copy_world(".heartbeats", folder.path(), cut.path());
-        reprise_archive::Archive::new(bucket.clone(), "east", life)
-            .last_vouched()
-            .unwrap()
-            .is_some()
-    });
-    copy_world("east", folder.path(), cut.path());
+        life_in(&cut, &old, "east").last_vouched().unwrap()
+    };
+    wait_until("a heartbeat", || copy_heartbeats().is_some());
+    crate::backups::block_archive(&old, &folder.path().join("east"), &cut.path().join("east"));
     ship(&old, "east");
     wait_for_outbox(&old);
+    let west = life_in(&cut, &old, "west");
     old.order("world delete west --yes");
     copy_world("west", folder.path(), cut.path());
+    let drill = format!("restore --all --dry-run --max-rollback=1h {}", flag(&cut));
+    let both = json!({"checked": ["east", "west"]});
+
+    assert_eq!(old.order(&drill)["worlds"], both);
+
+    let later = west.deletion().unwrap().unwrap().time + Duration::from_secs(40);
+    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -555));
+    wait_until("a later heartbeat", || copy_heartbeats() > Some(later));
+
+    assert_eq!(old.order(&drill)["worlds"], both);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn so_it_does_for_a_time_that_its_peer_reached_long_before_the_clocks() {
+    let (mut first, folder, archive) = trading_pair();
+    wait_for_archives(&mut first);
+    drop(first);
+    let mut old = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -600));
+    crate::clocks::allow_skew(&mut old);
+    old.order(&format!("restore --all {archive}"));
+    publish(&old, "caravan", "wee");
+    old.worlds = vec!["wee", "east", "west"];
+    old.run("stock", json!({"first": 7, "count": 1}));
+    wait_for_archives(&mut old);
+    let micros = old.order(&format!(
+        "restore --world east --dry-run --life {} {archive}",
+        life_in(&folder, &old, "east").life()
+    ))["time"]
+        .take();
+    let time = humantime::format_rfc3339_micros(
+        UNIX_EPOCH + Duration::from_micros(micros.as_u64().unwrap()),
+    );
+    ship(&old, "east");
+    wait_until("the outcome", || {
+        old.order("outbox show --world wee")["outbox"]["delivered"] == 1
+    });
+    let wee = life_in(&folder, &old, "wee");
+    old.order("world delete wee --yes");
+    let later = wee.deletion().unwrap().unwrap().time + Duration::from_secs(40);
+    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -555));
+    wait_until("later heartbeats", || {
+        life_in(&folder, &old, "east").whole_until().unwrap() > Some(later)
+    });
 
     let drill = old.order(&format!(
-        "restore --all --dry-run --max-rollback=1h {}",
-        flag(&cut)
+        "restore --all --except west --dry-run --at {time} --assume-idle --max-rollback=1h {archive}"
     ));
 
-    assert_eq!(drill["worlds"], json!({"checked": ["east", "west"]}));
+    assert_eq!(drill["worlds"], json!({"checked": ["east", "wee"]}));
+}
+
+#[test]
+fn a_world_that_one_restore_has_undone_stays_so_though_it_heard_from_no_other() {
+    let (mut first, _folder, archive) = trading_pair();
+    publish(&first, "caravan", "put-off");
+    let time = now();
+    publish(&first, "caravan", "young");
+    first.worlds.extend(["put-off", "young"]);
+    wait_for_archives(&mut first);
+    drop(first);
+    let mut second = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    second.order(&format!(
+        "restore --all --except put-off --at {time} --assume-idle {archive}"
+    ));
+    second.worlds = vec!["west", "east"];
+    wait_for_archives(&mut second);
+    let restore = |flags| second.order(&format!("restore --all {flags}{archive}"))["worlds"].take();
+
+    assert_eq!(
+        restore("--dry-run "),
+        json!({"checked": ["east", "put-off", "west"], "left_behind": ["young"]})
+    );
+    assert_eq!(
+        restore(""),
+        json!({"restored": ["put-off"], "live": ["east", "west"], "left_behind": ["young"]})
+    );
+    second.order(&format!("restore --world young {archive}"));
 }
 
 #[test]

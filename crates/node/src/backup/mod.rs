@@ -55,8 +55,10 @@ pub(crate) struct Archiver {
     /// What the archive is to say of the world beside its log.
     facts: Facts,
     recorder: FactRecorder,
-    /// The last time at which the archive had every input in this copy's log.
+    /// The last time of which the archive is known to have every input that was in this copy's log.
     lull: Option<Lull>,
+    /// The same for a later time, once the archive has come so far. A busy world's never catches up.
+    next_lull: Option<Lull>,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -244,9 +246,12 @@ impl Archiver {
                 .between(archived, last.index, usize::MAX)
                 .all(has_no_input)
         {
-            self.lull = Some(lull(archived, true));
+            (self.lull, self.next_lull) = (Some(lull(archived, true)), None);
             return [self.lull, None];
         }
+        let reached = (self.next_lull).take_if(|it| it.life != life || it.after <= archived);
+        self.lull = reached.or(self.lull);
+        self.next_lull.get_or_insert(lull(last.index, false));
         let earlier = self
             .lull
             .filter(|it| it.life == life && it.after <= archived);

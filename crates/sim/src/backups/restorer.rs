@@ -95,7 +95,7 @@ impl Simulation {
             .archive_of(&self.checker.histories[realm])?;
         let nonce = archive.life().nonce;
         let mut world = self.past(archive).state_at(Point::End).ok()?.world;
-        world.bequeath(Some(nonce));
+        world.bequeath(Some(nonce), Some(world.time()));
         let step_bytes = world.tables().logical_bytes() / self.dice.within(1..=MOST_STEPS) + 1;
         let steps = world.restoration(step_bytes as usize)?.collect();
         let plan = Steps::new(NAME, &world, steps);

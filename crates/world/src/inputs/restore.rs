@@ -77,11 +77,15 @@ impl World {
     }
 
     /// Prepares a replayed state for a world that takes the place of the one with this nonce. With `None` it is
-    /// for a copy, which takes no one's.
-    pub fn bequeath(&mut self, nonce: Option<u64>) {
+    /// for a copy, which takes no one's. `all_at` is as in [`Ancestor`].
+    pub fn bequeath(&mut self, nonce: Option<u64>, all_at: Option<reprise_types::Timestamp>) {
         let position = self.position();
         match nonce {
-            Some(nonce) => self.ancestors.push(Ancestor { nonce, position }),
+            Some(nonce) => self.ancestors.push(Ancestor {
+                nonce,
+                position,
+                all_at,
+            }),
             None => self.ancestors.clear(),
         }
     }
