@@ -40,6 +40,7 @@ pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Ver
 use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
 pub use self::together::{Cut, Member, Standing, make_consistent};
+pub use self::witness::Refuted;
 
 /// One world's past.
 pub struct Past {

@@ -15,6 +15,17 @@ use reprise_world::{Hashes, World};
 
 use crate::limits::OPEN_ROUNDS;
 
+/// A replay has gone wrong. Another machine's may not.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "at position {position} the replay does not have the hashes that the world's copies logged{}",
+    confirmed_at.map_or_else(String::new, |it| format!("; it had them at {it}"))
+)]
+pub struct Refuted {
+    position: Position,
+    confirmed_at: Option<Position>,
+}
+
 #[derive(Default)]
 pub(crate) struct Witness {
     rounds: VecDeque<Round>,
@@ -86,9 +97,10 @@ impl Witness {
             self.has_lost_trace |= Some(round.position) <= self.wanted;
             ensure!(
                 self.has_lost_trace && claim.agree_but_for_trace(round.found),
-                "at position {} the replay does not have the hashes that the world's copies logged{}",
-                round.position,
-                (self.confirmed_at).map_or_else(String::new, |it| format!("; it had them at {it}"))
+                Refuted {
+                    position: round.position,
+                    confirmed_at: self.confirmed_at
+                }
             );
         }
         Ok(())

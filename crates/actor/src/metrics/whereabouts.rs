@@ -21,10 +21,9 @@ impl Metrics {
         (!is_here).then(|| directory.voters_urls(Some(world), config))
     }
 
-    /// The URL of one of a world's voters, or of the directory's if there is no such world.
-    pub fn any_voter(&self, world: &str, config: &Config) -> Option<String> {
-        let directory = self.directory()?;
-        directory.voters_urls(directory.world(world), config).pop()
+    /// The URLs of a world's other voters, or of the directory's if there is no such world.
+    pub fn other_voters(&self, world: &str, config: &Config) -> Vec<String> {
+        (self.directory()).map_or_else(Vec::new, |it| it.voters_urls(it.world(world), config))
     }
 
     /// The URL that clients are given for this node.

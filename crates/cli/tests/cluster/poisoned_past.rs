@@ -298,12 +298,17 @@ fn wait_for_hashes_through(stage: &Stage, folder: &TempDir, position: u64) {
 }
 
 /// The page or its refusal. It waits however long that takes, since the child yields to every other process.
+/// The first node's own answer.
 fn page_to(stage: &Stage, to: u64) -> String {
+    ask_for_page(stage, to, "Reprise-No-Forward: 1\r\n")
+}
+
+fn ask_for_page(stage: &Stage, to: u64, headers: &str) -> String {
     find("the node to be ready", || {
         let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).ok()?;
         let line = format!("GET /v1/worlds/{WORLD}/history?to={to} HTTP/1.1\r\nHost: node");
         let head = format!("Authorization: Bearer {}\r\nConnection: close", stage.token);
-        write!(stream, "{line}\r\n{head}\r\n\r\n").ok()?;
+        write!(stream, "{line}\r\n{head}\r\n{headers}\r\n").ok()?;
         let answer = io::read_to_string(stream).ok()?;
         let ends = ["HTTP/1.1 200", "HTTP/1.1 400", "the replay failed"];
         ends.iter().any(|it| answer.contains(it)).then_some(answer)
@@ -390,9 +395,8 @@ fn a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked() {
     }
 }
 
-/// N99. One comparison of hashes covers both steps, and does not say which went wrong.
+/// One comparison of hashes covers both steps, and does not say which went wrong.
 #[test]
-#[should_panic = "a right page is refused"]
 fn a_page_of_history_that_ends_just_before_a_wrong_step_is_given() {
     let (folder, mut stage) = archived("");
     let first = ring_twice(&stage, u64::from_be_bytes(*b"{split:}"));
@@ -401,9 +405,9 @@ fn a_page_of_history_that_ends_just_before_a_wrong_step_is_given() {
     stage.set_variable(0, "REPRISE_SABOTAGE", "split:");
     stage.launch(0, &[]).unwrap();
 
-    let page = page_to(&stage, first);
-    assert!(
-        !page.contains("does not have the hashes"),
-        "a right page is refused"
-    );
+    assert_says(page_to(&stage, first), "does not have the hashes");
+    let page = find("the node to know its peers", || {
+        Some(ask_for_page(&stage, first, "")).filter(|it| it.contains("HTTP/1.1 200"))
+    });
+    assert_says(page, &format!(r#""position":{first},"#));
 }

@@ -182,7 +182,40 @@ impl Front {
         let mut urls = voters.unwrap_or_default();
         urls.retain(|it| *it != node);
         urls.insert(0, node);
+        self.send_copy(request, body, world, &urls, visit).await
+    }
 
+    /// The first success that another voter has with a read that this node has failed at.
+    pub(super) async fn ask_other_voters(
+        &self,
+        request: &HttpRequest,
+        world: &str,
+        visit: &Arc<Visit>,
+    ) -> Option<Vec<u8>> {
+        if request.headers().contains_key(NO_FORWARD) || self.config.auth.is_confined() {
+            return None;
+        }
+        for url in self.gauges.actors.other_voters(world, &self.config) {
+            let answer = self
+                .send_copy(request, Bytes::new(), world, &[url], visit)
+                .await;
+            if let Ok(answer) = answer
+                && answer.status().is_success()
+            {
+                return Some(answer.collect().await.ok()?.to_bytes().into());
+            }
+        }
+        None
+    }
+
+    async fn send_copy(
+        &self,
+        request: &HttpRequest,
+        body: Bytes,
+        world: &str,
+        urls: &[String],
+        visit: &Arc<Visit>,
+    ) -> Result<HttpResponse, Error> {
         let body = hyper::body::Bytes::from_owner(body);
         let mut copy = hyper::Request::new(PassedBody::Left(body.into()));
         *copy.method_mut() = request.method().clone();
@@ -190,7 +223,7 @@ impl Front {
         *copy.headers_mut() = request.headers().clone();
         self.vouch(copy.headers_mut(), visit);
 
-        let answer = self.try_each_voter(copy, world, &urls, visit).await?;
+        let answer = self.try_each_voter(copy, world, urls, visit).await?;
         let (head, body) = answer.into_parts();
         let body = body.collect().await.map_err(|_| silence(world))?;
         Ok(Response::from_parts(head, body.to_bytes().into()))
@@ -321,7 +354,7 @@ impl Front {
         let world = path
             .and_then(|it| it.split('/').next())
             .filter(|_| is_beyond_it);
-        let voter = world.and_then(|it| self.gauges.actors.any_voter(it, &self.config));
+        let voter = world.and_then(|it| self.gauges.actors.other_voters(it, &self.config).pop());
         voter.map(|it| redirect(&it, request.uri())).ok_or(error)
     }
 

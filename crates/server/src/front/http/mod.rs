@@ -269,7 +269,7 @@ impl Front {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
             Route::ReaderTokens(url) => self.reader_tokens(url, &mut request, visit).await,
             Route::File(response) => Ok(response),
-            Route::History(asked) => self.history(*asked, visit).await,
+            Route::History(asked) => self.history(*asked, &request, visit).await,
             Route::Connect(handshake) => {
                 let (gateway, seat) =
                     self.seats

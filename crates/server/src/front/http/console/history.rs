@@ -3,7 +3,7 @@
 //! It is made from the archive, so the world never hears of it. But the node does, so there is one at
 //! a time, and only of a world that is small. A child process that yields to every other makes it, since the
 //! archive may hold an input that takes this binary down. The child ends when its client or its node does,
-//! or when it has had its time and someone else asks.
+//! or when it has had its time and someone else asks. A node whose replay goes wrong asks its peers for the page.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -15,7 +15,7 @@ use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
 use reprise_auth::{Bearer, Need};
 use reprise_os::process::{self, Death};
-use reprise_past::{Filter, Past, Point, RowPattern};
+use reprise_past::{Filter, Past, Point, Refuted, RowPattern};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, WorldNonce, wire};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -36,6 +36,8 @@ use crate::runtime::compiler::read_unless;
 pub const HISTORIAN_ARGUMENT: &str = "history-for-parent";
 /// The child's exit code when it has written why there is no such page.
 const REFUSED: i32 = 65;
+/// The same, when that is because its own replay has gone wrong.
+const REFUTED: i32 = 66;
 const OUSTED: &str = "this page took too long, and someone else wants one; use `reprise history`";
 const TOO_LARGE: &str = "this world is too large to replay on a node; use `reprise history`";
 /// The whole range of niceness.
@@ -143,7 +145,8 @@ impl Front {
             nonce,
             mut order,
         }: HistoryRequest,
-        visit: &Visit,
+        request: &HttpRequest,
+        visit: &Arc<Visit>,
     ) -> Result<HttpResponse, Error> {
         let world = &*order.world.clone();
         self.permit(&bearer, &token, (world, None), Need::Inspect)
@@ -179,19 +182,27 @@ impl Front {
             })
             .map_err(|error| failed(&error))?;
         let page = page.await.map_err(|_| failed(&"the replay failed"))?;
-        // The replay may have taken long, and have read what was written since.
-        (self.permit(&bearer, &token, (world, None), Need::Inspect)).await?;
         let Output {
             status, mut stdout, ..
         } = page.map_err(|error| failed(&error))?;
+        let mut peers_page = None;
+        if status.code() == Some(REFUTED) {
+            tracing::warn!(
+                "a replay of `{world}` on this node did not have the hashes that its copies logged"
+            );
+            peers_page = self.ask_other_voters(request, world, visit).await;
+        }
+        // The replay may have taken long, and have read what was written since.
+        (self.permit(&bearer, &token, (world, None), Need::Inspect)).await?;
         let end = stdout.iter().position(|&it| it == b'\n');
-        let page = match (status.code(), end) {
-            (Some(REFUSED), Some(end)) => {
+        let page = match (peers_page, status.code(), end) {
+            (Some(page), ..) => page,
+            (_, Some(REFUSED | REFUTED), Some(end)) => {
                 let reason = String::from_utf8_lossy(&stdout[end..]);
                 return Err(ErrorCode::BadQuery.because(reason.trim_start()));
             }
             // An input that takes it down after that lies beyond the page, and says nothing against it.
-            (_, Some(end)) if status.success() || has_crashed(status) => {
+            (.., Some(end)) if status.success() || has_crashed(status) => {
                 stdout.truncate(end);
                 stdout
             }
@@ -242,7 +253,14 @@ pub fn make_page_for_parent() -> anyhow::Result<()> {
     let making = builder.spawn(move || make_page(order))?;
     let (bytes, code) = match making.join().map_err(|_| anyhow!("it panicked"))? {
         Ok(()) => (Vec::new(), 0),
-        Err(error) => (format!("\n{error:#}").into_bytes(), REFUSED),
+        Err(error) => {
+            let code = if error.is::<Refuted>() {
+                REFUTED
+            } else {
+                REFUSED
+            };
+            (format!("\n{error:#}").into_bytes(), code)
+        }
     };
     io::stdout().write_all(&bytes)?;
     io::stdout().flush()?;
