@@ -238,6 +238,21 @@ mod tests {
     }
 
     #[test]
+    fn so_are_the_totals_of_two_rows_that_continue_no_series() {
+        let refusal = read("item_id,weight\n10,5\n25,7\n35,12", None);
+        assert!(refusal.unwrap_err().to_string().contains("has the totals"));
+        assert!(read("item_id,weight\n1,10\n2,15\n3,25", None).is_ok());
+    }
+
+    /// KN-19. The very same file may be one of data.
+    #[test]
+    #[should_panic = "the totals are imported"]
+    fn totals_that_continue_a_series_are_refused() {
+        let rows = read("item_id,weight\n10,100\n20,200\n30,300", None);
+        assert!(rows.is_err(), "the totals are imported");
+    }
+
+    #[test]
     fn text_that_a_spreadsheet_has_spoiled_is_refused() {
         for cell in ["7.6561198E+016", "\"7,65612E+16\"", "#N/A", "#REF!"] {
             let refusal = read(&format!("item_id,name\n1,{cell}"), None).unwrap_err();

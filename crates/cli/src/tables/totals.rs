@@ -17,6 +17,8 @@ const LABELS: &str = "total,totals,totale,totali,totales,totalt,totaux,totaal,gr
 
 /// The sum of fewer numbers than this is also the next of a series, as in 10, 20, 30.
 const TELLING_TERMS: u64 = 3;
+/// Shorter sums tell only if so many columns have one that is not.
+const TELLING_SUMS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Totals {
@@ -32,6 +34,15 @@ struct Sum {
     value: f64,
     /// How many numbers other than zero went into it.
     terms: u64,
+    /// The first of those.
+    first: f64,
+}
+
+impl Sum {
+    /// For three numbers whose last is the sum of the others: whether they are as 1, 2 and 3 are.
+    fn is_series_of_three(&self) -> bool {
+        (self.value - 6.0 * self.first).abs() < self.value.abs() * 1e-9
+    }
 }
 
 struct Suspect {
@@ -54,17 +65,19 @@ impl Totals {
             mut lacks_text,
             mut has_more_than_id,
         ] = [false; 4];
-        let (mut most_terms, mut width) = (None, 0);
+        let (mut most_terms, mut width, mut uneven_sums) = (None, 0, 0);
         for (place, (column, value, cell)) in cells.enumerate() {
             let terms = number(value, &column.ty).and_then(|it| self.add(place, it));
             (most_terms, width) = (most_terms.max(terms), place + 1);
+            uneven_sums += usize::from(terms == Some(2) && !self.sums[&place].is_series_of_three());
             has_more_than_id |= terms.is_some() && *value != self.rows + 1;
             has_data |= terms.is_none() && !cell.is_empty();
             has_label |= *without_option(&column.ty) == Type::String && is_label(cell);
             lacks_text |= column.ty == Type::String && cell.is_empty();
         }
         let has_sum = most_terms.is_some() && !is_data;
-        let is_likely = most_terms >= Some(TELLING_TERMS) && width > 1;
+        let is_likely =
+            most_terms >= Some(TELLING_TERMS) && width > 1 || uneven_sums >= TELLING_SUMS;
         self.suspect = (has_sum && has_more_than_id && !has_data && self.rows > 1)
             .then_some(Suspect { line, is_likely });
         self.rows += 1;
@@ -97,6 +110,9 @@ impl Totals {
     fn add(&mut self, place: usize, number: f64) -> Option<u64> {
         let sum = self.sums.entry(place).or_default();
         let terms = ((number - sum.value).abs() < sum.value.abs() * 1e-9).then_some(sum.terms);
+        if sum.terms == 0 {
+            sum.first = number;
+        }
         sum.value += number;
         sum.terms += u64::from(number != 0.0);
         terms
