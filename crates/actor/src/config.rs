@@ -326,9 +326,10 @@ pub struct Archiving {
     pub interval: Duration,
     /// What is kept.
     pub policy: Policy,
-    /// The logs that wait for the archive, of all the node's worlds, may take this much memory and
-    /// disk. Beyond it they are trimmed all the same, and the archive gets a gap.
+    /// The logs that wait for the archive, of all the node's worlds, may take this much memory. The rest wait on disk.
     pub backlog_bytes: u64,
+    /// They leave this much of the disk, beside what the worlds need. Then they are dropped, and the archive gets a gap.
+    pub spare_disk_bytes: u64,
     /// The entries that a copy gathers in one turn.
     pub entries_per_turn: usize,
     /// The pieces of a snapshot that one job sends.

@@ -19,6 +19,7 @@ mod log;
 mod names;
 mod packs;
 mod retention;
+mod spool;
 mod survey;
 mod upload;
 
@@ -33,6 +34,7 @@ pub use lending::Origin;
 pub use log::{Coverage, Stretch};
 pub use names::{SegmentName, SnapshotName, Timeline};
 pub use retention::Policy;
+pub use spool::Spool;
 pub use survey::{Survey, Tail};
 pub use upload::Upload;
 

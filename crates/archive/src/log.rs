@@ -94,14 +94,7 @@ impl Archive {
     pub fn append(&self, stretch: &Stretch) -> Result<()> {
         let (after, last) = (stretch.after, stretch.last());
         let name = SegmentName { after, last };
-        let raw = wire::encode(stretch);
-        let mut body = wire::encode(&raw.len());
-        body.extend(zstd::bulk::compress(&raw, COMPRESSION_LEVEL).map_err(at(&self.path(name)))?);
-        // No file is ever replaced, so one that memory has spoiled on the way must not be put.
-        match unpack(&body) {
-            Some(_) => self.put(&name, &body),
-            None => Err(ArchiveError::damaged(&self.path(name), CORRUPT_ENTRY)),
-        }
+        self.put(&name, &pack(stretch, &self.path(name))?)
     }
 
     /// Reads a segment.
@@ -133,7 +126,18 @@ impl Archive {
     }
 }
 
-fn unpack(mut body: &[u8]) -> Option<Stretch> {
+pub(crate) fn pack(stretch: &Stretch, file: &str) -> Result<Vec<u8>> {
+    let raw = wire::encode(stretch);
+    let mut body = wire::encode(&raw.len());
+    body.extend(zstd::bulk::compress(&raw, COMPRESSION_LEVEL).map_err(at(file))?);
+    // No file is ever replaced, so one that memory has spoiled on the way must not be put.
+    match unpack(&body) {
+        Some(_) => Ok(body),
+        None => Err(ArchiveError::damaged(file, CORRUPT_ENTRY)),
+    }
+}
+
+pub(crate) fn unpack(mut body: &[u8]) -> Option<Stretch> {
     let raw_bytes = (wire::take(&mut body).ok()).filter(|it| *it <= MAX_SEGMENT_BYTES)?;
     let stretch: Stretch = wire::decode(&zstd::bulk::decompress(body, raw_bytes).ok()?).ok()?;
     (stretch.entries.iter().all(Entry::is_intact)).then_some(stretch)

@@ -1,13 +1,15 @@
-# N99. A page of history that ends just before a wrong step is refused
+# N99. A page of history that ended just before a wrong step was refused
 
-**Open.** The node cannot give the page by itself. It could pass the request to a peer whose replay is right, and that was not built.
+**Found by** a reading of the fix of [N89](N89-last-steps-unchecked.md).
 
-**How it showed.** Two timers went off in one tick, and a node's replay of the second went wrong. The page that ended with the first was right, and was refused. It had been given before [N89](N89-last-steps-unchecked.md) was fixed.
+**How it showed.** Two timers went off in one tick, and a node's replay of the second went wrong. The page that ended with the first was right, and was refused.
 
-**Cause.** A page is checked by the next comparison of hashes, which covers up to a quarter of a second beyond it.
+**Cause.** A page is checked by the next comparison of hashes, which covers up to a quarter of a second beyond it. The log has no hashes in between. So the node sees the same whether the page's last step went wrong or the one after it,
+and to give this page is to give the wrong one of N89, which was worse.
 
-**No fix on that node.** The log has no hashes in between. So the node sees the same whether the page's last step went wrong or the one after it, and to give this page is to give the wrong one of N89, which was worse.
-The refusal says where the hashes last agreed, and `reprise history --unchecked` gives the page. So does a node whose replay is right.
-Only a hash in the log for every transaction, from a majority of the copies, could tell the two apart. That was not built: every call would pay for it, to spare one refusal on a node that has just been shown to replay wrongly.
+**Fix.** A node whose replay is refuted logs that, and asks the world's other voters in turn. Each checks its own replay, and passes the request no further. If none has the page, the node's own refusal stands.
+A hash in the log for every transaction could also have told the two steps apart, but every call would pay for it.
 
-**Test.** `poisoned_past::a_page_of_history_that_ends_just_before_a_wrong_step_is_given`, which is expected to fail.
+**Test.** `poisoned_past::a_page_of_history_that_ends_just_before_a_wrong_step_is_given`. N89's tests now ask for the node's own answer.
+
+**Cost.** A page that every node gets wrong is replayed three times before it is refused.

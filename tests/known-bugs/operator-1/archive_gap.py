@@ -1,10 +1,11 @@
-"""The archive is away while more is written than the backlog holds. Once it is back, a point of that time must be
-restorable. The control has the default backlog, which holds it all.
+"""The archive is away while more is written than memory and the disk have room for. Once it is back, a point of
+that time must be restorable. The control has room on disk.
 """
 from rig import *
 
 flags = ["--archive-interval", "500ms", "--archive-snapshot-interval", "1s", "--snapshot-log-bytes", "50000"]
-cluster = Cluster(flags=flags + ([] if CONTROL else ["--archive-backlog-bytes", "100000"]))
+flags += ["--archive-backlog-bytes", "100000"]
+cluster = Cluster(flags=flags + ([] if CONTROL else ["--archive-spare-disk-bytes", str(1 << 60)]))
 cluster.publish("vale")
 cluster.archived("vale")
 os.rename(ARCHIVE, f"{ARCHIVE}-away")

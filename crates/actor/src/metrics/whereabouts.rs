@@ -23,7 +23,12 @@ impl Metrics {
 
     /// The URLs of a world's other voters, or of the directory's if there is no such world.
     pub fn other_voters(&self, world: &str, config: &Config) -> Vec<String> {
-        (self.directory()).map_or_else(Vec::new, |it| it.voters_urls(it.world(world), config))
+        let (directory, own) = (self.directory(), self.own_url(config));
+        let urls = directory.map(|it| it.voters_urls(it.world(world), config));
+        urls.into_iter()
+            .flatten()
+            .filter(|it| Some(it) != own.as_ref())
+            .collect()
     }
 
     /// The URL that clients are given for this node.

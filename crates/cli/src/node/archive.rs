@@ -27,9 +27,12 @@ pub(super) struct ArchiveFlags {
     /// How far back it must be possible to restore
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "7d")]
     archive_retention: Duration,
-    /// How much log the node keeps, in memory and on disk, for an archive that is failing
+    /// How much log the node keeps in memory for an archive that is failing. The rest waits on disk
     #[arg(long, value_name = "BYTES", default_value_t = 1 << 30)]
     archive_backlog_bytes: u64,
+    /// How much of the disk that log leaves free, beside what the worlds need. It is dropped if they take half of that
+    #[arg(long, value_name = "BYTES", default_value_t = 4 << 30)]
+    archive_spare_disk_bytes: u64,
 }
 
 impl ArchiveFlags {
@@ -43,6 +46,7 @@ impl ArchiveFlags {
                 retention: self.archive_retention,
             },
             backlog_bytes: self.archive_backlog_bytes,
+            spare_disk_bytes: self.archive_spare_disk_bytes,
             entries_per_turn: ENTRIES_PER_TURN,
             pieces_per_job: PIECES_PER_JOB,
         }))

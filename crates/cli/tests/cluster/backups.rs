@@ -6,8 +6,12 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
+use crate::restore_plans::flag;
+use crate::restore_sequels::life_in;
 use crate::rig::files::{files, flip_a_bit};
 use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, find, wait_until};
+
+pub(crate) const NO_SPARE_DISK: &str = "--archive-spare-disk-bytes=18446744073709551615";
 
 pub(crate) fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
     let folder = TempDir::new().unwrap();
@@ -79,7 +83,11 @@ fn a_world_whose_every_disk_is_destroyed_comes_back_from_s3_with_the_same_hash()
 #[test]
 fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() {
     let mut s3 = S3::start();
-    let small = ["--archive-backlog-bytes=100000", "--archive-retention=2s"];
+    let small = [
+        "--archive-backlog-bytes=100000",
+        NO_SPARE_DISK,
+        "--archive-retention=2s",
+    ];
     let (operator, stage) = Operator::with_cluster("mischief", &s3.variables(), &small);
     let crowd = Crowd::gather(&stage);
     wait_until("the beginning to expire", || {
@@ -119,6 +127,92 @@ pub(crate) fn block_archive(stage: &Stage, folder: &Path, away: &Path) {
     fs::rename(folder, away).unwrap();
     fs::write(folder, "").unwrap();
     NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+}
+
+/// A cluster whose archive is away, and a position that has left every node's log since.
+fn with_spooled_write() -> (TempDir, Stage, u64) {
+    let folder = TempDir::new().unwrap();
+    let flags = [
+        &flag(&folder),
+        "--archive-interval=100ms",
+        "--archive-backlog-bytes=100000",
+        "--snapshot-log-bytes=50000",
+    ];
+    let mut stage = Stage::start("mischief", &["amber"], &flags);
+    restart_with_any_disk_to_spare(&mut stage);
+    stage.wait_for_archive();
+    block_archive(
+        &stage,
+        &folder.path().join("amber"),
+        &folder.path().join(".away"),
+    );
+    stage.add_scores(0..100);
+    stage.settle();
+    let position = stage.copy(0, "amber")["position"].as_u64().unwrap();
+    wait_until("every node to spool its log", || {
+        stage.add_scores(0..100);
+        NODES.iter().all(|&node| spooled_segments(&stage, node) > 3)
+    });
+    (folder, stage, position)
+}
+
+/// The machine may have less free than a spool leaves by default.
+fn restart_with_any_disk_to_spare(stage: &mut Stage) {
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage
+            .launch(node, &["--archive-spare-disk-bytes=0"])
+            .unwrap();
+    }
+    NODES.iter().for_each(|&node| stage.wait_to_serve(node));
+}
+
+fn spooled_segments(stage: &Stage, node: usize) -> usize {
+    let names = fs::read_dir(stage.data(node))
+        .unwrap()
+        .flatten()
+        .map(|it| it.file_name());
+    names
+        .filter(|it| it.to_string_lossy().starts_with("unsent-"))
+        .count()
+}
+
+#[test]
+fn an_outage_that_outlasts_the_backlog_and_a_restart_leaves_no_gap() {
+    let (folder, mut stage, position) = with_spooled_write();
+    restart_with_any_disk_to_spare(&mut stage);
+    (0..10).for_each(|_| stage.add_scores(0..100));
+
+    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
+    fs::remove_file(folder.path().join("amber")).unwrap();
+    fs::rename(folder.path().join(".away"), folder.path().join("amber")).unwrap();
+    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+
+    stage.wait_for_archive();
+    wait_until("the spools to be sent", || {
+        NODES
+            .iter()
+            .all(|&node| spooled_segments(&stage, node) == 0)
+    });
+    let drill = format!(
+        "restore --world amber --dry-run --at {position} {}",
+        flag(&folder)
+    );
+    assert_eq!(stage.order(&drill)["position"], position);
+    let coverage = life_in(&folder, &stage, "amber").coverage(Default::default());
+    assert_eq!(coverage.unwrap().beyond, None);
+}
+
+#[test]
+fn a_spool_gives_up_its_room_with_an_alarm_once_the_disk_is_short_of_it() {
+    let (_folder, mut stage, _) = with_spooled_write();
+    stage.kill_together(&[0]);
+
+    stage.launch(0, &[NO_SPARE_DISK]).unwrap();
+
+    wait_until("the spool to go", || {
+        spooled_segments(&stage, 0) == 0 && stage.log(0).unwrap().contains("no room to wait")
+    });
 }
 
 #[test]

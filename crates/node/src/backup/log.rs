@@ -5,13 +5,15 @@
 //! Every few rounds each makes sure that the world could be restored, and sends again whatever has gone.
 //! That takes long listings, so a primary goes on sending meanwhile, and stops to look only if something is amiss.
 
-use reprise_archive::{Coverage, Stretch, Survey, Timeline};
+use reprise_archive::{Coverage, Survey, Timeline};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, Features, LogIndex, Moment, Position};
 use reprise_wal::Archived;
 
+use super::gather::Gatherer;
 use super::look::{Answer, Finding, Question, has_overtaken};
+use super::spooler::spool_of;
 use super::task::{ArchiveTask, Outcome};
 use super::{Brief, Holdings};
 use crate::host::context::Context;
@@ -40,8 +42,9 @@ pub(super) struct LogSender {
     idle_since: Moment,
     /// Whether the next round is not to be hurried, since it would only find what the last did.
     is_resting: bool,
-    /// The next segment so far, and its bytes.
-    gathered: Option<(Stretch, usize)>,
+    gatherer: Gatherer,
+    /// The last entry that has gone to the spool, until a look has sent that.
+    spooled: Option<LogIndex>,
     task: ArchiveTask<Done>,
     /// A thorough look that the sending does not wait for.
     routine_survey: ArchiveTask<Answer>,
@@ -191,6 +194,16 @@ impl LogSender {
         }
     }
 
+    /// The same for entries that the spool has.
+    pub(super) fn leave_to_spool(&mut self, through: LogIndex) {
+        self.forsake(through);
+        (self.spooled, self.is_in_doubt) = (Some(through), true);
+    }
+
+    pub(super) fn has_spooled(&self) -> bool {
+        self.spooled.is_some()
+    }
+
     pub(super) fn advance(
         &mut self,
         brief: &Brief<'_>,
@@ -249,7 +262,7 @@ impl LogSender {
         if !is_routine || self.rounds_to_survey != 1 {
             self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
         } else if !self.routine_survey.is_out() {
-            let look = self.look(true, brief, known);
+            let look = self.look(true, brief, known, context);
             self.routine_survey
                 .send("survey the archive", context, look);
         }
@@ -306,7 +319,14 @@ impl LogSender {
             None => {}
             Some(Ok(Done::Looked(Answer::Moved(life)))) => self.news = Some(News::Moved(life)),
             Some(Ok(Done::Looked(Answer::Found(finding)))) => {
-                self.on_found(&finding, brief, known, context)
+                let Question {
+                    is_thorough, floor, ..
+                } = finding.question;
+                self.spooled.take_if(|it| is_thorough && *it <= floor);
+                // What has been spooled meanwhile would pass for a gap.
+                if !self.has_spooled() {
+                    self.on_found(&finding, brief, known, context);
+                }
             }
             Some(Ok(Done::Sent(last))) => {
                 (self.settled, known.compared) = (self.settled.max(last), known.compared.max(last))
@@ -406,9 +426,9 @@ impl LogSender {
                 (self.position, self.idle_since) = (Some(position), context.now());
                 context.again();
             }
-            Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, context),
+            Some(lacking) if lacking > after => self.send(goal.min(lacking), brief, context),
             _ => {
-                let look = self.look(self.must_survey(), brief, known);
+                let look = self.look(self.must_survey(), brief, known, context);
                 self.task
                     .send("look at the archive", context, || look().map(Done::Looked));
             }
@@ -420,6 +440,7 @@ impl LogSender {
         is_thorough: bool,
         brief: &Brief<'_>,
         known: Archived,
+        context: &Context<'_>,
     ) -> impl FnOnce() -> Outcome<Answer> + use<> {
         let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
         let question = Question {
@@ -435,31 +456,19 @@ impl LogSender {
                 end: known.reach,
             },
         };
-        move || question.ask(&archive, policy)
+        let spool = spool_of(context);
+        move || {
+            if is_thorough {
+                spool.send(&archive, question.floor)?;
+            }
+            question.ask(&archive, policy)
+        }
     }
 
-    /// Copies a few more entries, since all of an interval's would hold up the replicator, and sends
-    /// them once there are enough.
-    fn gather(&mut self, last: LogIndex, brief: &Brief<'_>, context: &mut Context<'_>) {
-        let after = self.settled;
-        let gathered = self
-            .gathered
-            .take()
-            .filter(|(it, _)| it.after == after && it.last() < last);
-        let (mut stretch, mut bytes) = gathered.unwrap_or((Stretch::after(after), 0));
-        let room = Stretch::BYTES - bytes;
-        for entry in (brief.copy.log.between(stretch.last(), last, room))
-            .take(brief.settings.entries_per_turn)
-        {
-            bytes += entry.data.len();
-            stretch.entries.push(entry.clone());
-        }
-        if stretch.last() < last && bytes < Stretch::BYTES {
-            reached("node: a segment takes several turns to gather");
-            self.gathered = Some((stretch, bytes));
-            return context.again();
-        }
-
+    fn send(&mut self, last: LogIndex, brief: &Brief<'_>, context: &mut Context<'_>) {
+        let Some(stretch) = self.gatherer.gather((self.settled, last), brief, context) else {
+            return;
+        };
         if !brief.copy.is_primary {
             reached("node: a replica archives what the primary has not");
         }

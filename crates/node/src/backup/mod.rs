@@ -14,10 +14,12 @@
 
 mod alarm;
 mod facts;
+mod gather;
 mod log;
 mod look;
 mod salvage;
 mod snapshots;
+mod spooler;
 mod task;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
@@ -36,6 +38,8 @@ use self::facts::FactRecorder;
 use self::log::{LogSender, Mark, News};
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
+pub(crate) use self::spooler::spool_of;
+use self::spooler::{Change, Spooler};
 use crate::host::backlog::Share;
 use crate::host::context::Context;
 use crate::limits::{ARCHIVE_TIMEOUT, REPLICA_ARCHIVE_INTERVALS};
@@ -52,6 +56,7 @@ pub(crate) struct Archiver {
     known: Option<Archived>,
     log: LogSender,
     salvage: Salvage,
+    spooler: Spooler,
     /// What the archive is to say of the world beside its log.
     facts: Facts,
     recorder: FactRecorder,
@@ -119,7 +124,8 @@ impl Archiver {
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
-        let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
+        let is_in_debt =
+            self.is_on_duty && (self.settled(copy) < self.log.owed() || self.log.has_spooled());
         if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
                 *self = Self {
@@ -342,13 +348,20 @@ impl Archiver {
     }
 
     /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
-    /// and gives it up if there is no more room. Returns whether the archive had better hurry.
+    /// and spools it or gives it up if there is no more room. Returns whether the archive had better hurry.
     fn weigh(
         &mut self,
         settings: &Archiving,
         copy: &Holdings<'_>,
         context: &mut Context<'_>,
     ) -> bool {
+        match self.spooler.advance(settings, context) {
+            Some(Change::Kept(life, last)) if self.life() == Some(life) => {
+                self.log.leave_to_spool(last)
+            }
+            Some(Change::Cleared(Some(last))) => self.report_forsaken(last, context),
+            _ => {}
+        }
         let is_held = copy.dispensable > self.settled(copy);
         // What the archive has is about to be trimmed, which may leave room for the rest.
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
@@ -356,20 +369,49 @@ impl Archiver {
         let total = self.share.set(held, &context.host.backlog);
         let is_full = is_held && context.host.writes.is_full();
         let skips = is_full && planted("full-disk-skips-the-archive");
-        if is_counted && total > settings.backlog_bytes || skips {
+        if is_counted && total > settings.backlog_bytes && !self.spool(settings, copy, context)
+            || skips
+        {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
-            self.forsaken += 1;
             self.share.set(0, &context.host.backlog);
-            let news = ArchiveNews::Forsaken(copy.dispensable);
-            let world = context.world;
-            context.report(Report::Archive { world, news });
+            self.report_forsaken(copy.dispensable, context);
         }
         let is_only_in_memory = is_held && copy.log.stored_base() > self.settled(copy);
         let is_at_risk = is_full || is_only_in_memory;
         let is_short_of_room = is_held && total > settings.backlog_bytes / 4;
         context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
+    }
+
+    /// Returns whether the spool is taking the entries that only the archive needs.
+    fn spool(
+        &mut self,
+        settings: &Archiving,
+        copy: &Holdings<'_>,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let is_whole = self.salvage.owed_after(copy).is_none();
+        let Some(archive) = (self.archive.as_ref()).filter(|_| is_whole && self.is_current(copy))
+        else {
+            return false;
+        };
+        let entries = (self.log.settled(), copy.dispensable.min(self.log.owed()));
+        self.spooler.take(
+            entries,
+            &Brief {
+                archive,
+                settings,
+                copy,
+            },
+            context,
+        )
+    }
+
+    fn report_forsaken(&mut self, last: LogIndex, context: &mut Context<'_>) {
+        self.forsaken += 1;
+        let (world, news) = (context.world, ArchiveNews::Forsaken(last));
+        context.report(Report::Archive { world, news });
     }
 
     /// An entry may just miss one round, and so wait for two.

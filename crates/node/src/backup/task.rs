@@ -40,6 +40,17 @@ impl<T: Send + 'static> ArchiveTask<T> {
         self.job = Some((pending, context.wake_after(ARCHIVE_TIMEOUT)));
     }
 
+    /// The same for one that stays on this machine, and so must not queue behind an archive that hangs.
+    pub(super) fn send_to_disk(
+        &mut self,
+        name: &'static str,
+        context: &mut Context<'_>,
+        work: impl FnOnce() -> Outcome<T> + Send + 'static,
+    ) {
+        let pending = context.spawn(name, work);
+        self.job = Some((pending, context.wake_after(ARCHIVE_TIMEOUT)));
+    }
+
     /// The job's outcome, once. A job that hangs is waited for, lest they pile up, but is a problem.
     pub(super) fn take(&mut self, context: &mut Context<'_>) -> Option<Outcome<T>> {
         let (pending, overdue_at) = self.job.as_ref()?;

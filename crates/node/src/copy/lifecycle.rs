@@ -206,7 +206,9 @@ impl Lifecycle {
             Step::Settling(_) => {
                 let folder = context.folder();
                 let strays = Strays::of(context).filter(|_| self.has_strays);
+                let spool = crate::backup::spool_of(context);
                 let sweep = move || {
+                    spool.clear().map_err(|it| it.to_string())?;
                     let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
                     snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
                     Ok(kept)

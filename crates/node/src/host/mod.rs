@@ -91,6 +91,8 @@ pub(crate) struct Host {
 #[derive(Default)]
 pub(crate) struct Fullness {
     pub memory: Option<Memory>,
+    /// How much of the disk could be filled before any world were capped for it.
+    pub spare_disk_bytes: Option<u64>,
     pub measure_at: Moment,
     /// Whether the log is being written only in the room that is kept for deletions.
     pub is_on_ballast: bool,

@@ -14,7 +14,7 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(500);
 /// The log is freed a segment at a time, so it needs room for two more, and for what comes between two measurements.
 const LOG_RESERVE_BYTES: u64 = 192 << 20;
 /// A new row is in the log, and then in a snapshot too.
-const DISK_BYTES_PER_NEW_BYTE: u64 = 2;
+pub(super) const DISK_BYTES_PER_NEW_BYTE: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct DiskRoom {

@@ -54,7 +54,7 @@ impl Backups {
             return None;
         }
         let store = Arc::new(Store::new(dice.fork()));
-        let settings = Archiving {
+        let mut settings = Archiving {
             bucket: store.clone(),
             interval: dice.millis(20..=1000),
             policy: Policy {
@@ -62,9 +62,14 @@ impl Backups {
                 retention: dice.millis(500..=60_000),
             },
             backlog_bytes: dice.magnitude(1 << 10..=1 << 30),
+            spare_disk_bytes: 0,
             entries_per_turn: dice.magnitude(1..=512) as usize,
             pieces_per_job: dice.magnitude(1..=16) as usize,
         };
+        // One run in three has no room for a spool.
+        if settings.backlog_bytes.is_multiple_of(3) {
+            settings.spare_disk_bytes = u64::MAX;
+        }
         let outages = (0..dice.within(0..=4)).map(|_| {
             let start = Moment(dice.within(0..storm_ends.0));
             Outage {
@@ -88,6 +93,7 @@ impl Backups {
                 retention: Duration::from_secs(3600),
             },
             backlog_bytes: 1 << 30,
+            spare_disk_bytes: 0,
             entries_per_turn: 512,
             pieces_per_job: 16,
         };
@@ -108,7 +114,8 @@ impl Backups {
         self.outages.push(Outage { during, node, odds });
     }
 
-    pub(crate) fn with_backlog(mut self, bytes: u64) -> Self {
+    pub(crate) fn with_backlog(mut self, bytes: u64, spools: bool) -> Self {
+        self.settings.spare_disk_bytes = if spools { 0 } else { u64::MAX };
         self.settings.backlog_bytes = bytes;
         self
     }

@@ -17,6 +17,7 @@ use crate::limits::{
 };
 use crate::peers::reports::Memory;
 use crate::replicator::Replicator;
+use crate::replicator::disk_room::DISK_BYTES_PER_NEW_BYTE;
 
 impl Replicator {
     /// The others are asleep, and have no rows in memory.
@@ -152,7 +153,11 @@ impl Replicator {
                 .active_copies()
                 .map(WorldCopy::disk_need)
                 .chain([sleeper]);
-            let free_bytes = free_bytes.min(self.disk_room.for_growth(needs));
+            let disk_bytes = self.disk_room.for_growth(needs);
+            let uncapped = disk_bytes.saturating_sub(used / WORLD_BYTES_PER_FREE_BYTE);
+            self.host.fullness.spare_disk_bytes =
+                Some(uncapped.saturating_mul(DISK_BYTES_PER_NEW_BYTE));
+            let free_bytes = free_bytes.min(disk_bytes);
             self.host.fullness.memory = Some(Memory {
                 free_bytes,
                 spare_bytes,

@@ -95,7 +95,7 @@ impl DataFolder {
 
     /// The log's files are left out, so that its thread never waits for a job.
     fn index_for(&self, name: &str) -> Option<MutexGuard<'_, BTreeSet<String>>> {
-        name.starts_with(SNAPSHOT_PREFIX)
+        (name.starts_with(SNAPSHOT_PREFIX) || name.starts_with(reprise_archive::Spool::PREFIX))
             .then(|| self.snapshot_names.lock())
     }
 

@@ -1,5 +1,7 @@
 //! Every disk fills or is lost, or the archive is down for long.
 
+use reprise_types::WorldId;
+
 use super::script::ms;
 use crate::backups::Backups;
 use crate::checks::{Checked, Promise, require};
@@ -22,13 +24,9 @@ impl Simulation {
         self.fill_disks(Some(0))
     }
 
-    /// The archive is down until every copy has given up some entries. A snapshot must bridge them, long before one is due.
+    /// The archive is down until every copy, for lack of spare disk, has given up some entries. A snapshot must bridge them, long before one is due.
     pub(super) fn archive_outage_leaves_a_gap(&mut self) -> Checked {
-        self.backups = Some(Backups::reliable(ms(100), self.dice.fork()).with_backlog(1 << 10));
-        let world = self.play_with_snapshots()?;
-        let outage = self.now()..self.now() + ms(20_000);
-        (self.backups.iter_mut()).for_each(|it| it.fail(outage.clone(), 1));
-        self.until("the archive to work again", |it| it.now() > outage.end)?;
+        let world = self.outlast_the_backlog(false)?;
         require!(
             Promise::Backup,
             (self.backups.iter())
@@ -36,6 +34,26 @@ impl Simulation {
             "some copy has kept more entries than its backlog holds"
         );
         self.finish()
+    }
+
+    pub(super) fn archive_outage_is_spooled(&mut self) -> Checked {
+        self.outlast_the_backlog(true)?;
+        require!(
+            Promise::Backup,
+            !self.backups.as_ref().is_some_and(Backups::may_lack_entries),
+            "entries were given up, though the disks had room for them"
+        );
+        self.finish()
+    }
+
+    fn outlast_the_backlog(&mut self, spools: bool) -> Checked<WorldId> {
+        self.backups =
+            Some(Backups::reliable(ms(100), self.dice.fork()).with_backlog(1 << 10, spools));
+        let world = self.play_with_snapshots()?;
+        let outage = self.now()..self.now() + ms(20_000);
+        (self.backups.iter_mut()).for_each(|it| it.fail(outage.clone(), 1));
+        self.until("the archive to work again", |it| it.now() > outage.end)?;
+        Ok(world)
     }
 
     /// With `odds`, the archive takes nothing until the disks have room again. It must have no gap either way.
