@@ -12,9 +12,15 @@
 //! The folders are layers, and each uses only those before it: `peers`, `host`, `commit`, `state`,
 //! `backup`, `copy` and `replicator`.
 
+// The fixture shares a file with the tests outside the crate.
+#[cfg(test)]
+extern crate self as reprise_node;
+
 mod backup;
 mod commit;
 mod copy;
+#[cfg(test)]
+mod fixture;
 mod host;
 mod limits;
 mod outside;

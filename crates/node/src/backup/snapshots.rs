@@ -121,7 +121,69 @@ impl SnapshotSender {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use reprise_actor::Archiving;
+    use reprise_archive::{Archive, MemoryBucket, Policy, Timeline};
+    use reprise_types::Epoch;
+
     use super::*;
+    use crate::backup::Holdings;
+    use crate::fixture::{run_jobs, snapshot, with_context};
+
+    const INTERVAL: Duration = Duration::from_secs(5);
+
+    fn advance_as_a_replica(sender: &mut SnapshotSender, context: &mut Context<'_>) {
+        let (bucket, last) = (Arc::new(MemoryBucket::default()), LogIndex(1));
+        let brief = Brief {
+            archive: &Archive::new(bucket.clone(), "w", Timeline::first(7)),
+            settings: &Archiving {
+                bucket,
+                interval: INTERVAL,
+                policy: Policy {
+                    snapshot_interval: INTERVAL,
+                    retention: INTERVAL,
+                },
+                backlog_bytes: 0,
+                spare_disk_bytes: 0,
+                entries_per_turn: 1,
+                pieces_per_job: 1,
+            },
+            copy: &Holdings {
+                log: &Default::default(),
+                commit: last,
+                shown: None,
+                proven: None,
+                epoch: Epoch(2),
+                is_primary: false,
+                last: None,
+                is_urgent: false,
+                dispensable: last,
+            },
+        };
+        sender.advance(&brief, last, context);
+    }
+
+    #[test]
+    fn a_loss_that_an_upload_finds_is_a_problem_though_its_copy_has_just_been_deposed() {
+        with_context(|context| {
+            let mut sender = SnapshotSender {
+                offered: Some(snapshot(1)),
+                ..SnapshotSender::default()
+            };
+            let loss = || Err(ArchiveError::Incomplete("a snapshot has gone".to_owned()));
+            sender.task.send("archive a snapshot", context, loss);
+            run_jobs(context);
+
+            advance_as_a_replica(&mut sender, context);
+            assert!(sender.problem().is_some());
+
+            context.clocks.steady = context.now() + INTERVAL;
+            advance_as_a_replica(&mut sender, context);
+            assert_eq!(sender.problem(), None);
+        });
+    }
 
     #[test]
     fn that_the_archive_had_a_snapshot_is_forgotten_only_once_a_loss_is_reported() {

@@ -431,6 +431,11 @@ impl Replicator {
         (self.address_file).load(self.host.process.folder.clone(), effects);
     }
 
+    #[cfg(test)]
+    pub(crate) fn host_mut(&mut self) -> &mut Host {
+        &mut self.host
+    }
+
     fn add_copy(
         &mut self,
         world: WorldId,

@@ -125,3 +125,34 @@ fn terms(sources: Sources<'_>, snapshot_store: &SnapshotStore, behind: Option<Lo
         is_outrun: false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{run_jobs, snapshot, with_context};
+
+    #[test]
+    fn a_copy_that_waits_to_load_an_unread_snapshot_removes_no_other() {
+        with_context(|context| {
+            let sources = Sources {
+                log: &Default::default(),
+                commit: LogIndex(9),
+                primary: None,
+                era: 0,
+                followed_era: 0,
+                history: Default::default(),
+                is_forced: false,
+            };
+            let (mut storing, mut store, old) =
+                (Storing::default(), SnapshotStore::default(), snapshot(1));
+            store.anchor_at(old.clone());
+            let mut jobs = |awaited| {
+                storing.advance(false, awaited, sources, &mut store, context);
+                run_jobs(context)
+            };
+
+            assert_eq!(jobs(Some(&old)), [""; 0]);
+            assert_eq!(jobs(None), ["remove old snapshots"]);
+        });
+    }
+}

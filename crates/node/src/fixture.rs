@@ -1,0 +1,67 @@
+//! What a unit test needs to give one part of a copy its turns.
+
+#[expect(dead_code, reason = "some of it is only for the log's tests")]
+#[path = "../../wal/tests/log/disk.rs"]
+mod disk;
+#[path = "../tests/rig/mod.rs"]
+mod rig;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use reprise_actor::{Effect, Now, Tuning};
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_snapshot::{Label, Snapshot, SnapshotOptions, Writer};
+use reprise_types::{Epoch, LogIndex, Moment, Timestamp, WorldId};
+use reprise_world::World;
+
+use crate::host::context::Context;
+use crate::replicator::Replicator;
+
+const WORLD: WorldId = WorldId(1);
+
+/// Runs a test on a node that has just started. Its time stands still, and no job runs by itself.
+pub(crate) fn with_context(test: impl FnOnce(&mut Context<'_>)) {
+    let clocks = Now {
+        steady: Moment(0),
+        wall: Timestamp(0),
+    };
+    let (process, random) = (
+        rig::process(Tuning::default(), clocks),
+        SeedableRng::from_seed([0; 32]),
+    );
+    test(&mut Context {
+        world: WORLD,
+        configuration: Default::default(),
+        host: Replicator::new(process, Default::default(), random, clocks).host_mut(),
+        effects: &mut Vec::new(),
+        clocks,
+        alarm: None,
+    });
+}
+
+/// Runs the jobs that have been asked for, and returns their names.
+pub(crate) fn run_jobs(context: &mut Context<'_>) -> Vec<&'static str> {
+    let mut names = Vec::new();
+    for effect in context.effects.drain(..) {
+        if let Effect::Run(job) = effect {
+            names.push(job.name);
+            job.run();
+        }
+    }
+    names
+}
+
+/// One of an empty world, at that entry.
+pub(crate) fn snapshot(index: u64) -> Snapshot {
+    let label = Label {
+        world: WORLD,
+        index: LogIndex(index),
+        epoch: Epoch(1),
+        configuration: Default::default(),
+    };
+    let frozen = World::new(Runtime::new(Compilation::Serial).unwrap()).freeze();
+    let folder = Arc::new(disk::Disk::default());
+    let writer = Writer::new(folder, label, frozen, None, 0, SnapshotOptions::default());
+    writer.run().unwrap()
+}
