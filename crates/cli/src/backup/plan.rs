@@ -391,7 +391,13 @@ impl Planner<'_> {
                         "cannot replay `{name}`, which was deleted just before; name it in --except"
                     )
                 };
-                let mut world = self.replay_life(name, life).with_context(problem)?;
+                let mut world = match self.replay_life(name, life) {
+                    // It began after the point.
+                    Err(it) if matches!(it.downcast_ref(), Some(Unrecorded::Unpublished(_))) => {
+                        return Ok(None);
+                    }
+                    world => world.with_context(problem)?,
+                };
                 world.kept = Mutex::default();
                 Ok(Some(*world))
             },
