@@ -35,7 +35,7 @@ pub(crate) struct Deletion {
 impl Api<'_> {
     /// The final receipts that have come with an order, if the directory can keep any.
     pub(crate) fn check_receipts(&self, receipts: Option<&Bytes>) -> Result<Option<Bytes>, Error> {
-        if receipts.is_some_and(|it| it.len() > 2 * MAX_FINAL_RECEIPTS_BYTES) {
+        if receipts.is_some_and(|it| it.len() > MAX_FINAL_RECEIPTS_BYTES) {
             return Err(ErrorCode::TooLarge.because("`receipts` is longer than any world's"));
         }
         let are_kept = Features::at(self.directory.revision()).keeps_final_receipts;

@@ -177,6 +177,13 @@ impl Api<'_> {
     }
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+        // An operator must be able to see to whatever keeps a match from ending.
+        if !matches!(
+            pending.kind,
+            RequestKind::Status | RequestKind::Outside { .. }
+        ) {
+            directory::check_entry(self.directory.tables(), world)?;
+        }
         let is_unfilled = self.visit_match(world, &pending.kind);
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
@@ -399,9 +406,12 @@ impl Api<'_> {
         // Either shows that every copy can read a date. This node may have heard late of one of them.
         let takes_dates = self.features_of(world).guards_late_retries
             || Features::at(self.directory.revision()).guards_late_retries;
-        let input = match given.and_then(date_of_key) {
-            Some(date) if takes_dates => Input::Dated(keyed, date),
-            _ => Input::Keyed(keyed),
+        let date = given.and_then(date_of_key).filter(|_| takes_dates);
+        let name_bits = given.and_then(|_| self.missing_name_bits(world, caller));
+        let input = match (date, name_bits) {
+            (_, Some(name_bits)) => Input::KeyedNamed(keyed, date, name_bits),
+            (Some(date), None) => Input::Dated(keyed, date),
+            (None, None) => Input::Keyed(keyed),
         };
         let account = match pending.kind {
             RequestKind::Call { .. } => self.account(world, pending)?,

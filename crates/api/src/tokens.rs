@@ -6,7 +6,7 @@ use reprise_actor::{Ticket, TokenRequest};
 use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
 use reprise_types::input::Action;
-use reprise_types::{Error, ErrorCode, Identity, Type, WorldId, probe};
+use reprise_types::{Error, ErrorCode, Features, Identity, Type, WorldId, probe};
 use serde_json::{Value as Json, json};
 
 use crate::Api;
@@ -140,6 +140,16 @@ impl Api<'_> {
                 self.propose(WorldId::DIRECTORY, ticket, pending, change, Type::UNIT)
             }
         }
+    }
+
+    /// The bits of a token's name, if its number lacks them and the world can be told.
+    pub(crate) fn missing_name_bits(&mut self, world: WorldId, caller: Identity) -> Option<u64> {
+        let number = caller.administrator_number()?;
+        let name = directory::grant_to(self.directory.tables(), caller)?.name;
+        let bits = token_number(&name, 0);
+        let takes_names = self.features_of(world).receipts_outlive_tokens
+            || Features::at(self.directory.revision()).receipts_outlive_tokens;
+        (takes_names && number & Identity::TOKEN_NAME_BITS != bits).then_some(bits)
     }
 
     fn list_tokens(&self) -> Step {

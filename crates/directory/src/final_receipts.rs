@@ -4,7 +4,10 @@ use reprise_store::{Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::{Blob, Data, Position, WorldId};
 
-use super::limits::{BLANK_FINAL_RECEIPTS_BYTES, MAX_FINAL_RECEIPTS};
+use super::limits::{
+    ALL_LARGE_FINAL_RECEIPTS_BYTES, BLANK_FINAL_RECEIPTS_BYTES, MAX_FINAL_RECEIPTS,
+    SMALL_FINAL_RECEIPTS_BYTES,
+};
 use super::rules::Refusal;
 use super::schema::{BY_AGE, FINAL_RECEIPTS, Rule};
 use super::{Direction, FinalReceipts, KeyRange, calls, get, key, unpack};
@@ -46,7 +49,28 @@ pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<
         receipts,
     };
     store.upsert(FINAL_RECEIPTS, &row.to_packed())?;
+    if is_large(&row) {
+        drop_oldest_large(store);
+    }
     Ok(())
+}
+
+fn is_large(row: &FinalReceipts) -> bool {
+    row.receipts.0.len() > SMALL_FINAL_RECEIPTS_BYTES
+}
+
+/// Large ones have a room of their own, so that their bytes push out no small one.
+fn drop_oldest_large(store: &mut Store) {
+    let mut bytes = 0;
+    let excess = by_age(store.tables(), Direction::Backward)
+        .filter(is_large)
+        .skip_while(|it| {
+            bytes += it.receipts.0.len();
+            bytes <= ALL_LARGE_FINAL_RECEIPTS_BYTES
+        });
+    for world in Vec::from_iter(excess.map(|it| it.world)) {
+        store.delete(FINAL_RECEIPTS, &key(&world.0));
+    }
 }
 
 /// Most matches take no message, and must not push out a world that did. But a first message may be on its way to

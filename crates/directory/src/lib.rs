@@ -38,8 +38,8 @@ pub use self::final_receipts::{delete_world_with, final_receipts, is_safe_to_rep
 pub use self::growth::{grow, hash, shrink};
 pub use self::limits::MAX_TEMPLATE_BYTES;
 pub use self::matches::{
-    adopt_match, check_match, create_match, is_overdue, match_name, match_of, match_quota,
-    set_overdue, set_template, template,
+    adopt_match, check_entry, check_match, create_match, is_overdue, match_name, match_of,
+    match_quota, set_overdue, set_template, template,
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::placer::world_awaiting;

@@ -46,6 +46,9 @@ pub(crate) const OVERHEAD_NEWS_DIVISOR: u64 = 100;
 pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
 /// How many deleted worlds' final receipts are kept, for senders that have yet to hear of the deletion.
 pub(crate) const MAX_FINAL_RECEIPTS: u64 = 1024;
+/// Final receipts that are longer than this are large, and those together may take this much.
+pub(crate) const SMALL_FINAL_RECEIPTS_BYTES: usize = 4 << 10;
+pub(crate) const ALL_LARGE_FINAL_RECEIPTS_BYTES: usize = 16 << 20;
 /// Final receipts that are no longer than this name no sender.
 pub(crate) const BLANK_FINAL_RECEIPTS_BYTES: usize = 12;
 /// The most that the rows and indexes of a template may come to. It crosses to each match in one message.

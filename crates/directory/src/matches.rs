@@ -68,6 +68,17 @@ pub fn set_overdue(world: WorldId, is_overdue: bool) -> Invocation {
     Rule::SetOverdue.call(&(world, is_overdue))
 }
 
+/// Fails if the world is an overdue match whose place another has taken. Any use would make it count again.
+pub fn check_entry(tables: &Tables, world: WorldId) -> Result<(), Error> {
+    if is_overdue(tables, world)
+        && let Some(row) = match_of(tables, world)
+        && let Some(terms) = template(tables, row.template)
+    {
+        return check_room(tables, &terms, row.creator, usize::MAX);
+    }
+    Ok(())
+}
+
 /// The match that a caller is asking for, if it exists. It fails if it does not, and they may not make it now.
 pub fn check_match(
     tables: &Tables,
@@ -93,10 +104,10 @@ pub fn check_match(
     let checked = check_name("match", key).and_then(|()| check_name("match", &name));
     checked.map_err(|Refusal(problem)| ErrorCode::Malformed.because(problem))?;
     let Some(namesake) = super::find(tables, &name) else {
-        return check_room(tables, &terms, creator).map(|()| None);
+        return check_room(tables, &terms, creator, OVERDUE_MATCH_FACTOR).map(|()| None);
     };
     match match_of(tables, namesake.id).is_some_and(|it| it.template == source) {
-        true => Ok(Some(namesake.id)),
+        true => check_entry(tables, namesake.id).map(|()| Some(namesake.id)),
         false => forbid("another world has the name that this match would; choose another key"),
     }
 }
@@ -165,7 +176,13 @@ pub(super) fn mark_overdue(
     Ok(())
 }
 
-fn check_room(tables: &Tables, terms: &Template, creator: Identity) -> Result<(), Error> {
+/// Whether one more match may be in play. With those that are overdue, there must be under `factor` times each limit.
+fn check_room(
+    tables: &Tables,
+    terms: &Template,
+    creator: Identity,
+    factor: usize,
+) -> Result<(), Error> {
     let is_full = |prefix: &[u8], limit: u32| {
         let (range, limit) = (KeyRange::prefix(prefix), limit as usize);
         let rows = || tables.scan(MATCHES, BY_TEMPLATE, &range, Direction::Forward);
@@ -173,7 +190,7 @@ fn check_room(tables: &Tables, terms: &Template, creator: Identity) -> Result<()
             rows().count(),
             rows().filter(|it| !is_overdue(tables, unpack::<Match>(it).world)),
         );
-        listed >= limit && (listed / OVERDUE_MATCH_FACTOR >= limit || live.count() >= limit)
+        listed >= limit && (listed / factor >= limit || live.count() >= limit)
     };
     let (all, own) = (
         key(&terms.world.0),

@@ -157,6 +157,9 @@ impl Gateway {
         if !self.directory.is_here(world, &self.process.config) {
             return self.send_elsewhere(slot, world);
         }
+        if let Err(error) = directory::check_entry(self.directory.tables(), world) {
+            return self.close(slot, error);
+        }
         let route = self.routes.get(world);
         if let Some(refusal) = route.refusal() {
             let node = self.process.config.node;

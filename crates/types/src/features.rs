@@ -83,7 +83,7 @@ features! {
     /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
     /// may have been dropped is refused.
     guards_late_retries: 6,
-    /// A receipt answers a later token of the same name, and that of a dated key answers any administrator.
+    /// A receipt answers a later token of the same name. An earlier release's token tells the world its name.
     receipts_outlive_tokens: 7,
     /// A step in the world's time takes little from the day for which a receipt is retained.
     retention_ignores_leaps: 7,

@@ -111,14 +111,6 @@ impl Identity {
         (self.0 >> 64 == 1).then_some(self.0 as u64)
     }
 
-    /// Whether both hold issued tokens, and those have had the same name.
-    pub fn is_namesake_of(self, other: Self) -> bool {
-        let numbers = self
-            .administrator_number()
-            .zip(other.administrator_number());
-        numbers.is_some_and(|(one, other)| (one ^ other) & Self::TOKEN_NAME_BITS == 0)
-    }
-
     /// Reads the form that `Display` writes.
     pub fn parse(text: &str) -> Option<Self> {
         let is_hex = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());

@@ -195,13 +195,19 @@ pub enum Input {
     KeyedAs(Box<Keyed>, Option<Timestamp>, Bytes),
     /// News from beyond the world, or a step in delivering its outbox. From revision 6.
     Outside(Box<crate::outside::OutsideInput>),
+    /// A [`Keyed`](Self::Keyed) request, which may be [`Dated`](Self::Dated), from a token whose number lacks the
+    /// [bits of its name](Identity::TOKEN_NAME_BITS), with those bits. From revision 7.
+    KeyedNamed(Box<Keyed>, Option<Timestamp>, u64),
 }
 
 impl Input {
     /// The request, if it is one outside any session.
     pub fn keyed(&self) -> Option<&Keyed> {
         match self {
-            Self::Keyed(keyed) | Self::Dated(keyed, _) | Self::KeyedAs(keyed, ..) => Some(keyed),
+            Self::Keyed(keyed)
+            | Self::Dated(keyed, _)
+            | Self::KeyedAs(keyed, ..)
+            | Self::KeyedNamed(keyed, ..) => Some(keyed),
             _ => None,
         }
     }

@@ -57,6 +57,8 @@ pub(crate) const ROOM_PER_RETAINED_BYTE: u64 = 2;
 pub(crate) const LEAST_RETAINED_BYTES: u64 = 4 << 20;
 /// What one weighs beside its row: its entries in the index of expiries, and in its caller's order.
 pub(crate) const RETAINED_RECEIPT_BYTES: u64 = 128;
+/// The tokens of earlier releases whose names a world keeps. No cluster had more.
+pub(crate) const MAX_TOKEN_NAMES: usize = 4096;
 /// The horizon that follows a day behind the newest keys moves in steps of this, so that few calls write it.
 pub const HORIZON_STEP: Duration = Duration::from_secs(3600);
 /// No more than this of a gap between ticks counts towards a retained receipt's day, which is this much longer.
@@ -209,8 +211,11 @@ pub(crate) const MAX_PARCEL_BYTES: usize = 16 << 10;
 /// The senders that a world refuses because it does not accept them. The messages of any more wait.
 pub(crate) const MAX_STRANGERS: u32 = 4096;
 
-/// What a deleted world's final receipts may take in the directory. That is enough for about 200 senders.
-pub const MAX_FINAL_RECEIPTS_BYTES: usize = 4 << 10;
+/// What a deleted world's final receipts may take in the directory. They must fit in one call's arguments. That is enough
+/// for every inbox that a world keeps, unless thousands of them hold many runs of refusals.
+pub const MAX_FINAL_RECEIPTS_BYTES: usize = reprise_types::limits::MAX_ARGUMENT_BYTES - (1 << 10);
+/// How much of that is left for all but the streams.
+pub(crate) const FINAL_RECEIPTS_HEADER_BYTES: usize = 32;
 /// The mark of an unfinished restore, which does not count towards the limit on settings.
 pub(crate) const MAX_RESTORE_MARK_BYTES: usize = 256;
 

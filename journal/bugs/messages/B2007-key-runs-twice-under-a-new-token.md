@@ -8,7 +8,20 @@
 
 **Fix.** 24 bits of the number are now a hash of the token's name, and 40 stay random. From revision 7 a receipt answers the same request from any token with the same 24 bits, and so does a horizon.
 
-**What has no fix.** A key under a token of another name still counts as new, so the manual's rotation now keeps the name. In one run a backend retries with its new token. In another, a second backend makes the same call under the same order's id. The world gets the same requests in both. `late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` shows it. [Tokens of earlier releases](B3102-older-token-has-no-heir.md) are not covered either.
+**What has no fix.** A key under a token of another name still counts as new, so the manual's rotation now keeps the name. In one run a backend retries with its new token. In another, a second backend makes the same call under the same order's id. The world gets the same requests in both. `late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` shows it. [Tokens of earlier releases](B3102-older-token-has-no-heir.md) needed a mend of their own.
+
+**A second reader tried to refute that.** The argument speaks only of what the world gets, and a gateway knows more. None of it tells the two runs apart.
+
+| A gateway knows | But |
+|---|---|
+| Whether the first token has been revoked | A rotation with no downtime issues the new token first, so both are live during the retry. And a retired backend's receipts would swallow a second backend's calls for a day. After a restore into a new cluster, every earlier token looks revoked |
+| What each token allows | Two backends may have equal grants, and a rotation may narrow one |
+| The caller's address | Backends share a proxy's, and a deployment changes it |
+| When the key was made | An order's UUIDv7 may be older than either token, in both runs |
+
+So the argument stands. Only the operator knows that one token follows another, and keeping the name is how they say so.
+
+The name has only 24 bits, so one pair of names in 17 million is taken for the same. Such a pair shares receipts only for the same request under the same key in one world.
 
 **An attempt that failed.** For an hour, a UUIDv7's receipt answered every administrator ([the patch](B2007-dated-keys-for-all.patch)). That dropped the second backend's call, which was [B3104](B3104-backends-share-their-keys.md), and worse.
 

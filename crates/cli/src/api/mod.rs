@@ -300,10 +300,13 @@ impl Target {
 
     /// The same, for a world that cannot itself leave its senders these final receipts.
     pub(crate) fn delete_leaving(&self, receipts: &[u8], is_forced: bool) -> Result<(), Refusal> {
-        let query = format!("?force={is_forced}&receipts={}", hex::encode(receipts));
-        match self.delete_by(Request::delete(query)) {
-            // A node of an earlier release refuses the parameter, and a proxy may refuse so long a URL.
-            Err(refusal) if matches!(refusal.status, 400 | 414) => self.delete(is_forced),
+        let request = Request {
+            body: receipts.to_vec(),
+            ..Request::delete(format!("?force={is_forced}&receipts=true"))
+        };
+        match self.delete_by(request) {
+            // A node of an earlier release refuses the body, and so may a proxy.
+            Err(refusal) if matches!(refusal.status, 400 | 413) => self.delete(is_forced),
             outcome => outcome,
         }
     }

@@ -303,6 +303,24 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
         create(&stage, &stage.token, "three"),
         Err(ErrorCode::Throttled)
     );
+
+    // Asking for a match brings that node's directory up to date.
+    let ask = |method, path| {
+        find("an answer", || {
+            let status = stage.http(0, method, path, &stage.token, b"").ok()?.status;
+            (status < 500).then_some(status)
+        })
+    };
+    assert_eq!(ask("PUT", "worlds/arena/matches/one"), 429);
+    assert_eq!(ask("GET", "worlds/arena--one/schema"), 429);
+    let mut socket = Socket::over(connect_from(1, &stage.urls[0]), "arena--one");
+    socket.send(wire::encode(&Socket::hello(VERSION, None)));
+    assert!(
+        matches!(&socket.receive()[..], [.., ServerMessage::Closing(it)] if it.code == ErrorCode::Throttled)
+    );
+
+    stage.order("world template arena --expire-after 600 --max-matches 2");
+    assert_eq!(ask("PUT", "worlds/arena/matches/one"), 200);
 }
 
 #[test]

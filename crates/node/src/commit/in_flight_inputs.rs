@@ -44,7 +44,10 @@ impl Mark {
                 Self::Call(it.session, it.sequence),
                 it.invocation.as_ref()?.arguments.len(),
             ),
-            Input::Keyed(it) | Input::Dated(it, _) | Input::KeyedAs(it, ..) => {
+            Input::Keyed(it)
+            | Input::Dated(it, _)
+            | Input::KeyedAs(it, ..)
+            | Input::KeyedNamed(it, ..) => {
                 (Self::Keyed(it.origin, it.key), wire::Size::of(it).bytes)
             }
             _ => return None,

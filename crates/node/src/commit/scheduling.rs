@@ -48,7 +48,9 @@ impl Scheduling {
         now: Moment,
     ) -> Option<Proposal> {
         let payer = match proposal.decoded() {
-            Some(Input::Keyed(_) | Input::Dated(..) | Input::KeyedAs(..)) => payer,
+            Some(
+                Input::Keyed(_) | Input::Dated(..) | Input::KeyedAs(..) | Input::KeyedNamed(..),
+            ) => payer,
             _ => self.scheduler.recognise(payer, now),
         };
         if matches!(
@@ -158,18 +160,17 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
             Some(invocation) => (Attempt::Call(call), invocation.name().to_owned()),
             None => return Input::Call(call),
         },
-        Input::Keyed(ref keyed) | Input::Dated(ref keyed, _) | Input::KeyedAs(ref keyed, ..) => {
-            match &keyed.action {
-                Action::Invoke(_) | Action::Sent { .. } => {
-                    let reducer = keyed.action.invocation().map_or("", |it| it.name());
-                    (attempt_of(keyed), reducer.to_owned())
-                }
-                Action::Outside(Order::Deliver(reducer, ..)) => {
-                    (attempt_of(keyed), reducer.clone())
-                }
-                _ => return input,
+        Input::Keyed(ref keyed)
+        | Input::Dated(ref keyed, _)
+        | Input::KeyedAs(ref keyed, ..)
+        | Input::KeyedNamed(ref keyed, ..) => match &keyed.action {
+            Action::Invoke(_) | Action::Sent { .. } => {
+                let reducer = keyed.action.invocation().map_or("", |it| it.name());
+                (attempt_of(keyed), reducer.to_owned())
             }
-        }
+            Action::Outside(Order::Deliver(reducer, ..)) => (attempt_of(keyed), reducer.clone()),
+            _ => return input,
+        },
         Input::Attach(attach) | Input::AttachAs(attach, _) => {
             (Attempt::Attach(attach.origin), String::new())
         }

@@ -109,7 +109,8 @@ impl Understudy {
     /// The recorded world has just taken the step. Returns whether it went differently here.
     fn follow(&mut self, step: &Step, to: Point, report: &mut Rehearsal) -> Result<bool> {
         // It would begin an upgrade away from the candidate.
-        if let [Input::Keyed(keyed) | Input::Dated(keyed, _)] = &step.batch.inputs[..]
+        if let [Input::Keyed(keyed) | Input::Dated(keyed, _) | Input::KeyedNamed(keyed, ..)] =
+            &step.batch.inputs[..]
             && matches!(keyed.action, Action::Publish { .. })
         {
             return Ok(false);

@@ -173,12 +173,12 @@ impl Model {
         match *input {
             Input::Call(ref call) => self.call(call, false),
             // A game's model knows each account from its identity, and takes no gateway's word for it.
-            Input::Keyed(ref keyed) | Input::KeyedAs(ref keyed, None, _) => {
-                self.keyed(keyed, hints.schema)
-            }
-            Input::Dated(ref keyed, date) | Input::KeyedAs(ref keyed, Some(date), _) => {
-                self.dated(keyed, date, hints.schema)
-            }
+            Input::Keyed(ref keyed)
+            | Input::KeyedAs(ref keyed, None, _)
+            | Input::KeyedNamed(ref keyed, None, _) => self.keyed(keyed, hints.schema),
+            Input::Dated(ref keyed, date)
+            | Input::KeyedAs(ref keyed, Some(date), _)
+            | Input::KeyedNamed(ref keyed, Some(date), _) => self.dated(keyed, date, hints.schema),
             Input::Attach(ref attach) | Input::AttachAs(ref attach, _) => {
                 let has_account = !crate::accounts::subject_of(attach.identity).is_empty();
                 self.step.lacks_account = has_account && matches!(input, Input::Attach(_));

@@ -18,12 +18,13 @@ impl World {
     pub(super) fn keyed_with_date(
         &mut self,
         keyed: &Keyed,
-        date: Timestamp,
+        date: Option<Timestamp>,
         out: &mut Output,
     ) -> Result<(), HostFault> {
-        if !self.retains_keys() || self.receipt_of(keyed).is_some() {
+        let date = date.filter(|_| self.retains_keys() && self.receipt_of(keyed).is_none());
+        let Some(date) = date else {
             return self.keyed(keyed, None, out);
-        }
+        };
         if self
             .keys
             .may_have_dropped(keyed.caller, date, Features::at(self.revision()))

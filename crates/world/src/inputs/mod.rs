@@ -101,16 +101,17 @@ impl World {
             }
             Input::Call(ref call) => self.settle(call, None, out),
             Input::Keyed(ref keyed) => self.keyed(keyed, None, out),
-            Input::Dated(ref keyed, date) => self.keyed_with_date(keyed, date, out),
+            Input::Dated(ref keyed, date) => self.keyed_with_date(keyed, Some(date), out),
             Input::Attach(ref attach) => self.attach(attach, out),
             Input::AttachAs(ref attach, ref account) => {
                 self.with_account(account, |world| world.attach(attach, out))
             }
             Input::KeyedAs(ref keyed, date, ref account) => {
-                self.with_account(account, |world| match date {
-                    Some(date) => world.keyed_with_date(keyed, date, out),
-                    None => world.keyed(keyed, None, out),
-                })
+                self.with_account(account, |world| world.keyed_with_date(keyed, date, out))
+            }
+            Input::KeyedNamed(ref keyed, date, name_bits) => {
+                self.keys.note_name(keyed.caller, name_bits);
+                self.keyed_with_date(keyed, date, out)
             }
             Input::Detach {
                 session,

@@ -2,12 +2,20 @@
 //!
 //! A backend's identity changes with its token, as after a restore or a rotation, and its keys do not. So a receipt
 //! also answers the same request from any token that has had the same name.
+//!
+//! A token's number has some bits of a hash of its name. An earlier release's tokens lack those, so their requests
+//! bring them, and the world keeps them in one row.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::{Features, Identity};
+use reprise_types::{Features, Identity, wire};
 
+use super::retention::{NEVER, TOKEN_NAMES};
 use super::{KeyedReceipt, Keys};
+use crate::limits::MAX_TOKEN_NAMES;
+
+/// For each token whose number lacks the bits of its name, those bits.
+type Names = BTreeMap<u64, u64>;
 
 /// The low half of the key of each row that belongs to an issued token, with that token's number. It follows from the rows.
 #[derive(Default)]
@@ -41,11 +49,50 @@ impl Keys {
         let with_receipt = |holder| Some((holder, self.get(holder, key)?));
         let mut receipts = Vec::from_iter(with_receipt(caller));
         if features.receipts_outlive_tokens {
-            let is_namesake = |&it: &Identity| it != caller && it.is_namesake_of(caller);
+            let is_namesake = |&it: &Identity| it != caller && self.are_namesakes(it, caller);
             let namesakes = self.holders.of(key).filter(is_namesake);
             let theirs = namesakes.filter_map(with_receipt);
             receipts.extend(theirs.filter(|it| it.1.held().is_none()));
         }
         receipts
+    }
+
+    /// Whether both hold issued tokens, and those have had the same name.
+    pub(super) fn are_namesakes(&self, one: Identity, other: Identity) -> bool {
+        let numbers = one.administrator_number().zip(other.administrator_number());
+        numbers.is_some_and(|(one, other)| {
+            let names = self.names();
+            let bits = |number| names.get(&number).unwrap_or(&number) & Identity::TOKEN_NAME_BITS;
+            bits(one) == bits(other)
+        })
+    }
+
+    pub(crate) fn note_name(&mut self, caller: Identity, name_bits: u64) {
+        self.add_names(caller.administrator_number().map(|it| (it, name_bits)));
+        self.commit();
+    }
+
+    /// A token keeps the first name that it is given. The caller commits.
+    pub(super) fn add_names(&mut self, added: impl IntoIterator<Item = (u64, u64)>) {
+        let mut names = self.names();
+        let added = added.into_iter().filter(|it| !names.contains_key(&it.0));
+        let added = Vec::from_iter(added.take(MAX_TOKEN_NAMES.saturating_sub(names.len())));
+        if !added.is_empty() {
+            names.extend(added);
+            let row = KeyedReceipt::holding(&wire::encode(&names));
+            self.write(Identity::WORLD, TOKEN_NAMES, NEVER, &row);
+        }
+    }
+
+    fn names(&self) -> Names {
+        let row = self.get(Identity::WORLD, TOKEN_NAMES);
+        row.map(|it| it.held_names()).unwrap_or_default()
+    }
+}
+
+impl KeyedReceipt {
+    pub(super) fn held_names(&self) -> Names {
+        let names = self.held().and_then(|it| wire::decode(it).ok());
+        names.unwrap_or_default()
     }
 }

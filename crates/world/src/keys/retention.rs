@@ -25,8 +25,8 @@ use crate::limits::{
 /// In place of an expiry, a retained receipt has this plus the steady time when its lifetime ended. So the index of
 /// expiries has those in order, after all the others.
 const RETAINED: i64 = 1 << 62;
-/// The expiry of a row that holds a time, such as a horizon.
-const NEVER: Timestamp = Timestamp(i64::MAX);
+/// The expiry of a row that holds something for good, such as a horizon.
+pub(super) const NEVER: Timestamp = Timestamp(i64::MAX);
 
 /// The keys of those rows. Under an administrator, the first is that caller's own horizon. Under
 /// [`Identity::WORLD`], it is everyone's. No receipt of the world's own has a key in this range.
@@ -40,6 +40,8 @@ const LAST_TICK: (Identity, u128) = (Identity::WORLD, HORIZON + 3);
 const SKIPPED: (Identity, u128) = (Identity::WORLD, HORIZON + 4);
 /// The horizon of a match's sessions: the position at which it opened, which is about the time in microseconds.
 const SESSIONS_HORIZON: u128 = HORIZON + 5;
+/// The [names of tokens](super::administrators) that earlier releases issued.
+pub(super) const TOKEN_NAMES: u128 = HORIZON + 6;
 
 /// Whether a row with this expiry is a receipt within its lifetime.
 pub(super) fn is_current(expires: Timestamp) -> bool {
@@ -128,7 +130,7 @@ impl Keys {
     ) -> bool {
         let horizons = [(Identity::WORLD, HORIZON), own_horizon(caller)];
         let is_namesake =
-            |it: &Identity| features.receipts_outlive_tokens && it.is_namesake_of(caller);
+            |it: &Identity| features.receipts_outlive_tokens && self.are_namesakes(*it, caller);
         let is_behind = horizons
             .into_iter()
             .chain(
@@ -242,6 +244,9 @@ impl Keys {
                 let outlasting = receipt.date.map_or(expires, |it| it + RECEIPT_LIFETIME);
                 outlasting.clamp(expires, expires + KEY_RETENTION)
             });
+        }
+        if key == TOKEN_NAMES {
+            self.add_names(receipt.held_names());
         }
         // Each caller's own is merged into everyone's, so that a restore cannot bring rows that never expire.
         if let (HORIZON | PLAYERS_HORIZON | SESSIONS_HORIZON, Some(date)) =

@@ -10,9 +10,9 @@ use reprise_types::{Bytes, Position, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use super::Outside;
-use crate::limits::MAX_FINAL_RECEIPTS_BYTES;
+use crate::limits::{FINAL_RECEIPTS_HEADER_BYTES, MAX_FINAL_RECEIPTS_BYTES};
 
-type StreamHash = [u8; 12];
+type StreamHash = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
 struct FinalReceipts {
@@ -38,7 +38,7 @@ impl Outside {
             streams: Vec::new(),
             doubtful_through: self.inboxes.forgotten_through,
         };
-        let mut bytes = 0;
+        let mut bytes = FINAL_RECEIPTS_HEADER_BYTES;
         for (&stream, inbox) in inboxes {
             let mut entry = (hash(stream), inbox.outcomes.clone());
             for (.., outcome) in &mut entry.1.exceptions {

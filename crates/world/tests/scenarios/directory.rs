@@ -265,13 +265,11 @@ fn deleted_worlds_take_a_row_only_between_worlds_that_exist() {
     assert_eq!(Vec::from_iter(runs), [(1, 8), (10, 20)]);
 }
 
-#[test]
-fn worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_did() {
+/// Deletes a world with each of these final receipts, and says of each whether it is still kept.
+fn kept_after_deleting(all: impl IntoIterator<Item = Vec<u8>>) -> Vec<bool> {
     let mut stage = Stage::over(founded().world.at_newest_revision());
-    let blank = stage.world.outside().final_receipts();
-
-    for id in 1..=1100 {
-        let receipts = if id == 1 { &[7; 40][..] } else { &blank };
+    let all = Vec::from_iter((1..).zip(all));
+    for &(id, ref receipts) in &all {
         let delete = directory::delete_world_with(WorldId(id), Position(1), Some(receipts));
         for (key, action) in [
             (1 << 32, create("match", id)),
@@ -280,7 +278,24 @@ fn worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_di
             value(stage.answer(keyed(Identity::OWNER, (key + id).into(), action)));
         }
     }
-
     let is_kept = |id| directory::final_receipts(stage.world.tables(), WorldId(id)).is_some();
-    assert_eq!([1, 2, 1100].map(is_kept), [true, false, true]);
+    all.iter().map(|it| is_kept(it.0)).collect()
+}
+
+#[test]
+fn worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_did() {
+    let mut all = vec![founded().world.outside().final_receipts().to_vec(); 1100];
+    all[0] = vec![7; 40];
+
+    let kept = kept_after_deleting(all);
+
+    assert_eq!([kept[0], kept[1], kept[1099]], [true, false, true]);
+}
+
+#[test]
+fn the_largest_final_receipts_push_out_only_each_other() {
+    let mut all = vec![vec![7; reprise_world::limits::MAX_FINAL_RECEIPTS_BYTES]; 34];
+    all[0] = vec![7; 40];
+
+    assert_eq!(kept_after_deleting(all)[..3], [true, false, true]);
 }

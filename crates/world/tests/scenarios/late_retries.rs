@@ -137,6 +137,14 @@ fn a_repeat_of_a_key_that_was_too_far_ahead_does_not_run_behind_its_refusal() {
     assert_eq!(never_runs(first), ErrorCode::KeyExpired);
 }
 
+fn restored(original: &Stage) -> Stage {
+    let mut restored = Stage::over(Stage::unpublished().world.at_newest_revision());
+    for step in original.world.restoration(100).unwrap() {
+        value(restored.ask(Action::Restore(step)));
+    }
+    restored
+}
+
 #[test]
 fn a_restored_world_knows_the_retained_receipts_and_the_horizons() {
     let mut original = stage();
@@ -144,10 +152,7 @@ fn a_restored_world_knows_the_retained_receipts_and_the_horizons() {
     original.answer(dated(request(PLAYER, 2), START));
     wait(&mut original, HOUR);
 
-    let mut restored = Stage::over(Stage::unpublished().world.at_newest_revision());
-    for step in original.world.restoration(100).unwrap() {
-        value(restored.ask(Action::Restore(step)));
-    }
+    let mut restored = restored(&original);
     wait(&mut restored, HOUR);
 
     assert_eq!(restored.answer(request(BACKEND, 1)), first);
@@ -279,6 +284,35 @@ fn a_receipt_answers_a_token_of_the_same_name_and_no_one_else() {
     for caller in [PLAYER, SUPPORT, Identity::OWNER] {
         assert_ne!(stage.answer(dated(request(caller, 2), START)), unique);
     }
+}
+
+/// The backend's token from an earlier release, whose number is wholly random.
+const OLDER: Identity = Identity::administrator(0xf00d);
+
+#[test]
+fn an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name() {
+    let mut stage = stage();
+    let first = stage.answer(request(OLDER, 1));
+    let named = Box::new(request(OLDER, 2).keyed().unwrap().clone());
+    let second = stage.answer(Input::KeyedNamed(named, Some(START), 1));
+    wait(&mut stage, HOUR);
+
+    for mut stage in [restored(&stage), stage] {
+        assert_eq!(stage.answer(request(REISSUED, 1)), first);
+        assert_eq!(stage.answer(dated(request(REISSUED, 2), START)), second);
+        assert_ne!(stage.answer(request(SUPPORT, 1)), first);
+    }
+}
+
+/// B3102. The world was never told the token's name.
+#[test]
+#[should_panic = "it runs twice"]
+fn a_key_runs_once_although_its_older_token_was_last_used_before_revision_7() {
+    let mut stage = stage();
+
+    stage.apply([OLDER, REISSUED].map(|it| request(it, 1)));
+
+    assert_eq!(stage.ran(), ["act(1)"], "it runs twice");
 }
 
 /// B2007. Nothing tells a backend whose token has a new name from a second backend.

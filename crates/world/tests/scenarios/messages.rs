@@ -463,16 +463,18 @@ fn a_deleted_receivers_final_receipts_bring_back_just_the_crates_that_it_never_t
     assert_eq!(input(&taken.from), None, "they are no other history's");
 }
 
-#[test]
-fn a_sender_that_the_final_receipts_have_no_room_for_is_left_in_doubt() {
+/// The crates that are left in doubt when a receiver is deleted, after as many other senders as it remembers have each
+/// sent it a message with this number.
+fn doubts_behind_other_senders(last: u64) -> Vec<u64> {
     let (mut west, mut east) = pair();
     ship(&mut west);
     let taken = parcel(&mut west, &east, 0);
     east.apply([OutsideInput::Parcel(taken.clone()).into()]);
-    for number in 0..500u128 {
+    for number in 1..1u128 << 15 {
         let mut later = taken.emptied();
         later.stream.0 = number.to_le_bytes();
         later.messages[0].sent_at.0 += 1;
+        (later.acknowledged, later.messages[0].number) = (last - 1, last);
         east.apply([OutsideInput::Parcel(later).into()]);
     }
 
@@ -481,7 +483,17 @@ fn a_sender_that_the_final_receipts_have_no_room_for_is_left_in_doubt() {
         reprise_world::outside::final_receipt(&east.final_receipts(), &east.address, taken.stream);
     west.apply([input.unwrap().into()]);
 
-    assert_eq!(ids(&west, "doubt"), [1]);
+    ids(&west, "doubt")
+}
+
+#[test]
+fn the_final_receipts_have_room_for_every_sender_that_a_world_remembers() {
+    assert!(doubts_behind_other_senders(1).is_empty());
+}
+
+#[test]
+fn a_sender_that_the_final_receipts_have_no_room_for_is_left_in_doubt() {
+    assert_eq!(doubts_behind_other_senders(1 << 60), [1]);
 }
 
 /// KN-8. The receiver has lost its majority as the parcel left, and is deleted with no final receipts.

@@ -59,7 +59,7 @@ pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
     match steps(http.uri().path())[..] {
         ["v1", "worlds", world, "restore"] => Some((world.to_owned(), Need::Manage)),
         _ if is_small => None,
-        ["v1", "worlds", world, "publish" | "import" | "closed", ..] => {
+        ["v1", "worlds", world] | ["v1", "worlds", world, "publish" | "import" | "closed", ..] => {
             Some((world.to_owned(), Need::Manage))
         }
         ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Call)),
@@ -162,7 +162,7 @@ async fn of_world(
 ) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
         ("PUT", []) => creation(http)?,
-        ("DELETE", []) => deletion(http)?,
+        ("DELETE", []) => deletion(http).await?,
         ("PUT" | "DELETE", ["closed"]) => super::access::request(http).await?,
         ("PUT", ["template"]) => super::matches::set_template(http)?,
         ("PUT", ["match"]) => super::matches::adopt(http)?,
@@ -296,13 +296,13 @@ fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
     }))
 }
 
-fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {
+async fn deletion(http: &mut HttpRequest) -> Result<RequestKind, Error> {
     let is_forced = flag(http, "force")?;
     let idle_at = parameter(http, "idle_at")?.map(Position);
-    let receipts = parameter::<String>(http, "receipts")?
-        .map(hex::decode)
-        .transpose();
-    let receipts = receipts.map_err(|_| malformed("`receipts` is not hexadecimal"))?;
+    let receipts = match flag(http, "receipts")? {
+        true => Some(body(http, reprise_types::limits::MAX_ARGUMENT_BYTES).await?),
+        false => None,
+    };
     Ok(RequestKind::Fleet(FleetRequest::DeleteWorld {
         is_forced,
         idle_at,

@@ -7,6 +7,7 @@ use reprise_types::outside::Order;
 use serde_json::json;
 
 use super::script::ms;
+use crate::backups::Backups;
 use crate::caravans::{NAMES, call, order};
 use crate::checks::Checked;
 use crate::cluster::{Address, Ending};
@@ -57,6 +58,18 @@ impl Simulation {
 
     pub(super) fn busy_receiver_is_deleted_by_force(&mut self) -> Checked {
         let doomed = self.open_a_stream_of_crates()?;
+        self.finish_after_forced_deletion(doomed)
+    }
+
+    pub(super) fn receiver_is_deleted_by_force_while_the_archive_fails(&mut self) -> Checked {
+        self.backups = Some(Backups::reliable(ms(500), self.dice.fork()));
+        let doomed = self.open_a_stream_of_crates()?;
+        let outage = self.now()..self.now() + ms(20_000);
+        (self.backups.iter_mut()).for_each(|it| it.fail(outage.clone(), 1));
+        self.finish_after_forced_deletion(doomed)
+    }
+
+    fn finish_after_forced_deletion(&mut self, doomed: WorldId) -> Checked {
         self.order_deletion(doomed, true);
         self.until("the deletion", |it| {
             directory::is_deleted(it.directory(), doomed)
