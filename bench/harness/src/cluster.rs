@@ -12,7 +12,7 @@ use ureq::http::Request;
 use ureq::http::request::Builder;
 use ureq::{Agent, AsSendBody};
 
-use crate::{Usage, run, wait_for};
+use crate::{Usage, note_for_wait, run, wait_for};
 
 /// Longer than a node takes to answer that it does not know.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -277,11 +277,18 @@ impl Cluster {
     }
 
     fn send(&self, request: Request<impl AsSendBody>, timeout: Duration) -> Result<Response> {
-        let response = self.exchange(request, timeout)?;
-        Ok(Response {
-            status: response.status().as_u16(),
-            body: serde_json::from_reader(BufReader::new(response.into_body().into_reader()))?,
-        })
+        let uri = request.uri().clone();
+        let answer = self.exchange(request, timeout).and_then(|response| {
+            Ok(Response {
+                status: response.status().as_u16(),
+                body: serde_json::from_reader(BufReader::new(response.into_body().into_reader()))?,
+            })
+        });
+        note_for_wait(|| match &answer {
+            Ok(Response { status, body }) => format!("{uri}: {status} {body}"),
+            Err(error) => format!("{uri}: {error:#}"),
+        });
+        answer
     }
 
     fn exchange(

@@ -15,36 +15,28 @@ mod shop;
 mod silence;
 mod slow_disk;
 mod usage;
+mod wait;
 
-use std::time::{Duration, Instant};
+use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 
 pub use cluster::{Cluster, Response};
 pub use cores::{allowed_cores, keep_to_cores};
 pub use firewall::Cut;
 pub use janitor::Janitor;
 pub use local::{LocalCluster, STANDARD_FLUSH};
+pub use reprise_os::ports::free_ports;
 pub use servers::Servers;
 pub use shop::{Order, Shop};
 pub use silence::SilentPort;
 pub use slow_disk::SlowDisk;
 pub use usage::{MachineTime, Usage};
+pub use wait::{note_for_wait, wait_for};
 
-/// Tries until `attempt` finds something, or fails after `limit` saying `what` it waited for.
-pub fn wait_for<T>(
-    what: &str,
-    limit: Duration,
-    mut attempt: impl FnMut() -> Option<T>,
-) -> Result<T> {
-    let started = Instant::now();
-    loop {
-        match attempt() {
-            Some(found) => return Ok(found),
-            None if started.elapsed() > limit => bail!("waited {limit:?} for {what}"),
-            None => std::thread::sleep(Duration::from_millis(10)),
-        }
-    }
+/// Where another process can listen, now and after a restart. Port 0 is only for a listener that is never let go.
+pub fn free_address() -> Result<SocketAddr> {
+    Ok((Ipv4Addr::LOCALHOST, free_ports(1)?[0]).into())
 }
 
 /// Lets this process, and those that it starts, open as many sockets as the system allows.

@@ -1,7 +1,7 @@
 //! Other people's servers on the same slow disk as our nodes, to be measured beside them.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, TcpStream};
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -57,14 +57,6 @@ impl Servers {
         let words = if is_root() { &words[2..] } else { &words };
         run(Command::new(words[0]).args(&words[1..]))
             .with_context(|| format!("cannot install {package}"))
-    }
-
-    /// Different ports on loopback that nothing listens on now.
-    pub fn free_ports(count: usize) -> Result<Vec<u16>> {
-        let listeners = (0..count).map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
-        let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
-        let ports = listeners.iter().map(|it| Ok(it.local_addr()?.port()));
-        ports.collect()
     }
 
     /// Makes a folder for servers whose every flush will take at least `flush`.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use reprise_harness::{STANDARD_FLUSH, Servers, SilentPort, SlowDisk, wait_for};
+use reprise_harness::{STANDARD_FLUSH, SilentPort, SlowDisk, free_address, wait_for};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::directory::Directory;
@@ -199,7 +199,7 @@ impl Nodes {
 
     /// Gives a node's later runs another peer address, of which no other node is told.
     pub(super) fn readdress(&mut self, node: usize) -> Result<String> {
-        let address = SocketAddr::from(([127, 0, 0, 1], Servers::free_ports(1)?[0]));
+        let address = free_address()?;
         self.addresses.insert(node, address);
         Ok(address.to_string())
     }

@@ -10,6 +10,7 @@ pub mod fs;
 pub mod machine;
 #[cfg(any(not(unix), test))]
 mod plain_files;
+pub mod ports;
 pub mod process;
 pub mod signal;
 #[cfg(unix)]

@@ -4,7 +4,6 @@ mod certificates;
 mod down;
 mod init;
 mod manifest;
-mod ports;
 mod reader;
 mod rotate;
 mod up;

@@ -15,7 +15,6 @@ use reprise_types::{Escaped, NodeId};
 use serde_json::json;
 
 use super::manifest::{Manifest, Node};
-use super::ports::free_ports;
 use super::{certificates, init};
 use crate::api::{self, Cluster};
 use crate::output::Output;
@@ -229,7 +228,7 @@ fn check_ports(nodes: &[Node], folder: &Path) -> Result<()> {
 }
 
 fn new_nodes(places: Range<usize>, has_tls: bool, secrets: &Secrets) -> Result<Vec<Node>> {
-    let ports = free_ports(2 * places.len())?;
+    let ports = reprise_os::ports::free_ports(2 * places.len())?;
     let mark = |id| Some(mark_path(&default_mark_folder()?, secrets.cluster(), id));
     let scheme = if has_tls { "https" } else { "http" };
     let nodes = places.zip(ports.chunks(2)).map(|(place, ports)| Node {

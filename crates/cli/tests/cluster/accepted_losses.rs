@@ -465,9 +465,9 @@ fn a_loss_is_accepted_though_an_emptied_founder_has_a_new_address() {
     stage.kill_together(&[A, B]);
     [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
     stage.restart_all(&[B, C]);
-    let port = reprise_harness::Servers::free_ports(1).unwrap()[0];
+    let address = reprise_harness::free_address().unwrap();
     stage
-        .restart_with(A, &[&format!("--peer=127.0.0.1:{port}")])
+        .restart_with(A, &[&format!("--peer={address}")])
         .unwrap();
 
     revive(&stage, C);

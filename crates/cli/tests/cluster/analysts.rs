@@ -54,7 +54,7 @@ fn postgres() -> (Servers, String) {
     ];
     servers.run(tool("initdb"), &setup).unwrap();
 
-    let port = Servers::free_ports(1).unwrap()[0];
+    let port = reprise_harness::free_ports(1).unwrap()[0];
     let mut server = servers.command(tool("postgres"));
     server.args([
         "-D",

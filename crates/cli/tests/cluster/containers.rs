@@ -1,6 +1,6 @@
 //! What supervisors and schedulers do to a node.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
@@ -31,11 +31,7 @@ fn a_hangup_does_no_harm() {
 fn the_directory_follows_a_node_to_another_peer_address() {
     const D: usize = 3;
     let mut stage = Stage::fleet(4, &[], &[], 3_600_000);
-    let address = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .to_string();
+    let address = reprise_harness::free_address().unwrap().to_string();
     stage.terminate(D).unwrap();
 
     let usual = stage.node_command(D);

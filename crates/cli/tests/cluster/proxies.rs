@@ -30,10 +30,7 @@ impl Nginx {
     /// The same, with what it sends as the `Upgrade` header.
     pub(crate) fn passing(node: &str, upgrade: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let address = std::net::TcpListener::bind("127.0.0.1:0")
-            .unwrap()
-            .local_addr()
-            .unwrap();
+        let address = reprise_harness::free_address().unwrap();
         let settings = format!(
             "daemon off; master_process off; pid pid; events {{}}
             http {{

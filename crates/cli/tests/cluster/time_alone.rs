@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use reprise_harness::Servers;
+use reprise_harness::free_address;
 use reprise_types::WorldId;
 use reprise_wal::{Log, LogOptions, WorldLog};
 
@@ -270,7 +270,7 @@ fn a_founder_that_is_put_back_starts_again_though_its_answers_are_lost() {
     stage.erase_mark(A).unwrap();
 
     let near = TcpListener::bind(stage.peer_address(A)).unwrap();
-    let far = format!("127.0.0.1:{}", Servers::free_ports(1).unwrap()[0]);
+    let far = free_address().unwrap().to_string();
     stage.restart_with(A, &["--peer-listen", &far]).unwrap();
     write(&stage, "astray");
     let (log, earlier) = (b.folder.path().join("log"), b.log().len());

@@ -123,6 +123,8 @@ impl Project {
             .current_dir(self.path(""));
         command
             .env_clear()
+            // The file by which clusters take ports in turn is there.
+            .env("TMPDIR", std::env::temp_dir())
             .env("PATH", self.home.path().join("bin"));
         command
     }

@@ -90,7 +90,7 @@ fn try_loads<P: Peer>(loads: &[Load], seed: u64) -> Result<Vec<Pace>> {
     }
     eprintln!("Measuring {}", P::NAME);
     let mut servers = Servers::new(STANDARD_FLUSH)?;
-    let ports = Servers::free_ports(NODES)?;
+    let ports = reprise_harness::free_ports(NODES)?;
     let peer = P::start(&mut servers, &ports)?;
     let mut generator = Generator::new(peer, ports[0], seed);
     wait_for_balances::<P>(&servers, &ports, &generator.expected.rows())?;

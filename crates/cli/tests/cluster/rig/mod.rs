@@ -33,6 +33,7 @@ pub(crate) use stage::{NODES, Stage, others};
 
 /// Only a test that is going to fail waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+const LOG_LINES_SHOWN: usize = 40;
 
 /// A file of this repository.
 pub(crate) fn repository(path: &str) -> PathBuf {
@@ -50,7 +51,10 @@ pub(crate) fn run(command: &mut Command) {
 /// Tries until `attempt` finds something.
 #[track_caller]
 pub(crate) fn find<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
-    reprise_harness::wait_for(what, PATIENCE, attempt).unwrap()
+    match reprise_harness::wait_for(what, PATIENCE, attempt) {
+        Ok(found) => found,
+        Err(error) => panic!("{error}"),
+    }
 }
 
 #[track_caller]
@@ -67,10 +71,20 @@ pub(crate) fn assert_says(text: impl ToString, words: &str) {
 /// What a command prints for a person, or its complaint.
 pub(crate) fn output(command: &mut Command) -> Result<String, String> {
     let output = command.output().unwrap();
-    match output.status.success() {
+    let said = match output.status.success() {
         true => Ok(String::from_utf8(output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
-    }
+    };
+    reprise_harness::note_for_wait(|| {
+        format!("{:?}: {said:?}", Vec::from_iter(command.get_args()))
+    });
+    said
+}
+
+fn show_log(whose: &str, log: &str) {
+    let lines: Vec<_> = log.lines().collect();
+    let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+    eprintln!("--- {whose}\n{}", tail.join("\n"));
 }
 
 /// What a command prints for a program.

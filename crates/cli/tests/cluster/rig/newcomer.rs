@@ -2,14 +2,13 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use reprise_harness::Cluster;
+use reprise_harness::{Cluster, free_address};
 use tempfile::TempDir;
 
-use super::{Stage, wait_until};
+use super::{Stage, show_log, wait_until};
 
 pub(crate) struct Newcomer {
     /// It alone, for requests.
@@ -32,8 +31,7 @@ impl Newcomer {
         arguments: &[&str],
         prepare: impl FnOnce(&Path, &[&str]) -> PathBuf,
     ) -> Self {
-        let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [public, peer] = ports.map(|port| port.local_addr().unwrap());
+        let [public, peer] = [(); 2].map(|()| free_address().unwrap());
         let (folder, url) = (TempDir::new().unwrap(), format!("http://{public}"));
 
         let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
@@ -116,9 +114,18 @@ impl Newcomer {
 
 impl Drop for Newcomer {
     fn drop(&mut self) {
+        let has_ended = self.process.try_wait().is_ok_and(|it| it.is_some());
         _ = self.process.kill().and_then(|()| self.process.wait());
         if std::thread::panicking() {
-            eprintln!("--- the node that joined\n{}", self.log());
+            let state = if has_ended {
+                "had ended"
+            } else {
+                "was running"
+            };
+            show_log(
+                &format!("the node that joined at {}, which {state}", self.url()),
+                &self.log(),
+            );
         }
     }
 }

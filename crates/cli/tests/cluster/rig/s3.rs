@@ -32,7 +32,7 @@ impl S3 {
 
     /// It takes this long to store each piece of a snapshot.
     pub(crate) fn slow(seconds: u32) -> Self {
-        let port = reprise_harness::Servers::free_ports(1).unwrap()[0];
+        let port = reprise_harness::free_ports(1).unwrap()[0];
         let python = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../s3/bin/python");
         let mut command = Command::new(python);
         command.args(["-c", include_str!("s3.py"), &port.to_string()]);

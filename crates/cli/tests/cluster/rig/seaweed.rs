@@ -39,7 +39,7 @@ impl Seaweed {
         let users = json!({"identities": [user]}).to_string();
         fs::write(folder.path().join("users.json"), users).unwrap();
 
-        let ports = reprise_harness::Servers::free_ports(PORT_FLAGS.len()).unwrap();
+        let ports = reprise_harness::free_ports(PORT_FLAGS.len()).unwrap();
         let port_flags = PORT_FLAGS.iter().zip(&ports);
         let mut command = Command::new("sh");
         command.args(["-c", WATCHDOG, "sh"]).arg(weed);

@@ -9,11 +9,10 @@ use reprise_client::Config;
 use reprise_harness::{LocalCluster, Response, STANDARD_FLUSH, SilentPort};
 use serde_json::Value as Json;
 
-use super::{find, wait_until};
+use super::{find, show_log, wait_until};
 
 pub(crate) const NODES: [usize; 3] = [0, 1, 2];
 const CORES_PER_CLUSTER: usize = 4;
-const LOG_LINES_SHOWN: usize = 40;
 
 pub(crate) fn others(node: usize) -> [usize; 2] {
     [(node + 1) % 3, (node + 2) % 3]
@@ -286,9 +285,7 @@ impl Stage {
     fn show_logs(&self) {
         for node in 0..self.urls.len() {
             let log = self.log(node).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
-            let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
-            eprintln!("--- node {node}\n{}", tail.join("\n"));
+            show_log(&format!("node {node} at {}", self.urls[node]), &log);
         }
     }
 }

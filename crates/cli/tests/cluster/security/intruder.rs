@@ -60,8 +60,7 @@ pub(super) fn forge(
     forgery: Forgery,
     steal: impl FnOnce(&Json) -> (Json, bool),
 ) -> Newcomer {
-    let hidden = TcpListener::bind("127.0.0.1:0").unwrap().local_addr();
-    let hidden = hidden.unwrap().to_string();
+    let hidden = reprise_harness::free_address().unwrap().to_string();
     let arguments = ["--reader", "--peer-listen", &hidden];
     Newcomer::join_with(stage, name, &arguments, |folder, flags| {
         let file = make_secrets(stage, folder, flags);

@@ -27,10 +27,7 @@ impl Tapped {
     }
 
     fn join_behind(stage: &Stage, edit: fn(Vec<u8>) -> Vec<u8>) -> Self {
-        let hidden = TcpListener::bind("127.0.0.1:0")
-            .unwrap()
-            .local_addr()
-            .unwrap();
+        let hidden = reprise_harness::free_address().unwrap();
         let heard = Arc::new(Mutex::new(Vec::new()));
         let arguments = ["--reader", "--listen", &hidden.to_string()];
         let reader = Newcomer::join_with(stage, "d", &arguments, |folder, flags| {

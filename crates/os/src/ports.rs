@@ -1,30 +1,37 @@
-//! Choosing the ports of a local cluster.
+//! Choosing the ports of a local cluster, and of whatever a test starts beside one.
 //!
 //! A port looks free until its node has started, and again whenever that node is down. So the
 //! clusters of one machine take ports in turn, and one comes round again only after all the others.
 
 use std::env;
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
-use reprise_os::fs::FileExt;
+use crate::fs::FileExt;
 
-/// Below the ports that the system gives to outgoing connections, one of which could otherwise take
-/// a node's port while it is down.
-const PORTS: Range<u16> = 10_000..32_000;
+/// Below the ports that the system gives to outgoing connections and to whoever asks for port 0, one of which could
+/// otherwise take a node's port while it is down. Above 10080, the last that browsers refuse to connect to.
+const PORTS: Range<u16> = 10_100..32_000;
 /// In the folder for temporary files. It holds the last port that was tried.
 const TURN_FILE: &str = "reprise-last-port";
 
-pub(super) fn free_ports(count: usize) -> Result<Vec<u16>> {
-    let next = || next_in_turn().unwrap_or_else(|_| rand::random_range(PORTS));
+/// Different ports on loopback that nothing listens on now, and that nothing else will soon be given.
+pub fn free_ports(count: usize) -> io::Result<Vec<u16>> {
+    let next = || next_in_turn().unwrap_or_else(|_| any_port());
     let tries = std::iter::repeat_with(next).take(100 * count);
     let bind = |port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?));
     let held: Vec<_> = tries.filter_map(bind).take(count).collect();
-    ensure!(held.len() == count, "cannot find {count} free ports");
+    if held.len() < count {
+        return Err(io::Error::other(format!("cannot find {count} free ports")));
+    }
     Ok(held.into_iter().map(|(port, _)| port).collect())
+}
+
+fn any_port() -> u16 {
+    PORTS.start + RandomState::new().hash_one(()) as u16 % (PORTS.end - PORTS.start)
 }
 
 /// Fails if the file is another user's.
@@ -43,4 +50,18 @@ fn next_in_turn() -> io::Result<u16> {
     };
     file.write_all_at(&port.to_le_bytes(), 0)?;
     Ok(port)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_port_is_one_that_browsers_refuse_or_that_linux_hands_out() {
+        let usable = 10_081..32_768;
+        let some = [PORTS.start, PORTS.end - 1, any_port()];
+        for port in free_ports(2).unwrap().into_iter().chain(some) {
+            assert!(usable.contains(&port), "{port}");
+        }
+    }
 }
