@@ -18,6 +18,17 @@ impl World {
         self.keys.has(caller, key)
     }
 
+    pub(super) fn keyed_with_name(
+        &mut self,
+        keyed: &Keyed,
+        date: Option<Timestamp>,
+        name_bits: u64,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        self.keys.note_name(keyed.caller, name_bits);
+        self.keyed_with_date(keyed, date, out)
+    }
+
     /// Any receipt that this leaves has the key's `date`.
     pub(super) fn keyed(
         &mut self,

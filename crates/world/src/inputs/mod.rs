@@ -109,9 +109,8 @@ impl World {
             Input::KeyedAs(ref keyed, date, ref account) => {
                 self.with_account(account, |world| world.keyed_with_date(keyed, date, out))
             }
-            Input::KeyedNamed(ref keyed, date, name_bits) => {
-                self.keys.note_name(keyed.caller, name_bits);
-                self.keyed_with_date(keyed, date, out)
+            Input::KeyedNamed(ref keyed, date, bits) => {
+                self.keyed_with_name(keyed, date, bits, out)
             }
             Input::Detach {
                 session,
