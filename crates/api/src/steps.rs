@@ -167,24 +167,21 @@ impl Api<'_> {
 
     /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have
     /// announced already.
-    fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> bool {
+    fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> Result<bool, Error> {
+        // An operator must be able to see to whatever keeps a match from ending.
+        if !matches!(kind, RequestKind::Status | RequestKind::Outside { .. }) {
+            directory::check_entry(self.directory.tables(), world)?;
+        }
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
         // Monitors ask for every copy's status, which is no use of a match.
         if is_match && !matches!(kind, RequestKind::Status) {
             self.tell_replicator(world, ToReplicator::Use);
         }
-        is_match && self.host.route(world).catalog().is_none()
+        Ok(is_match && self.host.route(world).catalog().is_none())
     }
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
-        // An operator must be able to see to whatever keeps a match from ending.
-        if !matches!(
-            pending.kind,
-            RequestKind::Status | RequestKind::Outside { .. }
-        ) {
-            directory::check_entry(self.directory.tables(), world)?;
-        }
-        let is_unfilled = self.visit_match(world, &pending.kind);
+        let is_unfilled = self.visit_match(world, &pending.kind)?;
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && serves(it, &pending.kind));
