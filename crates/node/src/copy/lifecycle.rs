@@ -203,20 +203,7 @@ impl Lifecycle {
             Step::Dropping => Some(Step::Erasing(context.write(RecordBody::Drop))),
             Step::Erasing(write) => context.is_flushed(write).then_some(Step::Settling(now)),
             Step::Settling(until) if !context.has_come(until) || context.has_jobs() => None,
-            Step::Settling(_) => {
-                let folder = context.folder();
-                let strays = Strays::of(context).filter(|_| self.has_strays);
-                let spool = crate::backup::spool_of(context);
-                let sweep = move || {
-                    spool.clear().map_err(|it| it.to_string())?;
-                    let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
-                    snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
-                    Ok(kept)
-                };
-                Some(Step::Sweeping(
-                    context.spawn("remove a copy's files", sweep),
-                ))
-            }
+            Step::Settling(_) => Some(self.sweep(context)),
             Step::Sweeping(ref swept) => Some(match swept.take()? {
                 Ok(kept) => {
                     reached("node: a copy is dropped");
@@ -233,5 +220,19 @@ impl Lifecycle {
             }),
             Step::Vacant => None,
         }
+    }
+
+    /// Removes the copy's files.
+    fn sweep(&self, context: &mut Context<'_>) -> Step {
+        let (folder, world) = (context.folder(), context.world);
+        let strays = Strays::of(context).filter(|_| self.has_strays);
+        let spool = crate::backup::spool_of(context);
+        let sweep = move || {
+            spool.clear().map_err(|it| it.to_string())?;
+            let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
+            snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
+            Ok(kept)
+        };
+        Step::Sweeping(context.spawn("remove a copy's files", sweep))
     }
 }
