@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use reprise_types::probe::planted;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, WorldId};
+use reprise_types::{LogIndex, Timestamp, WorldId};
 
 use crate::limits::ABORTS_BEFORE_QUARANTINE;
 
-/// The shell's side of poison inputs. Neither call may block.
+/// What the shell keeps from one process to the next. No call may block.
 pub trait CrashRecord: Send + Sync {
     /// Where this very binary has taken the process down, once for each time. Only a fault of the
     /// thread that was executing counts: never a kill, nor another world's fault.
@@ -17,6 +17,32 @@ pub trait CrashRecord: Send + Sync {
     /// How far this node has run a world. It should outlive the process, and may be shared with
     /// other worlds. It begins as all zeros, as it is again after a reboot.
     fn reach(&self, world: WorldId) -> &Reach;
+
+    /// The leads that were last noted, by this process's steady clock. There are none after a reboot, since no steady
+    /// clock has counted the time in between.
+    fn leads(&self) -> Option<Leads>;
+
+    /// Keeps them for the next process.
+    fn note_leads(&self, leads: Leads);
+}
+
+/// How far a node has let its calendar lead the steady clock. Each is the time at which that clock read zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leads {
+    /// The lead from which a leap is measured.
+    pub baseline: Timestamp,
+    /// The lead by which the node goes while it withholds one.
+    pub accepted: Timestamp,
+}
+
+impl Leads {
+    /// The same, for a steady clock that read zero so much later.
+    pub fn shifted(self, micros: i64) -> Self {
+        Self {
+            baseline: Timestamp(self.baseline.0.saturating_add(micros)),
+            accepted: Timestamp(self.accepted.0.saturating_add(micros)),
+        }
+    }
 }
 
 /// How far a node has run a world, whichever binary it had at the time.

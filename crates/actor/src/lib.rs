@@ -47,7 +47,7 @@ pub use addresses::{Addresses, Reservation};
 pub use calendar::AgreedCalendar;
 pub use census::{Census, Counted};
 pub use config::{Archiving, Config, Member, Tuning};
-pub use crash_record::{CrashRecord, Reach, quarantine_reason, quarantines};
+pub use crash_record::{CrashRecord, Leads, Reach, quarantine_reason, quarantines};
 pub use directory_snapshot::{
     DirectoryAuditor, DirectorySnapshot, UnauditedDirectory, unknown_world,
 };

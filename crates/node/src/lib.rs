@@ -41,7 +41,7 @@ pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, AgreedCalendar, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId,
     CrashRecord, ENDED, Effect, ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent,
-    GatewayId, ImportOptions, Job, Member, Now, OutsideRequest, Publication, Reach,
+    GatewayId, ImportOptions, Job, Leads, Member, Now, OutsideRequest, Publication, Reach,
     RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Rope, Severity,
     Shortfall, Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
     ViewEvent, WaitingWrites, date_of_key, dated_key, hash_of_key, metrics, survey,

@@ -39,6 +39,11 @@ pub fn boot_id() -> Option<String> {
     ask_linux("/proc/sys/kernel/random/boot_id")
 }
 
+/// How this process's container shifts the time since the boot, in the kernel's words.
+pub fn clock_offsets() -> Option<String> {
+    ask_linux("/proc/self/timens_offsets")
+}
+
 /// A folder whose files outlive a process, and not a reboot.
 pub fn shared_memory() -> Option<&'static Path> {
     Some(Path::new("/dev/shm")).filter(|it| cfg!(target_os = "linux") && it.is_dir())

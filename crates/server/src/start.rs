@@ -43,10 +43,12 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
     let (data, folder) = (folder.held().clone(), Arc::new(folder));
     let generation = Generation::watch(&settings.restore_signs);
-    let (log, recovered) = open_log(&settings, folder.clone(), &generation)?;
+    let mark = lock_mark(&settings, &generation)?;
+    let steady_clock_id = mark.as_ref().and_then(MarkFile::steady_clock_id);
+    let (log, recovered) = open_log(&settings, folder.clone(), mark)?;
     let mut config = settings.config.clone();
     config.remembers_founding = settings.founding.exist();
-    let crash_record = Arc::new(open_crash_record(&settings, &data)?);
+    let crash_record = Arc::new(open_crash_record(&settings, &data, steady_clock_id)?);
 
     let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);
     let (clients, peers) = (settings.listen, settings.peer_listen);
@@ -103,20 +105,25 @@ pub fn run(settings: Settings) -> Result<Exit> {
     })
 }
 
-fn open_log(
-    settings: &Settings,
-    folder: Arc<DataFolder>,
-    generation: &Generation,
-) -> Result<(Log, Recovered)> {
+fn lock_mark(settings: &Settings, generation: &Generation) -> Result<Option<MarkFile>> {
     let Config { cluster, node, .. } = settings.config;
     let mark = settings.mark_folder.as_ref().map(|marks| {
         take_over(|| MarkFile::lock(marks, cluster, node, generation.first()))
-            .map(|mark| Arc::new(mark) as Arc<dyn Mark>)
             .with_context(|| format!("cannot keep a mark in {}", marks.display()))
     });
+    mark.transpose()
+}
+
+fn open_log(
+    settings: &Settings,
+    folder: Arc<DataFolder>,
+    mark: Option<MarkFile>,
+) -> Result<(Log, Recovered)> {
+    let Config { cluster, node, .. } = settings.config;
+    let mark = mark.map(|mark| Arc::new(mark) as Arc<dyn Mark>);
     let nonce = u64::from_le_bytes(random()?);
     let (owner, options) = (Owner { cluster, node }, LogOptions::new(nonce));
-    let (log, recovered) = Log::open(folder, mark.transpose()?, owner, options)
+    let (log, recovered) = Log::open(folder, mark, owner, options)
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
     if let Some(damage) = &recovered.damage {
         tracing::error!("{damage}. This disk may be failing");
@@ -127,10 +134,15 @@ fn open_log(
     Ok((log, recovered))
 }
 
-fn open_crash_record(settings: &Settings, data: &HeldFolder) -> Result<CrumbFiles> {
+fn open_crash_record(
+    settings: &Settings,
+    data: &HeldFolder,
+    steady_clock_id: Option<u64>,
+) -> Result<CrumbFiles> {
     let Config { cluster, node, .. } = settings.config;
     let mark = (settings.mark_folder.as_ref()).map(|marks| mark_path(marks, cluster, node));
-    CrumbFiles::open(data.path(), mark.as_deref()).context("cannot read how the last run ended")
+    CrumbFiles::open(data.path(), mark.as_deref(), steady_clock_id)
+        .context("cannot read how the last run ended")
 }
 
 fn start_threads(

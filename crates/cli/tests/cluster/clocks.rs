@@ -29,9 +29,25 @@ pub(crate) fn write_skew(ahead: &Path, seconds: i64) {
     }
 }
 
+/// An ended node forgets what time it was, as in a reboot, and so believes its calendar when it starts.
+fn forget_the_time(stage: &Stage, node: usize) {
+    std::fs::remove_file(reprise_server::reach_path(stage.mark(node).unwrap())).unwrap();
+}
+
+/// Every node dies, and starts again with a skew that it takes for the length of the outage.
+pub(crate) fn skew_in_an_outage(stage: &mut Stage, seconds: i64) {
+    stage.kill_together(&NODES);
+    for node in NODES {
+        forget_the_time(stage, node);
+        skew(stage, node, seconds);
+    }
+    stage.restart_all(&NODES);
+}
+
 pub(crate) fn allow_skew(stage: &mut Stage) {
     for node in NODES {
         stage.terminate(node).unwrap();
+        forget_the_time(stage, node);
         let file = skew_file(stage, node);
         stage.set_variable(node, "REPRISE_SKEW_FILE", file.to_str().unwrap());
         stage.restart(node).unwrap();
@@ -114,6 +130,41 @@ fn nor_do_all_three() {
     survives_calendars_a_day_ahead(&NODES);
 }
 
+#[track_caller]
+fn await_leap(stage: &Stage, seconds: i64) {
+    wait_until("every node to report the leap", || {
+        NODES.iter().all(|&node| {
+            let page = stage.metrics(node, &stage.token).unwrap();
+            let mut leaps = page
+                .lines()
+                .filter_map(|it| it.strip_prefix("reprise_clock_leap_seconds "));
+            leaps.any(|it| it.parse::<i64>().unwrap().abs_diff(seconds) <= 1)
+        })
+    });
+}
+
+#[test]
+fn a_restart_of_every_process_accepts_no_leap() {
+    let mut stage = ringing_world();
+    let distant = set_twelve_hour_alarm(&stage);
+    // A calendar settles in four seconds.
+    let let_calendars_settle = |stage: &Stage| (0..3).for_each(|_| hear_rings(stage));
+    let_calendars_settle(&stage);
+
+    for _ in 0..2 {
+        stage.kill_together(&NODES);
+        NODES.iter().for_each(|&node| skew(&stage, node, DAY));
+        stage.restart_all(&NODES);
+        NODES.iter().for_each(|&node| stage.wait_to_serve(node));
+        let_calendars_settle(&stage);
+        assert!(!has_rung(&stage, &distant));
+        await_leap(&stage, DAY);
+    }
+
+    NODES.iter().for_each(|&node| skew(&stage, node, 0));
+    await_leap(&stage, 0);
+}
+
 #[test]
 fn a_correction_of_every_calendar_rings_an_alarm_and_is_followed_on_an_operators_word() {
     let folder = tempfile::tempdir().unwrap();
@@ -125,28 +176,17 @@ fn a_correction_of_every_calendar_rings_an_alarm_and_is_followed_on_an_operators
         let mut command = operator.command(&["node", "accept-clocks"]);
         output(command.env_remove("REPRISE_SKEW_FILE"))
     };
-    let await_leap = |seconds: i64| {
-        wait_until("every node to report the leap", || {
-            NODES.iter().all(|&node| {
-                let page = stage.metrics(node, &stage.token).unwrap();
-                let mut leaps = page
-                    .lines()
-                    .filter_map(|it| it.strip_prefix("reprise_clock_leap_seconds "));
-                leaps.any(|it| it.parse::<i64>().unwrap().abs_diff(seconds) <= 1)
-            })
-        });
-    };
     let distant = set_twelve_hour_alarm(&stage);
 
     write_skew(&file, DAY);
-    await_leap(2 * DAY);
+    await_leap(&stage, 2 * DAY);
     assert_says(accept().unwrap_err(), "ahead of the time that was given");
 
     write_skew(&file, 0);
-    await_leap(DAY);
+    await_leap(&stage, DAY);
     assert!(!has_rung(&stage, &distant));
     assert_says(accept().unwrap(), "is accepted");
-    await_leap(0);
+    await_leap(&stage, 0);
     wait_until("the timer to fire", || has_rung(&stage, &distant));
 }
 
@@ -164,10 +204,8 @@ fn a_keyed_call_runs_once_across_an_outage_of_eleven_minutes() {
     let first = call_with_the_same_key(&stage);
     let outage = Duration::from_secs(660);
 
-    stage.kill_together(&NODES);
     let back_at = SystemTime::now() + outage;
-    (NODES.iter()).for_each(|&node| skew(&stage, node, outage.as_secs().cast_signed()));
-    stage.restart_all(&NODES);
+    skew_in_an_outage(&mut stage, outage.as_secs().cast_signed());
     hear_rings(&stage);
 
     assert!(

@@ -396,15 +396,13 @@ fn a_drill_notices_that_the_last_files_have_gone() {
 #[test]
 #[cfg(debug_assertions)]
 fn wrong_clocks_do_not_make_an_old_life_the_latest() {
-    use crate::clocks::{allow_skew, skew};
+    use crate::clocks::{allow_skew, skew_in_an_outage};
 
     let (_folder, operator, mut stage) = crate::backups::with_folder("mischief");
     allow_skew(&mut stage);
     let begin = |stage: &mut Stage, seconds, text| {
         stage.order("world delete mischief --yes");
-        stage.kill_together(&NODES);
-        NODES.iter().for_each(|&node| skew(stage, node, seconds));
-        stage.restart_all(&NODES);
+        skew_in_an_outage(stage, seconds);
         publish(stage, "mischief", "mischief");
         stage.run("write", json!({"text": text}));
         stage.wait_for_archive();
@@ -419,13 +417,11 @@ fn wrong_clocks_do_not_make_an_old_life_the_latest() {
 #[test]
 #[cfg(debug_assertions)]
 fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
-    use crate::clocks::{allow_skew, skew};
+    use crate::clocks::{allow_skew, skew_in_an_outage};
 
     let (_folder, operator, mut stage) = crate::backups::with_folder("mischief");
     allow_skew(&mut stage);
-    stage.kill_together(&NODES);
-    NODES.iter().for_each(|&node| skew(&stage, node, 3600));
-    stage.restart_all(&NODES);
+    skew_in_an_outage(&mut stage, 3600);
     publish(&stage, "mischief", "ahead");
     stage.worlds = vec!["ahead"];
     stage.wait_for_archive();

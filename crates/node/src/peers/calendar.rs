@@ -5,12 +5,12 @@
 //! withholds the leap: it goes on reading the steady clock plus the old lead, and rings an alarm. That ends
 //! when the calendar comes back, when most peers already read the new time, or when an operator accepts it.
 //!
-//! A process that has just started has no old lead. Its calendar is *settled*, and may step a world over an
-//! outage, only once the process has run for [`SETTLING_TIME`].
+//! A process takes over the old lead from the one before it, but after a reboot there is none. So a calendar is
+//! *settled*, and may step a world over an outage, only once the process has run for [`SETTLING_TIME`].
 
 use std::time::Duration;
 
-use reprise_actor::Now;
+use reprise_actor::{Leads, Now};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -63,12 +63,13 @@ pub(crate) struct VettedCalendar {
 }
 
 impl VettedCalendar {
-    pub(crate) fn new(now: Now) -> Self {
-        let lead = lead(now);
+    pub(crate) fn new(now: Now, inherited: Option<Leads>) -> Self {
+        let inherited = inherited.filter(|_| !planted("restart-accepts-a-leap"));
+        let accepted = inherited.map_or(lead(now), |it| it.accepted);
         Self {
-            baseline: lead,
-            accepted: lead,
-            greatest: lead,
+            baseline: inherited.map_or(accepted, |it| it.baseline),
+            accepted,
+            greatest: accepted,
             window_ends_at: now.steady + SETTLING_TIME,
             is_settled: false,
             undisputed: None,
@@ -77,6 +78,14 @@ impl VettedCalendar {
 
     pub(crate) fn is_settled(&self) -> bool {
         self.is_settled || planted("trust-a-new-calendar")
+    }
+
+    /// What the next process may take over. A calendar that has not settled is no evidence for it.
+    pub(crate) fn settled_leads(&self) -> Option<Leads> {
+        self.is_settled.then_some(Leads {
+            baseline: self.baseline,
+            accepted: self.accepted,
+        })
     }
 
     pub(crate) fn trust(&self, now: Now) -> Trust {
@@ -142,7 +151,7 @@ impl VettedCalendar {
             window_ends_at: now.steady + STEP_WINDOW,
             is_settled: true,
             undisputed: Some(lead(now)),
-            ..Self::new(now)
+            ..Self::new(now, None)
         };
     }
 }
@@ -184,7 +193,7 @@ mod tests {
         fn start(error_s: i64) -> Self {
             let (steady, wall) = (Moment(0), time(Moment(0), error_s));
             let now = Now { steady, wall };
-            let (calendar, peers) = (VettedCalendar::new(now), Vec::new());
+            let (calendar, peers) = (VettedCalendar::new(now, None), Vec::new());
             Self {
                 calendar,
                 now,
@@ -213,6 +222,11 @@ mod tests {
             (self.calendar.read(self.now).time.0 - time(self.now.steady, 0).0) / 1_000_000
         }
 
+        fn restart(&mut self, error_s: i64) {
+            self.now.wall = time(self.now.steady, error_s);
+            self.calendar = VettedCalendar::new(self.now, self.calendar.settled_leads());
+        }
+
         fn withheld_s(&self) -> i64 {
             self.calendar.trust(self.now).withheld.as_secs() as i64
         }
@@ -223,6 +237,27 @@ mod tests {
         let mut node = Node::settled(0);
         assert_eq!((node.run(10_000, DAY), node.withheld_s()), (0, DAY));
         assert_eq!((node.run(1, 0), node.withheld_s()), (0, 0));
+    }
+
+    #[test]
+    fn a_restart_accepts_no_leap_and_forgets_no_operators_word() {
+        let mut node = Node::settled(0);
+        for _ in 0..2 {
+            node.restart(DAY);
+            assert_eq!((node.run(10_000, DAY), node.withheld_s()), (0, DAY));
+        }
+        node.calendar.accept(node.now);
+        node.restart(DAY);
+        assert_eq!(node.run(1, DAY), DAY);
+    }
+
+    #[test]
+    fn a_calendar_that_was_behind_for_a_while_may_come_back_during_a_restart() {
+        for mut node in [Node::settled(0), Node::start(-DAY)] {
+            node.run(2, -DAY);
+            node.restart(0);
+            assert_eq!(node.run(10, 0), 0);
+        }
     }
 
     #[test]

@@ -18,6 +18,9 @@ impl Replicator {
         let peers = believed_peers(&host.peers, &self.readers);
         let readings = peers.filter_map(|it| host.peers.vetted_calendar(it, now.steady));
         host.calendar.observe(now, readings);
+        if let Some(leads) = host.calendar.settled_leads() {
+            host.process.crash_record.note_leads(leads);
+        }
 
         let withheld_s = host.calendar.trust(now).withheld.as_secs();
         let gauge = &host.process.metrics.calendar_withheld_s;

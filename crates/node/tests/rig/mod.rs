@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use reprise_actor::{Actor, Config, CrashRecord, Effect, Now, Process, Reach, Tuning};
+use reprise_actor::{Actor, Config, CrashRecord, Effect, Leads, Now, Process, Reach, Tuning};
 use reprise_auth::Authenticator;
 use reprise_node::Node;
 use reprise_sandbox::{Compilation, Runtime};
@@ -61,6 +61,12 @@ impl CrashRecord for Diskless {
     fn reach(&self, _: WorldId) -> &Reach {
         &self.0
     }
+
+    fn leads(&self) -> Option<Leads> {
+        None
+    }
+
+    fn note_leads(&self, _: Leads) {}
 }
 
 impl Folder for Diskless {

@@ -9,8 +9,13 @@ use reprise_types::{Moment, Timestamp};
 static START_US: LazyLock<i64> = LazyLock::new(steady_us);
 
 pub(crate) fn steady() -> Moment {
-    let start_us = *START_US;
+    let start_us = start_us();
     Moment(steady_us() - start_us)
+}
+
+/// What the machine's steady clock read when this process's read zero.
+pub(crate) fn start_us() -> i64 {
+    *START_US
 }
 
 fn steady_us() -> i64 {

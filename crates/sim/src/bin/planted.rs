@@ -28,6 +28,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
     ("time-by-calendar", "calendars_fall_behind"),
+    ("restart-accepts-a-leap", "calendars_leap_during_a_restart"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     (
         "start-a-clock-again",

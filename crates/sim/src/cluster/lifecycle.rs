@@ -72,6 +72,7 @@ impl Simulation {
         machine.reaches.clear();
         machine.link_down_since.clear();
         machine.silent_peers.clear();
+        machine.crumbs.shift_leads(machine.clock.steady(time).0);
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));
@@ -104,10 +105,10 @@ impl Simulation {
     pub(crate) fn stop(&mut self, node: NodeId, ending: Ending) {
         let (now, loses_last_words) = (self.now(), self.dice.one_in(2));
         let pause = self.dice.micros(100..=20_000);
-        let keeps_reach = self.settings.has_marks && ending == Ending::Crash;
+        let keeps_memory = self.settings.has_marks && ending == Ending::Crash;
         let machine = self.machine(node);
-        if !keeps_reach {
-            machine.crumbs.forget_reach();
+        if !keeps_memory {
+            machine.crumbs.clear_memory();
         }
         if ending == Ending::PowerCut {
             machine.has_power = false;

@@ -1,9 +1,9 @@
 //! An input that no binary but a fixed one can run, and what becomes of it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use reprise_node::{CrashRecord, ExecutorEvent, Reach, Report};
+use reprise_node::{CrashRecord, ExecutorEvent, Leads, Reach, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe};
@@ -19,12 +19,20 @@ use crate::simulation::Simulation;
 pub(crate) struct Crumbs {
     pub(super) aborts: Vec<(WorldId, Place)>,
     reach: Arc<[Reach; 32]>,
+    leads: Arc<Mutex<Option<Leads>>>,
 }
 
 impl Crumbs {
-    /// It is kept in memory, beside the mark.
-    pub(crate) fn forget_reach(&mut self) {
-        self.reach = Arc::default();
+    /// Forgets what is kept in memory, beside the mark.
+    pub(crate) fn clear_memory(&mut self) {
+        (self.reach, self.leads) = Default::default();
+    }
+
+    /// The next process's steady clock reads zero so much later than the last one's.
+    pub(crate) fn shift_leads(&self, micros: i64) {
+        if let Some(leads) = self.leads() {
+            self.note_leads(leads.shifted(micros));
+        }
     }
 }
 
@@ -35,6 +43,14 @@ impl CrashRecord for Crumbs {
 
     fn reach(&self, world: WorldId) -> &Reach {
         &self.reach[world.0 as usize % self.reach.len()]
+    }
+
+    fn leads(&self) -> Option<Leads> {
+        *self.leads.lock().expect("no holder panics")
+    }
+
+    fn note_leads(&self, leads: Leads) {
+        *self.leads.lock().expect("no holder panics") = Some(leads);
     }
 }
 

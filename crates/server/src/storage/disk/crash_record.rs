@@ -1,4 +1,4 @@
-//! What outlives a process that dies without warning: where it aborted, and how far it had come.
+//! What outlives a process that dies without warning: where it aborted, how far it had come, and what time it was.
 //!
 //! A fatal signal is handled on the thread that caused it, which knows what it was executing. So an
 //! abort is blamed on one input of one world, and a kill on none.
@@ -7,18 +7,20 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::UNIX_EPOCH;
 
 use memmap2::{MmapMut, MmapOptions};
 use reprise_directory::IDS_PER_ERA;
-use reprise_node::{CrashRecord, Reach};
+use reprise_node::{CrashRecord, Leads, Reach};
 use reprise_os::fs::{OpenOptionsExt, is_damage};
 use reprise_os::{process, signal};
 use reprise_types::whereabouts::{self, Place};
-use reprise_types::{LogIndex, Position, WorldId};
+use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::{REACH_SLOTS, REACH_SLOTS_BETWEEN_ERAS};
+use crate::runtime::clock;
 
 const ABORTS_FILE: &str = "aborts";
 
@@ -27,8 +29,20 @@ type Record = [[u8; 8]; 4];
 
 pub(crate) struct CrumbFiles {
     aborts: Vec<(WorldId, Place)>,
-    /// In shared memory, where a store never waits for a disk.
-    reach: MmapMut,
+    /// A [`Shared`] in shared memory, where a store never waits for a disk.
+    shared: MmapMut,
+    steady_clock_id: Option<u64>,
+}
+
+/// The file beside the mark. Earlier releases map only `reach`, so that comes first.
+#[repr(C)]
+struct Shared {
+    reach: [Reach; REACH_SLOTS],
+    /// The [`Leads`] over the machine's steady clock.
+    baseline: AtomicI64,
+    accepted: AtomicI64,
+    /// Which clock that was. It is stored last, so it never vouches for the leads of an earlier boot.
+    steady_clock_id: AtomicU64,
 }
 
 /// All that the signal handler needs.
@@ -39,7 +53,7 @@ struct CrashContext {
 
 static CRASH_CONTEXT: OnceLock<CrashContext> = OnceLock::new();
 
-/// Where a node with this mark keeps how far it has executed each world.
+/// Where a node with this mark keeps how far it has executed each world, and what time it was.
 pub fn reach_path(mark: &Path) -> PathBuf {
     mark.with_extension("reached")
 }
@@ -78,7 +92,11 @@ fn this_build() -> io::Result<[u8; 8]> {
 impl CrumbFiles {
     /// Must come before the WebAssembly runtime starts, whose own handlers pass on to ours whatever
     /// is not a guest's fault.
-    pub(crate) fn open(data: &Path, mark: Option<&Path>) -> io::Result<Self> {
+    pub(crate) fn open(
+        data: &Path,
+        mark: Option<&Path>,
+        steady_clock_id: Option<u64>,
+    ) -> io::Result<Self> {
         let aborts = match read_aborts(data) {
             // At worst an input takes the process down again, and is recorded again.
             Err(error) if is_damage(&error) => {
@@ -92,8 +110,17 @@ impl CrumbFiles {
         if let Err(error) = record_aborts(data, aborts.is_empty()) {
             tracing::warn!("an abort will not be recorded: {error}");
         }
-        let reach = map_reach(mark)?;
-        Ok(Self { aborts, reach })
+        Ok(Self {
+            aborts,
+            shared: map_shared(mark)?,
+            steady_clock_id,
+        })
+    }
+
+    fn shared(&self) -> &Shared {
+        // SAFETY: the mapping is writable, page-aligned, of that size and is used only here.
+        // It holds only atomic integers, so any bytes will do.
+        unsafe { &*self.shared.as_ptr().cast() }
     }
 }
 
@@ -103,10 +130,27 @@ impl CrashRecord for CrumbFiles {
     }
 
     fn reach(&self, world: WorldId) -> &Reach {
-        let slots = self.reach.as_ptr().cast::<Reach>();
-        // SAFETY: the mapping is writable, page-aligned, has that many slots and is used only here.
-        // A slot is two atomic integers, so any bytes make one.
-        unsafe { &*slots.add(slot(world)) }
+        &self.shared().reach[slot(world)]
+    }
+
+    fn leads(&self) -> Option<Leads> {
+        let shared = self.shared();
+        let is_same_clock = self.steady_clock_id? == shared.steady_clock_id.load(Ordering::Acquire);
+        let leads = Leads {
+            baseline: Timestamp(shared.baseline.load(Ordering::Acquire)),
+            accepted: Timestamp(shared.accepted.load(Ordering::Acquire)),
+        };
+        is_same_clock.then(|| leads.shifted(clock::start_us()))
+    }
+
+    fn note_leads(&self, leads: Leads) {
+        let Some(id) = self.steady_clock_id else {
+            return;
+        };
+        let (shared, leads) = (self.shared(), leads.shifted(-clock::start_us()));
+        shared.baseline.store(leads.baseline.0, Ordering::Release);
+        shared.accepted.store(leads.accepted.0, Ordering::Release);
+        shared.steady_clock_id.store(id, Ordering::Release);
     }
 }
 
@@ -116,8 +160,8 @@ fn slot(world: WorldId) -> usize {
     world.0.wrapping_add(era * REACH_SLOTS_BETWEEN_ERAS) as usize % REACH_SLOTS
 }
 
-fn map_reach(mark: Option<&Path>) -> io::Result<MmapMut> {
-    let bytes = REACH_SLOTS * size_of::<Reach>();
+fn map_shared(mark: Option<&Path>) -> io::Result<MmapMut> {
+    let bytes = size_of::<Shared>();
     let Some(mark) = mark else {
         return MmapMut::map_anon(bytes);
     };

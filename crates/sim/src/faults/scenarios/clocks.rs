@@ -6,6 +6,7 @@ use reprise_types::{Timestamp, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -53,6 +54,22 @@ impl Simulation {
     /// Every calendar turns out to have been a day behind. The world plays on, and follows on an operator's word.
     pub(super) fn calendars_are_put_right(&mut self) -> Checked {
         let world = self.play()?;
+        self.leap_waits_for_an_operator(world)
+    }
+
+    /// The same, while every process is down and no machine is. Without marks, every start counts as a reboot.
+    pub(super) fn calendars_leap_during_a_restart(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(SETTLED)?;
+        if self.settings.has_marks {
+            for node in self.settings.node_ids() {
+                self.stop(node, Ending::Crash);
+            }
+        }
+        self.leap_waits_for_an_operator(world)
+    }
+
+    fn leap_waits_for_an_operator(&mut self, world: WorldId) -> Checked {
         let tomorrow = self.time_of(world) + DAY;
         self.machines.iter_mut().for_each(|it| it.clock.leap(DAY));
         self.run_for(ms(70_000))?;
