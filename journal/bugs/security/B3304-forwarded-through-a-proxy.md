@@ -6,8 +6,13 @@
 
 **Cause.** `Front::client_of` checked the proof against the whole header, which was by then `CLIENT, NODE`. That failed, so the forwarding node's address was charged.
 
-**Fix.** The proof is checked against the first address, and then against none, which is what a node writes for a client that it trusts.
+**First fix.** The proof was checked against the first address. A proxy that replaces `X-Forwarded-For` still voided it, and so did one that drops `Proxy-Authorization`, as the standard has it do.
 
-**Test.** `security::strangers::a_nodes_word_for_its_client_holds_after_a_proxy_has_added_the_nodes_address`.
+**Fix.** The node's word no longer travels in headers that belong to proxies. The address and its proof are one cookie (`http/client_cookie.rs`). Proxies pass cookies on, and 495c5681 keeps them from a webhook's reducer, which it would not do for a header of our own.
+The node's cookie comes first, and only the first is read, so a client's false one voids nothing. Nor can a client have a proxy drop it by naming it in `Connection`, which is now rewritten for a WebSocket too.
 
-**Cost.** At most one more hash. A proxy that drops `Proxy-Authorization`, or replaces `X-Forwarded-For`, still voids the proof; that was not run.
+**Not chosen.** A parameter in the URL, which proxies log. A header of our own from revision 7 on, which would leave two ways to say one thing.
+
+**Tests.** `security::strangers::a_nodes_word_for_its_client_holds_whatever_a_proxy_says_of_the_address`. B909's test now sends a false cookie.
+
+**Cost.** None. A proxy that is set to strip cookies voids the proof, as one that strips `Authorization` voids a token.

@@ -6,7 +6,7 @@
 
 **Cause.** A voter believed `X-Forwarded-For` only from `--trusted-proxies`, and so charged the forwarding node's address.
 
-**Fix.** That node adds a keyed hash of the address, by the cluster's secret, and the voter believes an address that has one. The hash goes in `Proxy-Authorization`, which every release keeps from a webhook's reducer. Trusting the nodes' addresses instead would trust every program on their machines.
+**Fix.** That node adds a keyed hash of the address, by the cluster's secret, and the voter believes an address that has one. The hash goes in [a cookie](B3304-forwarded-through-a-proxy.md), which every release keeps from a webhook's reducer. Trusting the nodes' addresses instead would trust every program on their machines.
 
 At first it had a header of its own, which the voter removed. The outside check of memory and access read that a voter of 495c5681 would not, so that during an upgrade a module could learn a proof that never expires. That was mended from reading, and not run with the old binary.
 

@@ -101,7 +101,8 @@ fn a_request_that_a_node_passes_on_counts_against_its_client_and_not_against_the
     ];
     let entrance = Newcomer::join(&stage, "d", &flags);
     let webhook = "POST /v1/worlds/mischief/webhooks/paid";
-    let deliver = |host| status(&connect_from(host, entrance.url()), webhook, "");
+    let made_up = "Cookie: reprise-client=~0\r\n";
+    let deliver = |host| status(&connect_from(host, entrance.url()), webhook, made_up);
     wait_until("a request to be passed on", || deliver(1) == Some(404));
 
     wait_until("the stranger to be throttled", || deliver(2) == Some(429));
@@ -110,18 +111,27 @@ fn a_request_that_a_node_passes_on_counts_against_its_client_and_not_against_the
 }
 
 #[test]
-fn a_nodes_word_for_its_client_holds_after_a_proxy_has_added_the_nodes_address() {
+fn a_nodes_word_for_its_client_holds_whatever_a_proxy_says_of_the_address() {
     let stage = guarded("--arrivals-per-second=1");
     let secrets = read_json(&stage.data(0).with_file_name("secrets.json"));
-    let proof = blake3::keyed_hash(&key_in(&secrets["secret"]), b"forwarded127.0.0.2");
-    let headers =
-        format!("X-Forwarded-For: 127.0.0.2, 127.0.0.1\r\nProxy-Authorization: {proof}\r\n");
     let webhook = "POST /v1/worlds/mischief/webhooks/paid";
 
-    // The node's own address is trusted, so only the client's can be throttled.
-    wait_until("the client to be throttled", || {
-        status(&connect_from(1, &stage.urls[0]), webhook, &headers) == Some(429)
-    });
+    for (client, hops) in [
+        ("127.0.0.2", "127.0.0.2, 127.0.0.1"),
+        ("127.0.0.3", "127.0.0.1"),
+    ] {
+        let proof = blake3::keyed_hash(
+            &key_in(&secrets["secret"]),
+            format!("forwarded{client}").as_bytes(),
+        );
+        let headers =
+            format!("X-Forwarded-For: {hops}\r\nCookie: a=b; reprise-client={client}~{proof}\r\n");
+
+        // The node's own address is trusted, so only the client's can be throttled.
+        wait_until("the client to be throttled", || {
+            status(&connect_from(1, &stage.urls[0]), webhook, &headers) == Some(429)
+        });
+    }
 }
 
 #[test]

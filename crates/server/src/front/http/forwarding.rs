@@ -21,15 +21,12 @@ use tokio::io::copy_bidirectional;
 use tokio::time::{Instant, sleep};
 
 use super::node_links::{Checked, Link, PassedBody, STOPPING};
-use super::{Front, HttpRequest, HttpResponse, redirect, routes, stranger};
+use super::{Front, HttpRequest, HttpResponse, client_cookie, redirect, routes, stranger};
 use crate::front::address_limiter::{FORWARDED_FOR, Visit};
 use crate::limits::{FORWARD_REVIEW, MAX_JSON_BYTES};
 
 /// A request with this header is redirected and never passed on, so none goes round in a circle.
 const NO_FORWARD: &str = "reprise-no-forward";
-/// Proves that a node wrote `X-Forwarded-For`, or left it out for a client that it trusts. Every release keeps this
-/// header from a webhook's reducer, even one that knows nothing of the proof.
-const FORWARDED_PROOF: &str = "proxy-authorization";
 
 /// What only a node with a copy can do. The directory answers the other paths of a world.
 const VERBS: [&str; 17] = [
@@ -67,17 +64,8 @@ impl Front {
         request: &HttpRequest,
         connection: &Arc<Visit>,
     ) -> Result<Arc<Visit>, Error> {
-        let proof = request.headers().get(FORWARDED_PROOF);
         let (headers, limiter) = (request.headers(), &self.address_limiter);
-        let named = headers.get(FORWARDED_FOR).and_then(|it| it.to_str().ok());
-        // Proxies on the way append to what the node wrote, which is one address or nothing.
-        let first = named
-            .and_then(|it| it.split(',').next())
-            .unwrap_or_default();
-        let is_proven = |address: &&str| {
-            proof.is_some_and(|it| self.config.auth.is_vouched_for(address, it.as_bytes()))
-        };
-        match [first.trim(), ""].into_iter().find(is_proven) {
+        match client_cookie::proven_address(headers, &self.config.auth) {
             Some(address) => limiter.on_behalf_of(address.parse().ok(), connection, headers),
             None => limiter.behind_proxy(connection, headers),
         }
@@ -201,11 +189,9 @@ impl Front {
         headers.insert(NO_FORWARD, HeaderValue::from_static("1"));
         headers.remove(FORWARDED_FOR);
         let address = visit.address().map(|it| it.to_string()).unwrap_or_default();
-        let proof = self.config.auth.vouch_for(&address);
-        for (name, value) in [(FORWARDED_FOR, address), (FORWARDED_PROOF, proof)] {
-            if !value.is_empty() {
-                headers.insert(name, value.try_into().expect("it is plain text"));
-            }
+        client_cookie::add(headers, &address, &self.config.auth);
+        if !address.is_empty() {
+            headers.insert(FORWARDED_FOR, address.try_into().expect("it is plain text"));
         }
     }
 
@@ -345,9 +331,10 @@ fn readdressed(head: &Parts, url: &str, address: &Address) -> Option<Parts> {
         .parse()
         .ok()?;
     head.headers.insert(HOST, host_of(url)?.parse().ok()?);
-    // That header is about the client's connection, and not this one.
-    if !head.headers.contains_key(UPGRADE) {
-        head.headers.remove(CONNECTION);
+    // That header is about the client's connection, and not this one. A proxy would drop any header that it names.
+    if head.headers.remove(CONNECTION).is_some() && head.headers.contains_key(UPGRADE) {
+        head.headers
+            .insert(CONNECTION, HeaderValue::from_static("Upgrade"));
     }
     head.version = Version::HTTP_11;
     Some(head)

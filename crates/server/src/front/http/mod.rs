@@ -4,6 +4,7 @@
 mod access;
 mod answers;
 mod bodies;
+mod client_cookie;
 mod console;
 mod export;
 mod failed_timers;
