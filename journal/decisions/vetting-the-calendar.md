@@ -48,7 +48,7 @@ link came back. So a step of over a minute now also needs the calendars of a maj
 ## What remains
 
 Calendars that are wrong for more than four seconds as a world's voters start cannot be told from an outage, and nor can those under which a cluster is
-founded. That needs all the voters within reach, or two of them for a minute. A restart therefore also accepts a leap. An error of under a minute is followed, and
+founded. That needs all the voters within reach, or two of them for a minute. A reboot therefore also accepts a leap, as [a mere restart did at first](../bugs/replication/KN-6-clocks-ahead-at-the-start.md). An error of under a minute is followed, and
 the world loses it again at 5%.
 
 ## A wrong start that was put right

@@ -3,7 +3,7 @@
 ## Method
 
 The changes since e74c00ea were read. Clusters of three to six real nodes then ran an optimised debug build on loopback. A relay in front of a confined reader noted the tokens that it was sent.
-The scripts for the finds are in `tests/known-bugs/access-1`.
+The scripts for the finds were in `tests/known-bugs/access-1` until the last was fixed.
 
 ## Finds
 

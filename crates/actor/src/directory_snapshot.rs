@@ -210,9 +210,9 @@ impl DirectorySnapshot {
         members.map(|member| member.url).collect()
     }
 
-    /// Whether a client may be told to go to a node. The owner goes to a reader only by naming it.
+    /// Whether a client may be told to go to a node. An administrator goes to a reader only by naming it.
     pub fn may_send(&self, client: Identity, node: NodeId, config: &Config) -> bool {
-        client != Identity::OWNER || node == config.node || !self.is_reader(node)
+        !client.is_owner() || node == config.node || !self.is_reader(node)
     }
 
     /// Those of a world's [`urls`](Self::urls) that this client may be told to go to.
@@ -225,7 +225,7 @@ impl DirectorySnapshot {
             .collect()
     }
 
-    /// Whether a node never votes. It may then be confined, and must not be sent the owner's token.
+    /// Whether a node never votes. It may then be confined, and must not be sent an administrator's token.
     pub fn is_reader(&self, node: NodeId) -> bool {
         directory::node(&self.tables, node).is_some_and(|row| row.duty != directory::Duty::Votes)
     }

@@ -72,7 +72,7 @@ impl Gateway {
         let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
         for slot in self.players_of(world) {
             let player = self.connections[slot].player();
-            let message = match (player.identity == Identity::OWNER, &owners) {
+            let message = match (player.identity.is_owner(), &owners) {
                 (false, _) => &others,
                 (true, Some(owners)) => owners,
                 (true, None) => continue,

@@ -51,7 +51,9 @@ impl Gateway {
             .urls_for(Identity::OWNER, world, &self.process.config);
         let [owners, others] = [owners, urls].map(ServerMessage::Nodes);
         for slot in self.players_of(world) {
-            let is_owner = self.connections[slot].identity() == Some(Identity::OWNER);
+            let is_owner = self.connections[slot]
+                .identity()
+                .is_some_and(Identity::is_owner);
             self.say(slot, if is_owner { &owners } else { &others });
         }
     }

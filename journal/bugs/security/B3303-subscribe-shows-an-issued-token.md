@@ -1,9 +1,13 @@
-# B3303. `reprise subscribe` shows a confined reader an issued token that writes
+# B3303. `reprise subscribe` showed a confined reader an issued token that writes
 
-**Open.** Found by the outside check of the changes to access.
+**Found by** the outside check of the changes to access.
 
-**How it shows.** With only a voter in `--url`, `reprise subscribe` moves to a confined reader during a rolling restart, and signs in with its issued token. That token may write to every world. KN-24 lists this as left over, but security.md says that `reprise` shows a reader only a token that is good nowhere else, and tells operators to use issued tokens.
+**How it showed.** With only a voter in `--url`, `reprise subscribe` moved to a confined reader during a rolling restart, and signed in with its issued token. That token may write to every world. 495c5681 has it too.
 
-**Cause.** `DirectorySnapshot::may_send` keeps only `Identity::OWNER` from readers, and `cli/src/subscribe.rs` asks for no reader's token.
+**Cause.** The lists of nodes and the invitations kept only `Identity::OWNER` from readers, though an issued token has the owner's rights in its worlds.
 
-**Test.** In `tests/known-bugs/access-1`, `b3303_subscribe_shows_an_issued_token.py` showed it, as did one earlier run. With `control`, the command has the owner's token, which is not sent. 495c5681 has it too.
+**Fix.** They keep every administrator from them. That covers a studio's backend too, which a reader's token in the command would not have.
+
+**Test.** `security::reader_clients::no_node_sends_the_holder_of_an_issued_token_to_it`.
+
+**Cost.** A WebSocket with an issued token stays on nodes that vote, unless it names a reader. That holds for readers that are not confined too, since the directory does not tell them apart.

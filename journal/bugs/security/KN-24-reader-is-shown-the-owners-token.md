@@ -31,5 +31,6 @@ If the node that a command is given is of an earlier release, the command sends 
 - **It can hold the revision back,** by claiming an old one or by keeping silent. To ignore its word was considered, and not built. An honest reader with an old binary or with `max_revision` sends the same pings, and UPG-8 promises
   that no revision rises until every node can run it. A rise cannot be undone, and would stop that reader. This is the argument of [KN-46](../fleet/KN-46-dead-node-holds-the-revision.md), with the same test and remedy.
   Its word cannot raise a revision, which is the least that any node claims, and none of the fixes above waits for one.
-- **It sees the tokens that clients show it:** players', issued tokens whose WebSockets move to it, and the owner's if it is named in `--url` or serves the console. See N25.
+- **It sees the tokens that clients show it:** players', and an administrator's if it is named in `--url` or serves the console. A player's token is good on every node and in each of its worlds,
+  which `reader_clients::what_a_player_shows_it_opens_no_other_world` shows. To end that, every client would need a token for each reader from a voter, in three libraries and a new protocol. See N25.
 - **It can flood its peers, and stop a world that it holds.** Nothing was tried for these. N25's design has the second.

@@ -8,6 +8,7 @@ mod escaping;
 mod guards;
 mod intruder;
 mod players;
+mod reader_clients;
 mod readers;
 mod relay;
 mod revoking;
