@@ -26,4 +26,4 @@ To call an inherited calendar settled at once would save the wait of four second
 Tests that used a restart to pass a skew off as an outage now take the leads away first, and the script takes the marks.
 
 **Cost.** Three stores to memory in each turn of the replicator. An operator who stops the nodes to put slow clocks right must now run `reprise node accept-clocks`, as if they had kept running.
-The first start after an upgrade has nothing to inherit.
+The first start after an upgrade has nothing to inherit. Nor has one on a machine where no process has yet run for four seconds, which the first form of the script could hit.

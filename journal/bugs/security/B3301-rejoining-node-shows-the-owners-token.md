@@ -12,4 +12,7 @@ A first attempt trusted only `--join` and the node itself. It then skipped a vot
 
 **Test.** `security::readers::nor_does_a_node_whose_id_has_yet_to_be_confirmed`. It marks the id as unconfirmed in `node.json`, in place of an outage.
 
-**Cost.** A reader that no trusted node lists is not asked until one does. A `node.json` of an earlier release has no such record, so a node that is upgraded before its id is confirmed acts as before.
+**Cost.** A reader that no trusted node lists is not asked until one does.
+
+**A file of an earlier release** has no such record, and at first was read as if it listed no reader. It now vouches for no URL, so that node trusts only `--join`, itself and the voters that those list.
+The test is `nor_does_one_that_joined_with_the_last_release`.

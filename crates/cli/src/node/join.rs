@@ -50,9 +50,9 @@ struct Known {
     /// The nodes that were listed beside it.
     #[serde(default)]
     others: Vec<Member>,
-    /// The URLs among theirs that are not known to be voters', and so may lead to a confined reader.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    untrusted: Vec<String>,
+    /// The URLs among theirs that are not known to be voters', and so may lead to a confined reader. If an earlier
+    /// release wrote the file, any may.
+    untrusted: Option<Vec<String>>,
     /// The directory's voters, as of a directory snapshot that did not have this node.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stewards: Vec<Member>,
@@ -188,11 +188,12 @@ impl Joined {
         let (own, mut cluster) = (self.member(), self.cluster.clone());
         // Those in `cluster.urls` are shown the owner's token.
         let others = self.known.others.iter().map(|it| it.url.clone());
-        (cluster.urls).extend(others.filter(|it| !self.known.untrusted.contains(it)));
+        let untrusted = (self.known.untrusted.clone()).unwrap_or_else(|| others.clone().collect());
+        (cluster.urls).extend(others.filter(|it| !untrusted.contains(it)));
         cluster.urls.push(own.url.clone());
         cluster.urls.sort();
         cluster.urls.dedup();
-        let first = [&cluster.urls[..], &self.known.untrusted[..]].concat();
+        let first = [&cluster.urls[..], &untrusted[..]].concat();
         let (survey, urls) = survey_from(&cluster, first, &own.name, |_, _| {})?;
         let Some(newest) = survey.0.iter().max_by_key(|it| it.stamp) else {
             return Ok(());
@@ -218,7 +219,7 @@ impl Joined {
                 as_of: Some(newest.stamp),
                 former: Some(old),
                 others: newest.nodes.clone(),
-                untrusted: others.filter(|it| !cluster.urls.contains(it)).collect(),
+                untrusted: Some(others.filter(|it| !cluster.urls.contains(it)).collect()),
                 stewards: Vec::new(),
             };
             known.save(&self.data)?;
@@ -255,7 +256,7 @@ fn join(cluster: &Cluster, own: &Newcomer) -> Result<Known> {
         as_of: serde_json::from_value(answer["as_of"].take())?,
         former: None,
         others,
-        untrusted,
+        untrusted: Some(untrusted),
         stewards: Vec::new(),
     })
 }

@@ -4,16 +4,15 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
 use jsonwebtoken::{Algorithm, get_current_timestamp};
-use reprise_types::protocol::{ServerMessage, VERSION};
-use reprise_types::wire;
 use serde_json::json;
 
 use super::ask;
 use super::confinement::{confined, give_copy, make_secrets, read_json};
+use super::reader_clients::nodes_offered;
 use super::relay::relay;
 use super::sign_in::{Key, Studio};
 use crate::clocks::{DAY, write_skew};
-use crate::rig::{Newcomer, Socket, Stage, assert_says, browse, find, output, wait_until};
+use crate::rig::{Newcomer, Stage, assert_says, browse, find, output, wait_until};
 
 /// A confined reader with a copy of `mischief`, and all that has been sent to its public port.
 struct Tapped {
@@ -83,6 +82,18 @@ fn the_commands_that_ask_every_node_do_not_show_it_the_owners_token() {
 
 #[test]
 fn nor_does_a_node_whose_id_has_yet_to_be_confirmed() {
+    assert_review_shows_no_token(|_| {});
+}
+
+#[test]
+fn nor_does_one_that_joined_with_the_last_release() {
+    assert_review_shows_no_token(|known| {
+        let fields = known.as_object_mut().unwrap();
+        fields.retain(|name, _| name != "untrusted" && name != "duty");
+    });
+}
+
+fn assert_review_shows_no_token(edit: fn(&mut serde_json::Value)) {
     let stage = Stage::with("mischief");
     let reader = Tapped::join(&stage);
     let mut node = Newcomer::join(&stage, "e", &["--reader"]);
@@ -91,6 +102,7 @@ fn nor_does_a_node_whose_id_has_yet_to_be_confirmed() {
     let file = node.folder.path().join("data/node.json");
     let mut known = read_json(&file);
     known["as_of"] = json!([0, 0]);
+    edit(&mut known);
     std::fs::write(file, known.to_string()).unwrap();
 
     node.restart();
@@ -136,16 +148,9 @@ fn no_node_sends_the_owner_to_it() {
     }
 
     let is_told_of_it = |url: &str, token| {
-        let nodes = find("a list of nodes", || {
-            let stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-            let mut socket = Socket::over(stream, "mischief");
-            socket.send(wire::encode(&Socket::hello(VERSION, token)));
-            match socket.receive().swap_remove(0) {
-                ServerMessage::Welcome(welcome) => Some(welcome.nodes),
-                _ => None,
-            }
-        });
-        nodes.iter().any(|it| it == reader.url())
+        nodes_offered(url, token)
+            .iter()
+            .any(|it| it == reader.url())
     };
     assert!(is_told_of_it(&stage.urls[0], None));
     assert!(!is_told_of_it(&stage.urls[0], Some(&stage.token)));
