@@ -203,7 +203,7 @@ impl Lifecycle {
             Step::Dropping => Some(Step::Erasing(context.write(RecordBody::Drop))),
             Step::Erasing(write) => context.is_flushed(write).then_some(Step::Settling(now)),
             Step::Settling(until) if !context.has_come(until) || context.has_jobs() => None,
-            Step::Settling(_) => Some(self.sweep(context)),
+            Step::Settling(_) => Some(self.remove_files(context)),
             Step::Sweeping(ref swept) => Some(match swept.take()? {
                 Ok(kept) => {
                     reached("node: a copy is dropped");
@@ -222,8 +222,7 @@ impl Lifecycle {
         }
     }
 
-    /// Removes the copy's files.
-    fn sweep(&self, context: &mut Context<'_>) -> Step {
+    fn remove_files(&self, context: &mut Context<'_>) -> Step {
         let (folder, world) = (context.folder(), context.world);
         let strays = Strays::of(context).filter(|_| self.has_strays);
         let spool = crate::backup::spool_of(context);
