@@ -13,6 +13,6 @@ A reader may still restart without its flag, since the manual asks for that only
 
 A `node.json` of an earlier release has no duty. Such a node learns it five seconds after its start. If the flags differ it logs an error and runs on, since a rolling upgrade may by then have stopped the next node.
 
-**Test.** `identities::a_voter_cannot_be_started_as_a_reader`. In the finder's script the node now exits.
+**Test.** `identities::a_voter_cannot_be_started_as_a_reader`, which fails without the comparison. In the finder's script the node now exits.
 
 **Cost.** None.

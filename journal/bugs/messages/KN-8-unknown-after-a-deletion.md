@@ -30,6 +30,6 @@ Counting the attempts in the sender's memory was considered in place of the gree
 
 The new table would have stopped a rolling restart: a snapshot has the directory's schema, and 495c5681 refuses one that is longer than its own. Before revision 7 a snapshot now has only the old tables and rules, at the price of a copy of the directory. The first version of that checked the snapshot against the hash of the longer schema, and failed 4 seeds of 300.
 
-**Test.** The scenario `receiver_is_deleted_under_a_stream_of_crates`, in which 52 of 60 crates were left without the fix, and two tests of final receipts in the world's `messages`. For the later mends: the scenarios `receiver_without_a_primary_is_deleted`, `busy_receiver_is_deleted_by_force`, `receiver_is_deleted_by_force_while_the_archive_fails` and `ended_receiver_is_replayed`, and `outside_losses::a_message_that_is_poison_comes_back_once_its_receiver_is_rewound`. For many senders: `messages::the_final_receipts_have_room_for_every_sender_that_a_world_remembers` and `directory::the_largest_final_receipts_push_out_only_each_other`.
+**Test.** The scenario `receiver_is_deleted_under_a_stream_of_crates`, in which 52 of 60 crates were left without the fix, and two tests of final receipts in the world's `messages`. For the later mends: the scenarios `receiver_without_a_primary_is_deleted`, `busy_receiver_is_deleted_by_force`, `receiver_is_deleted_by_force_while_the_archive_fails` and `ended_receiver_is_replayed`, and `outside_losses::a_message_that_is_poison_comes_back_once_its_receiver_is_rewound`. Without its mend, the scenario of the archive failed 4 seeds of 4. For many senders: `messages::the_final_receipts_have_room_for_every_sender_that_a_world_remembers` and `directory::the_largest_final_receipts_push_out_only_each_other`.
 
 **Cost.** The directory keeps up to 1,024 rows of up to 4 KiB, and 16 MiB of larger ones. The first message on a quiet channel takes one more round trip between nodes, which was not measured.

@@ -1,0 +1,119 @@
+//! What a gateway does with a hello for a copy that has started asleep. On real nodes that lasts only milliseconds.
+
+mod rig;
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use reprise_actor::{
+    Actor, ConnectionId, DirectorySnapshot, Effect, GatewayEvent, GatewayId, Now, ReplicatorEvent,
+    Role, Status, ToGateway, ToReplicator, Tuning, UnauditedDirectory,
+};
+use reprise_directory::{Duty, Newcomer, calls};
+use reprise_node::Gateway;
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_types::input::{Action, Batch, Claim, Input, Keyed, Origin};
+use reprise_types::protocol::{ClientMessage, MINOR, VERSION};
+use reprise_types::{BootId, Epoch, Identity, Moment, NodeId, Timestamp, WorldId, wire};
+use reprise_world::{Output, World};
+
+#[test]
+fn a_signed_in_players_claim_waits_for_the_module_and_a_guests_does_not() {
+    assert_eq!(orders_after_hello(Identity::account(1)), ["sync"]);
+    assert_eq!(orders_after_hello(Identity::guest(1)), ["propose"]);
+}
+
+/// What the gateway first asks of the world's replicator.
+fn orders_after_hello(player: Identity) -> Vec<&'static str> {
+    let now = Now {
+        steady: Moment(0),
+        wall: Timestamp::default(),
+    };
+    let (process, connection) = (rig::process(Tuning::default(), now), ConnectionId(1));
+    let hello = ClientMessage::Hello {
+        version: VERSION,
+        token: Some(process.config.auth.token_of(player).unwrap()),
+        claim: Claim::Open { nonce: 1 },
+        attachment: 1,
+    };
+    let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
+    let mut effects = Vec::new();
+    for event in [
+        GatewayEvent::Local(WorldId::DIRECTORY, ToGateway::Listed(directory())),
+        GatewayEvent::Local(WorldId(1), ToGateway::Status(asleep())),
+        GatewayEvent::Opened {
+            connection,
+            world: "vale".into(),
+            address: None,
+            minor: MINOR,
+        },
+        GatewayEvent::Frame {
+            connection,
+            bytes: wire::encode(&hello).into(),
+        },
+    ] {
+        gateway.handle(event, now, &mut effects);
+        gateway.poll(now, &mut effects);
+    }
+    let order = |effect| match effect {
+        Effect::Replicator(ReplicatorEvent::Local(WorldId(1), order)) => match order {
+            ToReplicator::Sync(_) => Some("sync"),
+            ToReplicator::Propose(_) => Some("propose"),
+            _ => None,
+        },
+        _ => None,
+    };
+    effects.into_iter().filter_map(order).collect()
+}
+
+/// It lists one node, and one world.
+fn directory() -> DirectorySnapshot {
+    let founder = Newcomer {
+        name: "a".into(),
+        url: "http://a".into(),
+        peer: "a:1".into(),
+        duty: Duty::Votes,
+    };
+    let calls = [
+        calls::found(vec![(founder, Default::default())]),
+        calls::create_world("vale", 1, Identity::OWNER),
+    ];
+    let inputs = (0..).zip(calls).map(|(key, call)| {
+        Input::Keyed(Box::new(Keyed {
+            origin: Origin {
+                node: NodeId(1),
+                boot: BootId(1),
+                ticket: 0,
+            },
+            caller: Identity::OWNER,
+            key,
+            action: Action::Invoke(call),
+        }))
+    });
+    let batch = Batch::new(Timestamp::default(), [0; 16], inputs.collect());
+    let mut world = World::directory(Runtime::new(Compilation::Serial).unwrap());
+    world.apply(&batch, &mut Output::default()).unwrap();
+    UnauditedDirectory::of(&world).audit().unwrap()
+}
+
+fn asleep() -> Status {
+    Status {
+        role: Role::Primary,
+        votes: true,
+        epoch: Epoch(1),
+        primary: Some(NodeId(1)),
+        refusal: None,
+        notice: Duration::ZERO,
+        is_cut_off: false,
+        serves_local_reads: false,
+        is_closed_elsewhere: false,
+        is_asleep: true,
+        has_state: false,
+        revision: None,
+        is_out_of_room: false,
+        stop: None,
+        is_outrun: false,
+        archive: None,
+    }
+}
