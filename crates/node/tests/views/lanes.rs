@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reprise_actor::{Effect, GatewayId, LaneId, Ticket, ToViews, Tuning, ViewEvent};
 use reprise_query::FeedId;
+use reprise_types::Identity;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::protocol::{HeldRows, RowsHash};
 
@@ -308,4 +309,32 @@ fn hashes_from_before_an_upgrade_keep_no_rows() {
     rig.held = Some(HeldRows { seed: 9, hashes });
     rig.watch("SELECT * FROM note", Some(from));
     assert_eq!(rig.view[0].1, rows);
+}
+
+/// No gateway knows yet who watches such a view, so none would blame its player.
+#[test]
+fn a_view_that_is_too_costly_for_its_lane_before_it_is_ready_bars_its_player_for_a_while() {
+    for (length, expected) in [(1, Heard::Watching), (200, Heard::Throttled)] {
+        let mut rig = Rig::with_tuned_mischief(Tuning {
+            inline_rows: 0,
+            advance_bytes: 100,
+            ..Tuning::default()
+        });
+        rig.log([note(1)]);
+        rig.watch("SELECT * FROM note WHERE id = 999", None);
+        (rig.viewer, rig.watcher) = (Identity::guest(7), Ticket::new(GatewayId(0), 1, 2));
+        rig.ask_to_watch("SELECT * FROM note", 1, None);
+        rig.log([note(200)]);
+        assert!(rig.catch_up().contains(&Heard::JoinedLane(LANE, 0)));
+        let next_round = ToViews::RoundWritten(LANE, GatewayId(0));
+        rig.inbox.push_back(ViewEvent::Local(next_round));
+        rig.write(length);
+        rig.ask_for_round();
+
+        rig.watcher = Ticket::new(GatewayId(0), 2, 3);
+        let cheap = "SELECT * FROM note WHERE id = 998";
+        assert_eq!(rig.watch(cheap, None), [expected]);
+        rig.now.steady = rig.now.steady + Duration::from_secs(10);
+        assert_eq!(rig.watch(cheap, None).pop(), Some(Heard::Watching));
+    }
 }
