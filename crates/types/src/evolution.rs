@@ -53,34 +53,41 @@ pub fn can_read(old: &Type, new: &Type) -> bool {
 }
 
 /// The first of the `known` columns whose type one of the schema's migration functions changes, if a client knows
-/// the table as that function takes it. Such a column's values may mean something else now, whatever its type.
+/// the table as that function takes it, or as it was before it grew into that. Such a column's values may mean
+/// something else now, whatever its type.
 pub fn converted_column<'a>(
     known: &'a [Field],
     live: &Table,
     schema: &Schema,
 ) -> Option<&'a Field> {
-    let takes_known = |function: &Reducer| match &function.parameters[..] {
-        [
-            Field {
-                name,
-                ty: Type::Struct(takes),
-            },
-        ] if function.trigger == Trigger::Migration => {
-            *name == live.name && known.iter().all(|it| takes.contains(it))
-        }
-        _ => false,
-    };
-    retyped_column(known, live).filter(|_| schema.reducers.iter().any(takes_known))
+    let old_rows = schema.reducers.iter().filter_map(old_row);
+    let mut old_rows = old_rows.filter(|(table, _)| *table == live.name);
+    old_rows.find_map(|(_, takes)| {
+        let taken = |known: &Field| {
+            (takes.iter()).find(|it| it.name == known.name && can_read(&known.ty, &it.ty))
+        };
+        let taken: Vec<_> = known.iter().map(taken).collect::<Option<_>>()?;
+        let is_retyped =
+            |it: &Field| (live.columns.iter()).any(|now| now.name == it.name && now.ty != it.ty);
+        let mut pairs = known.iter().zip(taken);
+        Some(pairs.find(|it| is_retyped(it.0) && is_retyped(it.1))?.0)
+    })
 }
 
-/// The first of the `known` columns that the table now has with another type.
-pub fn retyped_column<'a>(known: &'a [Field], live: &Table) -> Option<&'a Field> {
-    let is_retyped = |it: &&Field| {
-        live.columns
-            .iter()
-            .any(|now| now.name == it.name && now.ty != it.ty)
-    };
-    known.iter().find(is_retyped)
+/// The table and the columns that it takes, if it is a migration function.
+pub fn old_row(function: &Reducer) -> Option<(&str, &[Field])> {
+    match (function.trigger, &function.parameters[..]) {
+        (
+            Trigger::Migration,
+            [
+                Field {
+                    name,
+                    ty: Type::Struct(takes),
+                },
+            ],
+        ) => Some((name, takes)),
+        _ => None,
+    }
 }
 
 /// Whether `new` may hold a number that `old` cannot. The types must pass [`can_read`].

@@ -6,7 +6,7 @@
 
 **Cause.** Clients and the plan compared types alone, and took this for a number that had grown.
 
-**Fix.** A client's schema already has the migration functions. All three clients now close with `outdated_client` if one takes a table as their bindings know it, and one of those columns has another type now. The plan uses the same rule.
+**Fix.** A client's schema already has the migration functions. All three clients now close with `outdated_client` if one takes a table as their bindings know it, and one of those columns has another type now. The plan uses the same rule. [B3602 and B3603](B3602-conversion-beside-a-widening.md) corrected it.
 
 At first that lasted only while the module had the function. A world already records the reducers that upgrades take away, so it now adds such a function to the schema that it tells clients, under a name of its own.
 

@@ -220,7 +220,7 @@ declare class RowSet {
 	set schema(schema: TableSchema | undefined);
 	/** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
 	checkFit(columns: Field[]): Narrower | undefined;
-	/** Throws if a migration function takes the table as the bindings know it, and changes a column's type. */
+	/** Throws if a migration function takes a row that the bindings can read, and changes a column's type. */
 	checkConversion({ tables, reducers }: Schema): void;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
 	checkKey(key: Field[]): void;

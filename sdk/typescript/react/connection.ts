@@ -40,8 +40,8 @@ export function useWorld<World extends Client>(
     };
     const connect = async (): Promise<void> => {
       if (!isWanted) return;
-      // A world that admits guests would never ask for the new player's token.
-      const token = options.token || (playerChanges > 0 ? await signIn.insist() : undefined);
+      // A world that admits guests would never ask for the player's token.
+      const token = options.token || (await (playerChanges > 0 ? signIn.insist() : signIn.begin()));
       if (!isWanted) return;
       world = await Kind.connect<World>({ ...options, token, refreshToken: signIn.refresh });
       if (!isWanted) return world.close();
@@ -57,8 +57,7 @@ export function useWorld<World extends Client>(
       .catch((error: RepriseError) => show(false, error));
     return () => {
       isWanted = false;
-      signIn.end();
-      world?.close();
+      void signIn.leave(() => world?.close());
       setLatest(undefined);
     };
   }, [Kind, key]);

@@ -12,6 +12,8 @@ const CHECK_PAUSE_MS = 100;
 const MINTING_PAUSE_MS = 5000;
 /** How long to wait before asking again, if a function has failed. */
 const RETRY_MS = 1000;
+/** How long a page that loads or leaves waits for its function. */
+const PATIENCE_MS = 3000;
 
 export class SignIn {
   readonly #onOtherPlayer: (isMinted: boolean) => void;
@@ -28,6 +30,8 @@ export class SignIn {
   #player: string | undefined;
   /** Whether that function makes a new player each time, as one that asks for a guest does. */
   readonly #isMinted: boolean;
+  /** The answer of a function that was asked as the page loaded, until it comes. */
+  #first: Promise<string> | undefined;
   #pause: ReturnType<typeof setTimeout> | undefined;
   /** A token in the options stands for its player, and leaves nothing to check. */
   #isWatching: boolean;
@@ -46,16 +50,33 @@ export class SignIn {
   /** What the client is given as its `refreshToken`. */
   readonly refresh = async (): Promise<string> => {
     const { refresh, number } = this.#newest;
-    const token = (await refresh?.()) ?? "";
+    return this.#accept((await ((number === 0 && this.#first) || refresh?.())) ?? "", number);
+  };
+
+  #accept(token: string, number: number): string {
     if (this.#player === undefined) {
       [this.#player, this.#checked] = [playerOf(token), number];
       this.#confirm(number);
     }
     void this.check();
     return token;
-  };
+  }
 
-  /** The same, for as long as its issuer is out of reach. */
+  /** The token of a player who is signed in as the page loads. If that takes long, a guest may play meanwhile. */
+  async begin(): Promise<string | undefined> {
+    const { refresh, number } = this.#newest;
+    const answer = (async () => (await refresh?.()) ?? "")().finally(() => {
+      this.#first = undefined;
+    });
+    this.#first = answer;
+    const token = await soon(answer);
+    if (token) return this.#accept(token, number);
+    const recheck = () => this.check(true);
+    if (token === undefined) void answer.then(recheck, () => setTimeout(recheck, RETRY_MS));
+    return undefined;
+  }
+
+  /** Asks for a token for as long as its issuer is out of reach. */
   async insist(): Promise<string | undefined> {
     while (this.#isWatching) {
       try {
@@ -79,8 +100,16 @@ export class SignIn {
     this.#holdCalls();
   }
 
-  end(): void {
+  /** Closes the connection, once the calls that wait have been found to be its player's or not. */
+  async leave(close: () => void): Promise<void> {
+    const { refresh, number } = this.#newest;
+    const isInDoubt = this.#isWatching && this.#holds.size > 0;
     this.#isWatching = false;
+    if (isInDoubt) {
+      const token = await soon((async () => refresh?.())());
+      if (playerOf(token ?? "") === this.#player) this.#confirm(number);
+    }
+    close();
   }
 
   /** Asks the newest function who the player is. It does not wait for an earlier one, which may never answer. */
@@ -100,7 +129,7 @@ export class SignIn {
         this.#pauseFor(MINTING_PAUSE_MS);
         return this.#confirm(number);
       }
-      this.end();
+      this.#isWatching = false;
       this.#onOtherPlayer(isMinted);
     } catch {
       // Its issuer may be out of reach.
@@ -131,6 +160,14 @@ export class SignIn {
       if (since <= number && this.#holds.delete(since)) release();
     }
   }
+}
+
+/** Its value, unless it fails or takes too long. */
+function soon<Value>(answer: Promise<Value>): Promise<Value | undefined> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(() => resolve(undefined), PATIENCE_MS);
+    void answer.then(resolve, () => resolve(undefined)).finally(() => clearTimeout(timer));
+  });
 }
 
 /** A JWT's issuer and subject. Any other token stands for its player as it is. */

@@ -89,23 +89,27 @@ export class RowSet {
     return narrower(known, { kind: "struct", fields: columns }, this.name);
   }
 
-  /** Throws if a migration function takes the table as the bindings know it, and changes a column's type. */
+  /** Throws if a migration function takes a row that the bindings can read, and changes a column's type. */
   checkConversion({ tables, reducers }: Schema): void {
     const known = Object.entries(this.expected);
-    const lacks = (fields: Field[]) =>
-      known.find(
-        ([name, type]) => !fields.some((it) => it.name === name && describe(it.type) === type),
+    const live = tables.find((it) => it.name === this.name)?.columns ?? [];
+    const isRetyped = (name: string, type: string) =>
+      live.some((it) => it.name === name && describe(it.type) !== type);
+    for (const { trigger, parameters } of reducers) {
+      const [row] = parameters;
+      if (trigger !== "migration" || row?.name !== this.name || !("fields" in row.type)) continue;
+      const { fields } = row.type;
+      const isTaken = ([name, type]: [string, string]) =>
+        fields.some(
+          (it) => it.name === name && (describe(it.type) === type || canRead(type, it.type)),
+        );
+      const retyped = fields.filter((it) => isRetyped(it.name, describe(it.type)));
+      const converted = known.find(
+        ([name, type]) => isRetyped(name, type) && retyped.some((it) => it.name === name),
       );
-    const isTaken = reducers.some(
-      ({ trigger, parameters: [row] }) =>
-        trigger === "migration" &&
-        row?.name === this.name &&
-        "fields" in row.type &&
-        !lacks(row.type.fields),
-    );
-    const converted = isTaken && lacks(tables.find((it) => it.name === this.name)?.columns ?? []);
-    if (converted)
-      throw outdated(`${this.name}.${converted[0]}`, converted[1], "converted by a migration");
+      if (converted && known.every(isTaken))
+        throw outdated(`${this.name}.${converted[0]}`, converted[1], "converted by a migration");
+    }
   }
 
   /** Throws unless the bindings' key is the one that tells these rows apart. */

@@ -103,7 +103,7 @@ function mount() {
     return null;
   }
   return async (options) => {
-    await act(async () => root.render(createElement(Page, options)));
+    await act(async () => root.render(options ? createElement(Page, options) : null));
     return world;
   };
 }
@@ -152,7 +152,7 @@ test("a function that never answers does not keep the former player connected", 
 });
 
 /** Ann is connected, and the page calls a reducer while its new function has yet to answer. */
-async function callDuringSignIn(player) {
+async function callDuringSignIn(player, meanwhile = () => {}) {
   const render = mount();
   const world = await render({ refreshToken: () => jwt("ann") });
   let answer;
@@ -160,6 +160,7 @@ async function callDuringSignIn(player) {
   await render({ refreshToken: () => token });
   world.call();
   assert.equal(world.sendCalls(), 0);
+  await meanwhile(render);
   await act(async () => answer(jwt(player)));
   return world;
 }
@@ -170,6 +171,34 @@ test("a call that is made while another player signs in never runs as the former
 
 test("such a call is sent once the new function has named the same player", async () => {
   assert.equal((await callDuringSignIn("ann")).sendCalls(), 1);
+});
+
+test("a page that leaves before that answer still sends the call, unless it is another's", async () => {
+  for (const [player, outcome] of Object.entries({ ann: "unknown", bob: "refused" })) {
+    const world = await callDuringSignIn(player, (render) => render());
+    while (world.outcomes.length === 0) await sleep(5);
+
+    assert.deepEqual(world.outcomes, [outcome]);
+  }
+});
+
+test("a page that loads signed in is no guest, although the world admits guests", async () => {
+  const refreshToken = () => jwt("ann");
+
+  assert.match((await mount()({ world: "open", refreshToken })).token, /ann$/);
+});
+
+test("its player is a guest until a slow sign-in ends", async () => {
+  const render = mount();
+  let answer;
+  const token = new Promise((resolve) => (answer = resolve));
+  const options = { world: "open", refreshToken: () => token };
+  while (!(await render(options))) await act(() => sleep(50));
+  assert.equal((await render(options)).token, "guest");
+
+  await act(async () => answer(jwt("ann")));
+
+  assert.match((await render(options)).token, /ann$/);
 });
 
 test("calls are sent although the function is new at every render", async () => {

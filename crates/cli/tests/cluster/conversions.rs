@@ -72,6 +72,18 @@ fn clients_are_told_of_a_conversion_after_its_function_has_left_the_module() {
     );
 }
 
+#[test]
+fn a_function_that_left_a_column_alone_closes_no_one_when_that_column_grows_later() {
+    let grading = "export const graded = migration(veins, { id: t.u32, ore: t.u16 },
+        (old) => ({ ...old, grade: 1 }));";
+    let (graded, wider) = ("ore: t.u16, grade: t.u8", "ore: t.u32, grade: t.u8");
+
+    assert_eq!(
+        closes_a_client_for_kilos(&[(graded, grading), (graded, ""), (wider, "")]),
+        [false; 4]
+    );
+}
+
 /// See `journal/bugs/clients/B1907-converted-column.md`.
 #[test]
 #[should_panic(expected = "it reads grams as kilos")]

@@ -6,7 +6,8 @@ use super::plan::is_stored;
 use super::{Descent, Plan, Source};
 use crate::evolution::{can_call, can_read, converted_column, may_overflow};
 use crate::{
-    Features, Reducer, Revision, Table, TableId, TableKind, Trigger, Type, Value, Visibility,
+    Features, Reducer, Revision, Schema, Table, TableId, TableKind, Trigger, Type, Value,
+    Visibility,
 };
 
 /// One thing that an upgrade does.
@@ -198,8 +199,7 @@ impl Plan {
         }
         let consumer = function.filter(|_| Features::at(revision).migrations_consume_columns);
         tell_of_dropped_columns(old, descent, consumer, steps);
-        let is_converted = converted_column(&old.columns, new, &self.new).is_some();
-        tell_of_columns(old, new, descent, is_converted, steps);
+        tell_of_columns(old, new, descent, &self.new, steps);
         tell_of_indexes(old, new, descent, steps);
 
         let [before, after] = [(&old.kind, old), (kind, new)].map(|(kind, table)| match *kind {
@@ -307,7 +307,7 @@ fn tell_of_columns(
     old: &Table,
     new: &Table,
     descent: &Descent,
-    is_converted: bool,
+    schema: &Schema,
     steps: &mut Vec<Step>,
 ) {
     for (column, source) in new.columns.iter().zip(&descent.columns) {
@@ -328,6 +328,9 @@ fn tell_of_columns(
         }
         if before.ty != *ty {
             let mut text = format!("change column `{name}` from {} to {ty}", before.ty);
+            // A function that this world has passed still closes the clients from before it.
+            let is_converted =
+                converted_column(std::slice::from_ref(before), new, schema).is_some();
             let is_growth = !is_converted && can_read(&before.ty, ty);
             if is_growth && may_overflow(&before.ty, ty) && old.visibility != Visibility::Private {
                 text +=

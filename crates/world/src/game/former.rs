@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use reprise_sandbox::HostFault;
-use reprise_types::evolution::{
-    can_call, converted_column, project_saturating, retyped_column, translate, widen,
-};
+use reprise_types::evolution::{can_call, old_row, project_saturating, translate, widen};
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Features, Field, Identity, Outcome, Position, Reducer,
-    ReducerId, Revision, Schema, SessionId, Signature, Trigger, Type, probe, wire,
+    ReducerId, Revision, Schema, SessionId, Signature, Type, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -144,25 +142,12 @@ impl FormerReducers {
     pub(crate) fn with_conversions(&self, schema: &Arc<Schema>) -> Arc<Schema> {
         let mut told = schema.clone();
         for (number, form) in self.forms.iter().enumerate() {
-            if let (
-                Trigger::Migration,
-                [
-                    Field {
-                        name,
-                        ty: Type::Struct(took),
-                    },
-                ],
-            ) = (form.trigger, &form.parameters[..])
-                && let Some(table) = schema.table_id(name).map(|id| schema.table(id))
-                && retyped_column(took, table).is_some()
-                && converted_column(took, table, &told).is_none()
+            if let Some(function) = conversion_for_today(form, schema)
+                && !(told.reducers.iter()).any(|it| old_row(it) == old_row(&function))
             {
                 // The module may have given the function's name to another.
-                Arc::make_mut(&mut told).reducers.push(Reducer {
-                    name: format!("former_migration_{number}"),
-                    returns: Type::Struct(table.columns.clone()),
-                    ..form.clone()
-                });
+                let name = format!("former_migration_{number}");
+                (Arc::make_mut(&mut told).reducers).push(Reducer { name, ..function });
             }
         }
         // A client would close at a schema with too many reducers.
@@ -186,8 +171,31 @@ impl FormerReducers {
     }
 }
 
+/// A function that gives today's row, and retypes just those of its columns that the former one did, if any.
+fn conversion_for_today(form: &Reducer, schema: &Schema) -> Option<Reducer> {
+    let ((name, took), Type::Struct(gave)) = (old_row(form)?, &form.returns) else {
+        return None;
+    };
+    let live = &schema.table(schema.table_id(name)?).columns;
+    let today = |column: &Field| live.iter().find(|it| it.name == column.name);
+    let takes = took
+        .iter()
+        .map(|it| today(it).filter(|_| gave.contains(it)).unwrap_or(it));
+    let takes = Vec::from_iter(takes.cloned());
+    let retypes = takes
+        .iter()
+        .any(|it| today(it).is_some_and(|now| now != it));
+    retypes.then(|| Reducer {
+        parameters: vec![Field::new(name, Type::Struct(takes))],
+        returns: Type::Struct(live.clone()),
+        ..form.clone()
+    })
+}
+
 #[cfg(test)]
 mod tests {
+    use reprise_types::Trigger;
+
     use super::*;
 
     fn schema(name: &str, parameters: &[&str]) -> Schema {

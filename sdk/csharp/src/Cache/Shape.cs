@@ -40,17 +40,23 @@ namespace Reprise
             throw RepriseException.Outdated(Table, words(key), words(found));
         }
 
-        /// <summary>Throws if a migration function takes the table as the bindings know it, and changes a column's type.</summary>
+        /// <summary>Throws if a migration function takes a row that the bindings can read, and changes a column's type.</summary>
         internal void CheckConversion(Schema schema)
         {
-            if (!schema.OldRows.Any(row => row.Name == Table && !MissingFrom(row.Type.Parts).Any())) return;
-            var converted = schema.Tables.Where(it => it.Name == Table).SelectMany(it => MissingFrom(it.Columns)).FirstOrDefault();
-            if (converted.Key == null) return;
-            throw RepriseException.Outdated($"{Table}.{converted.Key}", converted.Value, "converted by a migration");
+            var live = schema.Tables.Where(it => it.Name == Table).SelectMany(it => it.Columns).ToList();
+            Func<string, string, bool> isRetyped = (name, type) => live.Any(it => it.Name == name && it.Type.ToString() != type);
+            foreach (var row in schema.OldRows.Where(it => it.Name == Table && CanRead(it.Type.Parts)))
+            {
+                var retyped = row.Type.Parts.Where(it => isRetyped(it.Name, it.Type.ToString())).Select(it => it.Name);
+                var converted = columns.FirstOrDefault(it => isRetyped(it.Key, it.Value) && retyped.Contains(it.Key));
+                if (converted.Key == null) continue;
+                throw RepriseException.Outdated($"{Table}.{converted.Key}", converted.Value, "converted by a migration");
+            }
         }
 
-        private IEnumerable<KeyValuePair<string, string>> MissingFrom(IReadOnlyList<Field> fields) =>
-            columns.Where(column => !fields.Any(it => it.Name == column.Key && it.Type.ToString() == column.Value));
+        private bool CanRead(IReadOnlyList<Field> fields) =>
+            columns.All(column => fields.Any(it => it.Name == column.Key
+                && (it.Type.ToString() == column.Value || DataType.Parse(column.Value).Fits(it.Type, isSent: false))));
 
         /// <summary>Throws unless rows with these columns have all that the bindings promise.</summary>
         internal Layout Within(IReadOnlyList<Field> live)

@@ -237,10 +237,21 @@ fn bindings_from_before_an_upgrade_send_no_changed_call_on_their_first_connectio
 
 #[test]
 fn a_client_does_not_read_a_column_that_a_migration_function_has_widened() {
+    closes_at_a_conversion_from(&Type::U32);
+}
+
+#[test]
+fn nor_one_that_had_grown_before_a_function_converted_it() {
+    closes_at_a_conversion_from(&Type::I64);
+}
+
+/// The client knows the column as `u32`.
+fn closes_at_a_conversion_from(taken: &Type) {
     ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
         let schema = Arc::make_mut(&mut node.schema);
         let table = schema.tables.iter_mut().find(|it| it.name == "piece");
         let columns = &mut table.unwrap().columns;
+        columns[3].ty = taken.clone();
         let old_row = Type::Struct(columns.clone());
         columns[3].ty = Type::U64;
         schema.reducers.push(Reducer {

@@ -448,6 +448,8 @@ fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
     assert_eq!(breaks("id coin:A|B", purse("id coin:A|B|C")), (false, true));
     let rescaled = purse("id gold:u64").function("in_cents", "id gold");
     assert_eq!(breaks("id gold", rescaled), (true, false));
+    let with_an_old_function = purse("id gold:u64 gems").function("add_gems", "id gold");
+    assert_eq!(breaks("id gold gems", with_an_old_function), (true, false));
     let narrowed = purse("id gold").function("narrow", "id gold:u64");
     assert!(breaks("id gold:u64", narrowed).0);
 }
