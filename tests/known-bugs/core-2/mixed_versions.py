@@ -5,7 +5,7 @@
 
 Coins cross between three worlds, matches are made and expire, and senders are deleted. The record is then checked.
 """
-import collections, random, sys
+import collections, glob, random, sys, threading
 sys.dont_write_bytecode = True
 from rig import *
 isolate()
