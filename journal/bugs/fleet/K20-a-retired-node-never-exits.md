@@ -11,7 +11,7 @@ No one can call a node whose address the directory never kept: one that an older
 also asks at its `--join` URL, five seconds after it starts and until it is answered. If it is not listed there, it notes the directory's voters, starts again and calls them. The directory's log then tells it to exit.
 
 **What cannot be fixed.** If `--join` too names only nodes that are gone, neither side has an address for the other, so no message can pass. Nor may the node give up after a while: it sees just what a
-voter sees whose whole cluster is switched off, and that one must be there when the others return. `promises/forgotten_node_never_exits.py` in the known bugs shows this case.
+voter sees whose whole cluster is switched off, and that one must be there when the others return. `operator-1/forgotten_node_never_exits.py` in the known bugs shows this case.
 
 A second reader noted that `node.json` also has the URLs of the nodes that were listed when it joined. In this case those are gone too. Asking there would also send the owner's token to addresses that may have changed hands.
 

@@ -6,7 +6,7 @@ Take two runs in which every voter stops, and starts again with its calendar two
 
 Waiting for an operator's word after every such start would tell the two apart. But a cluster is promised to come back from a power cut by itself.
 
-A second reading [could not refute this](../../runs/outside-check-of-the-core-at-fa74359a.md). Such a step no longer [costs keys their day](../messages/KN-7-leap-ends-a-keys-day.md). The script `operator-2/clocks_ahead.py` shows it.
+A second reading [could not refute this](../../runs/outside-check-of-the-core-at-fa74359a.md). Such a step no longer [costs keys their day](../messages/KN-7-leap-ends-a-keys-day.md). The script `operator-1/clocks_ahead.py` shows it.
 
 ## A restart of the processes
 

@@ -49,7 +49,7 @@ players to a voter first, shows no history, and cannot ask for another primary o
 - A voter could be confined until it gets a seat in the directory. That would only make an intruder wait, and needs passes that name the node which made them.
 - What a confined reader can still see and do is in [KN-24](KN-24-reader-is-shown-the-owners-token.md).
 
-`tests/known-bugs/promises/any_node_has_everything.py` shows what is open, and is expected to fail.
+`tests/known-bugs/operator-1/any_node_has_everything.py` shows what is open, and is expected to fail.
 
 ## Second reading
 
