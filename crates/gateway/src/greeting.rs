@@ -175,6 +175,7 @@ impl Gateway {
             && !std::mem::replace(&mut greeting.has_awaited_module, true)
         {
             let ticket = self.connections[slot].ticket;
+            self.tell_replicator(world, ToReplicator::Use);
             return self.tell_replicator(world, ToReplicator::Sync(ticket));
         }
         match route

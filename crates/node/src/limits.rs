@@ -303,3 +303,6 @@ pub(crate) const FREEING_TIME: Duration = Duration::from_secs(2);
 
 /// How long a deletion waits for a restarted copy to replay the ended world, so that its senders learn what it took.
 pub(crate) const FINAL_REPLAY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a founder that has just started waits for a later one to dial it, before it dials too.
+pub(crate) const FOUNDER_DIAL_WAIT: Duration = Duration::from_secs(3);

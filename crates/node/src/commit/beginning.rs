@@ -27,10 +27,12 @@ impl Beginner {
     }
 
     /// Logs the beginning if that is owed, and says whether other inputs may follow.
+    /// `is_loading` says whether the copy may yet find a state on its own disk.
     pub(crate) fn advance(
         &mut self,
         group: &mut Group,
         delivery: &Delivery,
+        is_loading: bool,
         context: &mut Context<'_>,
     ) -> bool {
         if !group.is_primary() || context.world == WorldId::DIRECTORY {
@@ -39,7 +41,9 @@ impl Beginner {
         if self.reign.0 != group.epoch() {
             (self.reign, self.has_begun) = ((group.epoch(), group.last_index()), false);
         }
-        let has_time = !awaits_calendars(delivery.progress(), context);
+        // After a restart only the state has the world's time, which may be ahead of the calendars.
+        let awaits_state = is_loading && !delivery.is_running() && !context.world_clock().is_set();
+        let has_time = !awaits_state && !awaits_calendars(delivery, context);
         self.has_begun = self.has_begun || has_time && self.begin(group, delivery, context);
         let may_log = has_time && self.has_begun;
         if !may_log {

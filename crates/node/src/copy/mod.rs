@@ -160,7 +160,11 @@ impl WorldCopy {
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
         self.turns.want_inputs_moved(context.now());
         if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
-            self.on_use(context);
+            match message {
+                // It may be for a status. A request that uses a match says so itself.
+                ToReplicator::Sync(_) => self.stay_awake(context),
+                _ => self.on_use(context),
+            }
             if !self.group.is_primary() {
                 self.standby.on_use(context.now());
             }
@@ -483,6 +487,7 @@ impl WorldCopy {
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         self.begin_era(context);
         let (is_stateless, holds_inputs) = (self.is_stateless(), self.holds_inputs());
+        let is_loading = self.state_manager.is_loading();
         let group = &mut self.group;
 
         let is_behind =
@@ -493,7 +498,7 @@ impl WorldCopy {
             self.intake.clear();
         } else if !is_stateless
             && !holds_inputs
-            && self.beginner.advance(group, &self.delivery, context)
+            && (self.beginner).advance(group, &self.delivery, is_loading, context)
         {
             self.courier.advance(
                 (group, &self.delivery),

@@ -173,6 +173,11 @@ impl WorldCopy {
     /// A client has sent the world something.
     pub(super) fn on_use(&mut self, context: &mut Context<'_>) {
         self.matches.on_use();
+        self.stay_awake(context);
+    }
+
+    /// Wakes the copy if need be, and starts its idle time again.
+    pub(super) fn stay_awake(&mut self, context: &mut Context<'_>) {
         (self.sleep.used_at, self.sleep.unused_from) = (Some(context.now()), None);
         self.wake(context);
     }

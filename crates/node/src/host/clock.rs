@@ -130,6 +130,11 @@ impl WorldClock {
         time
     }
 
+    /// Whether this process has learned the world's time. Until then the clock counts from zero.
+    pub(crate) fn is_set(&self) -> bool {
+        self.executed > Timestamp(0)
+    }
+
     pub(crate) fn unsteered(&self, now: Moment) -> Timestamp {
         (self.last.get()).map_or(Timestamp(0), |(time, at)| time + now.since(at))
     }

@@ -7,7 +7,7 @@ use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
 use crate::host::Host;
-use crate::limits::LEAST_TURNS_PER_CALL;
+use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL};
 use crate::outside::relay;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
@@ -19,6 +19,35 @@ pub(crate) struct Calls {
     retiree: Option<NodeId>,
     turns: usize,
     next_at: Moment,
+}
+
+/// The founders that did not reach this process soon after it started. They may have an old address for it,
+/// which it cannot know if it has had a new disk since it moved.
+#[derive(Default)]
+pub(crate) struct UnheardFounders {
+    since: Option<Moment>,
+    /// One stays here after it is heard, since a link that is no longer dialled is closed.
+    nodes: Option<BTreeSet<NodeId>>,
+}
+
+impl UnheardFounders {
+    fn review(&mut self, host: &mut Host, now: Moment) {
+        let founders = host.process.config.fellow_founders();
+        let mut unheard = founders.filter(|&it| !host.peers.is_up(it)).peekable();
+        let is_due =
+            self.nodes.is_none() && now >= *self.since.get_or_insert(now) + FOUNDER_DIAL_WAIT;
+        // No one has moved in a cluster that has yet to be founded. Its founders only started at different times.
+        let are_all_new = host.peers.founding().is_none() && unheard.peek().is_none();
+        if is_due || are_all_new {
+            let nodes = Some(unheard.collect());
+            host.are_links_stale |= nodes != self.nodes;
+            self.nodes = nodes;
+        }
+    }
+
+    fn contains(&self, node: NodeId) -> bool {
+        self.nodes.as_ref().is_some_and(|it| it.contains(&node))
+    }
 }
 
 /// Where else to dial a peer. Two nodes that have both moved cannot tell which of each other's addresses is the newest.
@@ -81,6 +110,7 @@ impl Replicator {
             self.host.are_links_stale = true;
         }
         self.choose_retiree(now.steady);
+        self.unheard_founders.review(&mut self.host, now.steady);
         if !std::mem::take(&mut self.host.are_links_stale) {
             return;
         }
@@ -95,7 +125,10 @@ impl Replicator {
         let has_moved =
             config.peer_address.is_some() || config.founders.iter().any(|it| !voters.names(it.id));
         let is_left = |node| {
-            !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
+            !has_moved
+                && !self.unheard_founders.contains(node)
+                && node > config.node
+                && config.fellow_founders().any(|it| it == node)
         };
         let linked = self.host.peers.linked();
         self.told_addresses.retain(|node, _| wanted.contains(node));

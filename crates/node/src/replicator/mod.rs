@@ -47,7 +47,7 @@ use crate::replicator::fleet::founding::Bootstrap;
 use crate::replicator::fleet::partners::Partners;
 use crate::replicator::fleet::placement::Placement;
 use crate::replicator::fleet::starting::Creations;
-use crate::replicator::links::Calls;
+use crate::replicator::links::{Calls, UnheardFounders};
 use crate::replicator::notes::Notes;
 
 /// Replicates every world of one node.
@@ -80,6 +80,7 @@ pub struct Replicator {
     /// What its pings say of the other nodes. It is worked out once for each round of pings.
     fleet_revision: Option<FleetRevision>,
     calls: Calls,
+    unheard_founders: UnheardFounders,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
     heartbeat: heartbeat::HeartbeatSender,
@@ -220,6 +221,7 @@ impl Replicator {
             lacks_addresses: false,
             fleet_revision: None,
             calls: Calls::default(),
+            unheard_founders: UnheardFounders::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
             heartbeat: Default::default(),

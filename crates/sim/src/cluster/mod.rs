@@ -46,6 +46,8 @@ pub(crate) struct Machine {
     /// The last process whose messages died with it, before reaching the wire.
     pub(crate) silenced: Option<Life>,
     pub(crate) disk_stalled_until: Moment,
+    /// A world whose state it cannot load until then, though its log is as fast as ever.
+    pub(crate) slow_load: Option<(WorldId, Moment)>,
     /// How the process ends if the disk's fuse blows, and for how long.
     pub(crate) doom: (Ending, Duration),
     /// The files that were damaged, which may lie about long after the node has caught up.
@@ -58,6 +60,8 @@ pub(crate) struct Machine {
     pub(crate) reaches: Vec<String>,
     /// Where its peers must dial it, if it has moved.
     pub(crate) address: Option<String>,
+    /// Whether its processes take that for the address that it has always had.
+    pub(crate) has_forgotten_move: bool,
     /// Since when each peer that it has met has been out of reach, if it is.
     pub(crate) link_down_since: BTreeMap<String, Option<Moment>>,
     /// The peers that have left a knock of its process unanswered.
@@ -116,7 +120,9 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             reaches: Vec::new(),
+            slow_load: None,
             address: None,
+            has_forgotten_move: false,
             link_down_since: BTreeMap::new(),
             silent_peers: BTreeSet::new(),
             last_heard_at: Moment(0),
@@ -383,6 +389,9 @@ impl Simulation {
     /// The jobs that a world cannot do without are those that use the disk.
     fn run_job(&mut self, node: NodeId, job: Job) -> Checked {
         let (vital_to, stalled_until) = (job.vital_to, self.machine(node).disk_stalled_until);
+        let slow_load = self.machine(node).slow_load;
+        let slow_load = slow_load.filter(|it| Some(it.0) == vital_to);
+        let stalled_until = slow_load.map_or(stalled_until, |it| it.1.max(stalled_until));
         if vital_to.is_some() && stalled_until > self.now() {
             self.schedule(node, stalled_until, Internal::Job(job));
             return Ok(());

@@ -37,6 +37,9 @@ impl Simulation {
     /// A node that has moved is given its address. It also learns of the directory's voters, as by `--join`,
     /// though not that any of them has moved.
     pub(crate) fn tell_of_move(&self, config: &mut Config) {
+        if self.machines[config.node.0 as usize - 1].has_forgotten_move {
+            return;
+        }
         config.peer_address = self.address(config.node).cloned();
         if config.peer_address.is_some() {
             let contact = |id: NodeId| Member {

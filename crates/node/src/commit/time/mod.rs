@@ -15,6 +15,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
 use self::receipts::ReceiptAges;
+use super::delivery::Delivery;
 use crate::host::context::Context;
 
 /// The world's clock can step forward, so a distant timer is looked at again this often.
@@ -96,16 +97,21 @@ pub(crate) fn start_clock(context: &mut Context<'_>) {
 /// Whether a primary must log nothing as yet, because its voters have only just started and their calendars
 /// tell of an outage. Its entries could have only the time from before that, or one that may be wrong for good.
 /// A new world also waits for a majority of them.
-pub(crate) fn awaits_calendars(progress: &Progress, context: &Context<'_>) -> bool {
+pub(crate) fn awaits_calendars(delivery: &Delivery, context: &mut Context<'_>) -> bool {
+    let (progress, now) = (delivery.progress(), context.now());
     if progress.position == Position(0) && context.calendars().start().is_none() {
         return true;
     }
-    let read = |peer| context.host.peers.vetted_calendar(peer, context.now());
+    let read = |peer| context.host.peers.vetted_calendar(peer, now);
     let mut others = context.other_voters().filter_map(read);
     if context.host.calendar.is_settled() && others.all(|it| it.is_settled) {
         return false;
     }
-    let time = last_known_time(progress, context);
+    // A copy without a state is at position 0 too, however old its world is.
+    let time = match delivery.is_running() {
+        true => last_known_time(progress, context),
+        false => context.world_clock().unsteered(now),
+    };
     let must_wait = context.calendars().is_too_soon_to_step(time);
     if must_wait {
         reached("node: a world waits for the calendars to settle");

@@ -18,11 +18,28 @@ impl Simulation {
         let world = self.play()?;
         for node in self.settings.node_ids() {
             self.readdress(node, self.now() + ms(500));
-            self.until("the new address to be listed", |it| {
-                directory::node(it.directory(), node).is_some_and(|row| it.is_at(node, &row.peer))
-            })?;
+            self.until_address_is_listed(node)?;
             self.until_settled()?;
             self.until_served(world)?;
+        }
+        self.finish()
+    }
+
+    /// Only the old disk knew of the move, and the later founders still dial the first address.
+    pub(super) fn moved_founder_gets_a_new_disk(&mut self) -> Checked {
+        let (world, node) = (self.play()?, NodeId(1));
+        self.readdress(node, self.now() + ms(500));
+        self.until_address_is_listed(node)?;
+        self.until_settled()?;
+
+        self.machine(node).has_forgotten_move = true;
+        for fault in [Fault::Wipe, Fault::Stop(Ending::Crash)] {
+            self.inflict(fault, node, self.now() + ms(100));
+            self.run_for(ms(500))?;
+            self.until("the founder to serve", |it| {
+                it.machines[0].serving.contains(&world)
+            })?;
+            self.until_settled()?;
         }
         self.finish()
     }
@@ -55,9 +72,7 @@ impl Simulation {
             self.run_for(ms(2500))?;
         }
         self.mend(joiner, &others);
-        self.until("the new address to be listed", |it| {
-            directory::node(it.directory(), joiner).is_some_and(|row| it.is_at(joiner, &row.peer))
-        })?;
+        self.until_address_is_listed(joiner)?;
         self.finish()
     }
 
@@ -68,9 +83,7 @@ impl Simulation {
         self.inflict(Fault::Stop(Ending::Crash), late, NEVER);
         self.inflict(Fault::Stop(Ending::Crash), early, self.now() + ms(100));
         self.machine(early).address = Some("elsewhere".into());
-        self.until("the new address to be listed", |it| {
-            directory::node(it.directory(), early).is_some_and(|row| it.is_at(early, &row.peer))
-        })?;
+        self.until_address_is_listed(early)?;
         for _ in 0..8 {
             let primary = self.leading_voter(WorldId::DIRECTORY);
             if primary != early {
@@ -87,5 +100,11 @@ impl Simulation {
                 .contains(&early.to_string())
         })?;
         self.finish()
+    }
+
+    fn until_address_is_listed(&mut self, node: NodeId) -> Checked {
+        self.until("the new address to be listed", |it| {
+            directory::node(it.directory(), node).is_some_and(|row| it.is_at(node, &row.peer))
+        })
     }
 }

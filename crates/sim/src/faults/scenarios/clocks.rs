@@ -111,7 +111,7 @@ impl Simulation {
         self.finish()
     }
 
-    fn time_of(&self, world: WorldId) -> Timestamp {
+    pub(super) fn time_of(&self, world: WorldId) -> Timestamp {
         self.checker.history(world).expect("it is played").time()
     }
 }

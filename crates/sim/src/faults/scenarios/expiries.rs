@@ -42,6 +42,24 @@ impl Simulation {
         self.finish_after_expiry(world)
     }
 
+    /// A monitor asks every copy for its status, which wakes the match oftener than it may expire.
+    pub(super) fn sleeping_match_is_only_watched(&mut self) -> Checked {
+        self.settings.tuning.sleep_after = Some(EXPIRY / 8);
+        let world = self.open_a_trading_match()?;
+        for _ in 0..50 {
+            for node in self.settings.node_ids() {
+                self.ask_caravan_at(node, MATCH, RequestKind::Status);
+            }
+            self.run_for(EXPIRY / 10)?;
+        }
+        require!(
+            Promise::Upkeep,
+            self.fleet.deletions.has_ended(world),
+            "requests for its status keep a match"
+        );
+        self.finish_after_expiry(world)
+    }
+
     pub(super) fn match_only_gets_messages(&mut self) -> Checked {
         let world = self.open_a_trading_match()?;
         self.keep_using(world, |it| it.send_blob(NAMES[1], MATCH))?;

@@ -45,6 +45,44 @@ impl Simulation {
         self.until("the world's revision to rise", |it| is_newest(it, world))
     }
 
+    /// Every copy starts asleep. Only one replica loads its state promptly, and it forwards inputs before the calendars
+    /// have settled. The second time they are all behind the world, so that only its state can say what time it is.
+    pub(super) fn primary_is_slow_to_wake_after_a_blackout(&mut self) -> Checked {
+        let (world, _) = self.put_a_world_to_sleep()?;
+        for (error_us, least_step) in [(0, ms(9000)), (-3_600_000_000, ms(1))] {
+            let before = self.time_of(world);
+            self.run_for(ms(10_000))?;
+            for node in self.settings.node_ids() {
+                self.reboot(node, ms(100));
+                self.machine(node).clock.set_calendar_error(error_us);
+                self.machine(node).slow_load = Some((world, self.now() + ms(8000)));
+            }
+            let fast = NodeId(self.dice.within(1..=3));
+            self.machine(fast).slow_load = None;
+
+            let mut last = (self.checker.history(world)?.position(), before + least_step);
+            let mut late_entries = 0;
+            for _ in 0..120 {
+                let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
+                self.deliver(fast, Mail::Replicator(ReplicatorEvent::Local(world, input)));
+                self.run_for(ms(50))?;
+                let position = self.checker.history(world)?.position();
+                if position > last.0 {
+                    late_entries += u32::from(self.time_of(world) < last.1);
+                    last = (position, self.time_of(world) + ms(1));
+                }
+            }
+            // With no calendar ahead of it, the clock starts again at the time of the world's last entry.
+            require!(
+                Promise::SoundTime,
+                late_entries <= u32::from(error_us < 0),
+                "{late_entries} entries have the time at which the world fell asleep"
+            );
+            self.until("the world to sleep", |it| it.is_asleep_everywhere(world))?;
+        }
+        Ok(())
+    }
+
     /// Each node has room for one world. They wake different ones, and none can sleep again until a second node has run it.
     pub(super) fn sleeping_worlds_take_turns_in_memory(&mut self) -> Checked {
         let worlds = self.crowd_sleeping_worlds()?;
