@@ -1,5 +1,5 @@
 """Confined readers behind a relay that notes what they are sent, and nodes of two releases. It builds on promises/nodes.py."""
-import importlib.util, os, re, sys
+import importlib.util, os, re, socket, sys
 sys.dont_write_bytecode = True
 HERE = os.path.dirname(os.path.abspath(__file__))
 os.environ.setdefault("PROJECT", f"{HERE}/../../..")

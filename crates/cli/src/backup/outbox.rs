@@ -82,10 +82,7 @@ pub(super) fn describe(outbox: &Json) -> String {
     if outbox.is_null() {
         return String::new();
     }
-    let crossed = match outbox["crossed"].as_array() {
-        Some(all) => describe_crossed(all),
-        None => "\nwhat crossed after that point could not be read".to_owned(),
-    };
+    let crossed = describe_crossed(outbox["crossed"].as_array());
     format!(
         "\nits outbox is held, with {} waiting, until `reprise outbox release`{crossed}",
         outbox["waiting"]
@@ -93,8 +90,11 @@ pub(super) fn describe(outbox: &Json) -> String {
 }
 
 /// The lines that list the first of these crossings, if there are any.
-pub(crate) fn describe_crossed(all: &[Json]) -> String {
+pub(crate) fn describe_crossed(all: Option<&Vec<Json>>) -> String {
     const SHOWN: usize = 20;
+    let Some(all) = all else {
+        return "\nwhat crossed after that point could not be read".to_owned();
+    };
     if all.is_empty() {
         return String::new();
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Bucket};
-use reprise_node::survey::{Forecast, Survey};
+use reprise_node::survey::{Extent, Forecast, Survey};
 use reprise_past::{Point, Reach, Recording};
 use reprise_types::{Position, Timestamp};
 use serde_json::{Value as Json, json};
@@ -58,8 +58,8 @@ struct Backup {
     archive: Archive,
     time: Timestamp,
     position: Option<Position>,
-    /// What passed between the world and the outside after the position that is kept.
-    crossed: Vec<Json>,
+    /// What passed between the world and the outside after the position that is kept, if that could be read.
+    crossed: Option<Vec<Json>>,
 }
 
 impl Backup {
@@ -69,11 +69,11 @@ impl Backup {
             archive,
             time: reach.until,
             position: None,
-            crossed: Vec::new(),
+            crossed: None,
         }))
     }
 
-    fn replay(&mut self, kept: Position) -> Result<()> {
+    fn replay(&mut self, kept: Extent) -> Result<()> {
         let origin = self.archive.origins()?.pop().context("it is empty")?;
         let snapshot = Recording::open(&self.archive, &origin)?;
         let bytes = snapshot.map_or(0, |(_, it)| it.disk_bytes());
@@ -81,12 +81,22 @@ impl Backup {
         let past = past_of(Box::new(self.archive.clone()))?;
         let end = past.state_at(Point::End)?.world;
         self.position = Some(end.position());
-        if end.position() > kept && (end.outside().news() > 0 || end.outside().totals.webhooks > 0)
-        {
-            drop(end);
-            self.crossed = past.crossings_after(&past.state_at(Point::Position(kept))?.world)?;
-        }
+        let may_have_crossed = end.position() > kept.position
+            && (end.outside().news() > 0 || end.outside().totals.webhooks > 0);
+        drop(end);
+        self.crossed = Some(match may_have_crossed {
+            true => past.crossings_after(&past.state_at(end_of(kept))?.world)?,
+            false => Vec::new(),
+        });
         Ok(())
+    }
+}
+
+/// A copy that has yet to run all of its log knows only the time at which that ends.
+fn end_of(kept: Extent) -> Point {
+    match kept.time.filter(|_| !kept.is_position_exact) {
+        Some(time) => Point::Time(time),
+        None => Point::Position(kept.position),
     }
 }
 
@@ -134,7 +144,7 @@ impl Account {
     /// This may take a while, so it is left until the worlds serve. Without it only the time is shown.
     pub(super) fn find_archived_position(&mut self) {
         if let Some(Ok(Some(backup))) = &mut self.backup {
-            _ = backup.replay(self.forecast.kept.position);
+            _ = backup.replay(self.forecast.kept);
         }
     }
 
@@ -177,10 +187,12 @@ impl Account {
         lines.extend(self.archived(name).map(|it| format!("  archive   {it}")));
         lines.extend(self.peers.iter().map(|it| format!("  messages  {it}")));
         let crossed = match &self.backup {
-            Some(Ok(Some(backup))) => &backup.crossed[..],
-            _ => &[],
+            Some(Ok(Some(backup))) if backup.crossed.is_some() || self.has_more(backup) => {
+                describe_crossed(backup.crossed.as_ref())
+            }
+            _ => String::new(),
         };
-        lines.join("\n") + &describe_crossed(crossed)
+        lines.join("\n") + &crossed
     }
 
     fn kept(&self) -> String {
@@ -221,5 +233,25 @@ impl Account {
             ),
             false => format!("has no more: it ends at {end}"),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_has_yet_to_be_run_ends_at_its_time_and_not_where_its_copy_stands() {
+        let unrun = Extent {
+            time: Some(Timestamp(7)),
+            ..Extent::default()
+        };
+        let run = Extent {
+            position: Position(9),
+            is_position_exact: true,
+            ..unrun
+        };
+        assert!(matches!(end_of(unrun), Point::Time(Timestamp(7))));
+        assert!(matches!(end_of(run), Point::Position(Position(9))));
     }
 }

@@ -107,15 +107,16 @@ fn a_voter_that_has_lost_its_seat_is_a_risk_to_a_rewind_and_gets_no_read_copy() 
 }
 
 #[test]
-fn a_rewind_whose_spare_fills_the_nodes_waits_for_the_room_that_the_old_world_leaves() {
+fn a_rewind_finishes_although_the_nodes_fill_up_just_before_its_deletion() {
     let (worlds, flags) = ([WORLD, "bystander"], ["--memory-mb=34"]);
     let stage = Stage::sabotaged_with(&worlds, &flags, |_| "panic".to_owned());
-    // With the directory that makes 75 copies, which count as 22 MiB. Its recent changes add nearly 2, and
-    // more with each election. These nodes are full at 25.5, which the spare takes them past.
-    (0..72).for_each(|it| _ = stage.order(&format!("world create w{it}")));
+    // These nodes are full at about 75 copies. Just when depends on the directory's recent changes.
+    (0..60).for_each(|it| _ = stage.order(&format!("world create w{it}")));
     let poisoning = Poisoning::of(stage, "panic");
+    let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
 
-    poisoning.rewind(0, &[]).unwrap();
+    let fill = || assert_says(create_until_refused(&poisoning.stage).body, "no memory for");
+    delayed_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?", fill).unwrap();
 
     poisoning.assert_paused_with(&["before"]);
 }
@@ -158,6 +159,10 @@ fn shrink(stage: &mut Stage) {
 fn cram(stage: &mut Stage) -> Response {
     (0..70).for_each(|it| _ = stage.order(&format!("world create w{it}")));
     shrink(stage);
+    create_until_refused(stage)
+}
+
+fn create_until_refused(stage: &Stage) -> Response {
     let mut paths = (0..).map(|it| format!("worlds/late{it}"));
     find("a world to be refused", || {
         let answer = stage.http(0, "PUT", &paths.next()?, &stage.token, b"");

@@ -11,7 +11,7 @@ use crate::signatures::{count, next, reply, upgrade};
 
 /// The payroll, and a guest who has been there and gone.
 pub(crate) fn visited() -> (Stage, Welcome) {
-    let stage = Stage::with("payroll-1");
+    let stage = Stage::alone("payroll-1");
     let revision = || stage.copy(0, stage.world())["revision"].as_u64();
     wait_until("the world to be revised", || revision() > Some(1));
     let (_, welcome) = Socket::with_session(&stage, 0);
@@ -76,7 +76,7 @@ fn a_client_without_a_minor_version_is_served_until_its_call_could_be_misread() 
 
 #[test]
 fn a_client_without_a_minor_version_is_told_to_update_if_one_query_holds_up_its_view() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     stage.run("open", json!({"first": 1, "count": 2, "balance": i64::MAX}));
     let (_, first) = Socket::with_session(&stage, 0);
     let restore = |queries: &[&str]| {

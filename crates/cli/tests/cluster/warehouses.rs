@@ -15,6 +15,7 @@ const COUNT: &str = "SELECT count(*) FROM reprise_change";
 /// Runs statements in the database in that folder, and returns the first row of the last.
 fn duckdb(folder: &TempDir, sql: &str) -> Result<String, String> {
     const SCRIPT: &str = "import duckdb; it = duckdb.connect('game.duckdb'); \
+        it.execute('SET enable_progress_bar = false'); \
         print(*it.execute(open('input.sql').read()).fetchone())";
     let python = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../tools/duckdb/bin/python");
     assert!(python.exists(), "`./x test` installs DuckDB");

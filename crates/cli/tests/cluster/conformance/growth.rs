@@ -79,10 +79,10 @@ fn a_client_reads_a_widened_column_until_it_is_sent_a_number_that_it_cannot_hold
 
 #[test]
 fn a_call_that_left_before_the_news_of_growth_is_translated() {
-    let stage = Stage::with("gamut");
+    let stage = Stage::alone("gamut");
     let mut socket = Socket::welcomed(&stage, 0);
     grow(&stage);
-    stage.settle();
+    stage.wait_to_serve(0);
 
     socket.send(wire::encode(&ClientMessage::Call {
         sequence: Sequence(1),
@@ -162,16 +162,18 @@ fn a_publish_asks_first_only_if_it_may_close_clients() {
 
 #[test]
 fn a_new_connection_may_name_the_form_that_its_call_was_packed_for() {
-    let stage = Stage::with("gamut");
+    let stage = Stage::alone("gamut");
     grow(&stage);
-    stage.settle();
+    stage.wait_to_serve(0);
+    // Reading the schema compiles the module, and a socket would miss its pings meanwhile.
+    let schema = &*SCHEMA;
     let mut socket = Socket::welcomed(&stage, 0);
     let mut call = |sequence, form| {
         let invocation = Invocation {
             reducer: "place".into(),
             arguments: (1_u32, 2_u32, 3_i64).to_packed().into(),
         };
-        let form = SCHEMA.reducer(SCHEMA.reducer_id(form).unwrap());
+        let form = schema.reducer(schema.reducer_id(form).unwrap());
         socket.send(wire::encode(&ClientMessage::Call {
             sequence: Sequence(sequence),
             acknowledged: Sequence(0),

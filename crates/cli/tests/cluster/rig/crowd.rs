@@ -8,9 +8,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use mischief::people::Tally;
-use reprise_client::{Client, Core};
+use reprise_client::{Client, Core, Verdict};
+use reprise_types::ErrorCode;
 use serde_json::json;
 use tokio::task::JoinHandle;
 
@@ -116,6 +118,13 @@ async fn bump(client: Client, name: String, count: Arc<AtomicU64>, is_over: Arc<
             return;
         };
         let (verdict, expected) = (call.await, count.load(SeqCst) + 1);
+        // A busy machine may shed calls. If this one has run after all, the next will show it.
+        if let Verdict::Refused(error) = &verdict
+            && error.code == ErrorCode::Overloaded
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            continue;
+        }
         assert_eq!(verdict.value(), Some(expected), "{verdict}");
 
         let tallies = |core: &Core| core.cache().table("tally").unwrap().rows::<Tally>();

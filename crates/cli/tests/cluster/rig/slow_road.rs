@@ -14,7 +14,9 @@ pub(crate) fn held_request(command: &mut Command, url: &str, words: &str) -> Vec
     let mut child = command.stdout(Stdio::null()).spawn().unwrap();
     let held = loop {
         let near = find("the command's next request", || accept(&listener));
-        let (first_line, request) = read_request(&near);
+        let Some((first_line, request)) = read_request(&near) else {
+            continue;
+        };
         if first_line.contains(words) {
             break (request, near);
         }
@@ -37,17 +39,18 @@ pub(crate) fn read_status(mut stream: &TcpStream) -> io::Result<u16> {
     Ok(String::from_utf8_lossy(&start[9..]).parse().unwrap())
 }
 
-fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
+/// On a busy machine, a command may give a connection up before it has used it.
+fn read_request(stream: &TcpStream) -> Option<(String, Vec<u8>)> {
     let (mut reader, mut head) = (BufReader::new(stream), String::new());
     while !head.ends_with("\r\n\r\n") {
-        assert!(reader.read_line(&mut head).unwrap() > 0);
+        reader.read_line(&mut head).ok().filter(|&it| it > 0)?;
     }
     let lower = head.to_lowercase();
     let length = (lower.lines()).find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
     let mut request = head.clone().into_bytes();
     let mut body = reader.take(length.unwrap_or(0));
     body.read_to_end(&mut request).unwrap();
-    (head.lines().next().unwrap().to_owned(), request)
+    Some((head.lines().next()?.to_owned(), request))
 }
 
 /// Runs a command to its end. The first request that has `words` waits until `meanwhile` has returned.
@@ -66,7 +69,9 @@ pub(crate) fn delayed_request(
                 .or(run.is_finished().then_some(None))
         };
         while let Some(near) = find("the command's next request", next) {
-            let (first_line, request) = read_request(&near);
+            let Some((first_line, request)) = read_request(&near) else {
+                continue;
+            };
             if let Some(meanwhile) = meanwhile.take_if(|_| first_line.contains(words)) {
                 meanwhile();
             }

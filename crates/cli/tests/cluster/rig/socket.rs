@@ -12,7 +12,11 @@ use tungstenite::{Message, WebSocket};
 
 use super::{PATIENCE, Stage, find};
 
-pub(crate) struct Socket(WebSocket<TcpStream>);
+pub(crate) struct Socket {
+    link: WebSocket<TcpStream>,
+    /// Why the node has said that it is closing it.
+    reason: Option<Error>,
+}
 
 /// Connects from 127.0.0.`host`.
 pub(crate) fn connect_from(host: u8, url: &str) -> TcpStream {
@@ -49,8 +53,8 @@ impl Socket {
     pub(crate) fn try_to(stream: TcpStream, path: &str) -> Result<Self, String> {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         let url = format!("ws://node/v1/worlds/{path}");
-        let (socket, _) = tungstenite::client(url, stream).map_err(|it| format!("{it:?}"))?;
-        Ok(Self(socket))
+        let (link, _) = tungstenite::client(url, stream).map_err(|it| format!("{it:?}"))?;
+        Ok(Self { link, reason: None })
     }
 
     /// The guest who had that welcome comes back with this claim, as a client of this minor version.
@@ -107,24 +111,24 @@ impl Socket {
 
     /// The node may hang up before it has read everything, which is no error here.
     pub(crate) fn send(&mut self, message: impl Into<Message>) {
-        _ = self.0.send(message.into());
+        _ = self.link.send(message.into());
     }
 
     /// Sends bytes as they are, with no frame around them.
     pub(crate) fn send_unframed(&mut self, bytes: &[u8]) {
-        std::io::Write::write_all(self.0.get_mut(), bytes).unwrap();
+        std::io::Write::write_all(self.link.get_mut(), bytes).unwrap();
     }
 
     /// For another thread to write to.
     pub(crate) fn stream(&self) -> TcpStream {
-        self.0.get_ref().try_clone().unwrap()
+        self.link.get_ref().try_clone().unwrap()
     }
 
     /// Reads until the node hangs up, and returns the reason that it gave.
     pub(crate) fn last_words(mut self) -> Error {
         loop {
             if let Some(ServerMessage::Closing(error)) = self.receive().pop() {
-                assert!(matches!(self.0.read(), Ok(Message::Close(_)) | Err(_)));
+                assert!(matches!(self.link.read(), Ok(Message::Close(_)) | Err(_)));
                 return error;
             }
         }
@@ -133,7 +137,7 @@ impl Socket {
     /// Sends nothing but the answers to this many pings, unless the node closes the socket first.
     pub(crate) fn answer_pings(&mut self, count: usize) -> Result<(), Error> {
         for _ in 0..count {
-            while let Message::Binary(frame) = self.0.read().unwrap() {
+            while let Message::Binary(frame) = self.link.read().unwrap() {
                 if let Ok(ServerMessage::Closing(error)) = wire::decode(&frame) {
                     return Err(error);
                 }
@@ -143,13 +147,20 @@ impl Socket {
     }
 
     pub(crate) fn receive(&mut self) -> Vec<ServerMessage> {
-        let frame = match self.0.read() {
+        let frame = match self.link.read() {
             Ok(Message::Binary(frame)) => frame,
             Ok(Message::Ping(_)) => return self.receive(),
-            other => panic!("the node hung up without a reason: {other:?}"),
+            other => panic!(
+                "the node hung up, with the reason {:?}: {other:?}",
+                self.reason
+            ),
         };
         let mut rest = &frame[..];
         let take = || (!rest.is_empty()).then(|| wire::take(&mut rest).unwrap());
-        std::iter::from_fn(take).collect()
+        let messages = Vec::from_iter(std::iter::from_fn(take));
+        if let Some(ServerMessage::Closing(reason)) = messages.last() {
+            self.reason = Some(reason.clone());
+        }
+        messages
     }
 }

@@ -31,6 +31,13 @@ impl Stage {
         Self::start(module, &[module], &[])
     }
 
+    /// The same on one node, which no election or late peer can make close a bare socket.
+    pub(crate) fn alone(module: &'static str) -> Self {
+        let stage = Self::of_size(1, module, &[module], &[]);
+        stage.wait_to_serve(0);
+        stage
+    }
+
     pub(crate) fn start(module: &str, worlds: &[&'static str], node_arguments: &[&str]) -> Self {
         Self::up(module, worlds, &[&["--"], node_arguments].concat())
     }

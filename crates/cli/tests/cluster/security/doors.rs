@@ -85,6 +85,8 @@ pub(super) struct Entrance {
     session: Option<SessionId>,
     /// Numbers the attachments and the calls.
     knocks: u64,
+    /// Every attempt of one knock asks for the same match, or a busy cluster would be given more and more to fill.
+    match_key: u32,
     cursor: Option<(Transaction<'static>, Portal)>,
 }
 
@@ -106,6 +108,7 @@ impl Door {
             node: cluster.at(vec![url.to_owned()]),
             session: None,
             knocks: 0,
+            match_key: rand::random(),
             cursor: None,
         }
     }
@@ -118,6 +121,7 @@ impl Entrance {
 
     /// Why the holder of a token is turned away, if they are.
     pub(super) fn knock(&mut self, token: &str) -> Result<(), String> {
+        self.match_key = rand::random();
         find("a final answer", || match self.knock_once(token) {
             Ok(()) => Some(Ok(())),
             Err(Stopped::Refused(reason)) => Some(Err(reason)),
@@ -137,7 +141,7 @@ impl Entrance {
             }
             Door::Query => self.http(token, "POST", "sql", QUERY),
             Door::Schema => self.http(token, "GET", "schema", ""),
-            Door::Match => self.http(token, "PUT", &format!("matches/{id}"), ""),
+            Door::Match => self.http(token, "PUT", &format!("matches/{}", self.match_key), ""),
             Door::Postgres => Ok(self.log_in(token)?.batch_execute(QUERY)?),
             Door::Cursor => self.fetch(token),
         }

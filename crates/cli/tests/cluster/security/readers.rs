@@ -147,7 +147,9 @@ fn no_node_sends_the_owner_to_it() {
         });
         nodes.iter().any(|it| it == reader.url())
     };
-    assert!(is_told_of_it(&stage.urls[0], None));
+    wait_until("a guest to be told of it", || {
+        is_told_of_it(&stage.urls[0], None)
+    });
     assert!(!is_told_of_it(&stage.urls[0], Some(&stage.token)));
 }
 

@@ -76,7 +76,7 @@ fn closing(mut socket: Socket, is_forbidden: impl Fn(&ServerMessage) -> bool) ->
 
 #[test]
 fn a_view_that_multiplies_a_change_is_closed_alone_and_gets_no_part_of_it() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let [glutton, mut honest] = [1024, 1].map(|queries| {
         let query = |id| (QueryId(id), "SELECT * FROM shout".to_owned());
         let mut socket = Socket::welcomed(&stage, 0);

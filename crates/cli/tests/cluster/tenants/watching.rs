@@ -307,7 +307,7 @@ fn a_query_that_one_row_has_spoilt_does_not_hold_up_the_rest_of_its_view() {
 
 #[test]
 fn the_query_that_has_grown_too_large_is_named_and_not_the_one_that_the_budget_ran_out_at() {
-    let stage = Stage::with("gamut");
+    let stage = Stage::alone("gamut");
     let label = |tag: u32| json!({"tag": tag, "text": "x".repeat(50_000)});
     (0..20).for_each(|tag| _ = stage.run("label", label(tag)));
     // The first takes 1 MB, and each of the others 100 kB.
