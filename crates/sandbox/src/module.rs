@@ -92,7 +92,7 @@ impl Module {
             Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST, &[], resources)?,
             prepared => prepared?,
         };
-        let (schema, heritage, vocabulary) = read_description(&description)?;
+        let (schema, heritage, vocabulary) = read_description(&description, is_interpreter)?;
 
         Ok(Self {
             vocabulary: vocabulary.into(),
@@ -362,7 +362,10 @@ fn run_once(machine: &mut Machine, export: &str, resources: Resources) -> Result
     })
 }
 
-fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>, &[u8]), LoadError> {
+fn read_description(
+    mut bytes: &[u8],
+    is_script: bool,
+) -> Result<(Schema, Vec<Heritage>, &[u8]), LoadError> {
     let unreadable =
         |_| "the module's schema is unreadable; build it with this release's module SDK".to_owned();
     let schema: Schema = wire::take(&mut bytes).map_err(unreadable)?;
@@ -372,7 +375,11 @@ fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>, &[u8]), 
     }
     if !bytes.is_empty() {
         let reads: Vec<_> = wire::take(&mut bytes).map_err(unreadable)?;
-        (heritage.iter_mut().zip(reads)).for_each(|(it, reads)| it.reads = reads);
+        // No SDK for scripts has ever guessed.
+        let guesses_reads = !is_script && reads.len() <= heritage.len();
+        for (table, reads) in heritage.iter_mut().zip(reads) {
+            (table.reads, table.guesses_reads) = (reads, guesses_reads);
+        }
     }
     schema.check()?;
     Ok((schema, heritage, bytes))

@@ -178,6 +178,8 @@ features! {
     reviews_inner_declarations: 7,
     /// An upgrade needs consent to drop a table's counter, or to stop its timers repeating.
     guards_counters_and_periods: 7,
+    /// An earlier SDK's guess that a migration function keeps a column is no consent to drop that column.
+    distrusts_guessed_reads: 7,
     /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.
     knows_cursors_by_mark: 7,
 

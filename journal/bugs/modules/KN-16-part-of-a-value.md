@@ -4,10 +4,14 @@
 
 **How it showed.** A function kept `old.items.len()`, and the items were dropped without consent.
 
-**Cause and fix** are those of [B806](B806-checked-column-is-dropped.md): the macro guessed which columns were kept, and a function now declares them.
+**Cause.** As in [B806](B806-checked-column-is-dropped.md), the macro guessed which columns were kept. A function now declares them, but a Rust module that 495c5681 built still carried the guess as if it were a declaration.
+This page first argued that nothing could be done about those, and a second reading refuted that.
 
-**Left.** **Open** for a Rust module that 495c5681 built. It carries the guess as if it were a declaration, so it must be built again.
-This page first argued that nothing was left, and a second reading refuted that: a node could ask for `--destroy` unless the module shows that its SDK no longer guesses.
-No module shows that yet. `marks_cursors` was looked at, but it is true of 495c5681's modules too. The fix needs a new marker in both SDKs' descriptions and a rule that goes by the revision, and has not been built.
+**Fix.** The Rust SDK marks its description with one more list of consumed columns than it has tables. From revision 7 (`distrusts_guessed_reads`), the lists of a module without that mark stand for no consent.
+Earlier nodes pass over the extra list, so a new module runs on them. A script needs no mark, since TypeScript has always declared.
 
-**Test.** `a_migration_consumes_only_the_columns_that_it_declares` in `sdk/macros/src/tests.rs`. `an_earlier_sdks_guess_that_a_column_is_kept_is_no_consent` in `types/src/upgrade/review/tests.rs` is expected to fail.
+**Other ways.** `marks_cursors` is true of 495c5681's modules too. A mark after the vocabulary would have made that unreadable to an earlier `reprise generate`.
+
+**Test.** `an_earlier_sdks_guess_that_a_column_is_kept_is_no_consent` in `types/src/upgrade/review/tests.rs`, and `a_guess_that_a_column_is_kept_stands_for_consent_only_under_revision_6` in `sandbox/tests/sandbox/loading.rs`.
+
+**Cost.** Such a module still publishes and runs. But if its migration drops a column, it must be built again with `consumes`, or published with `--destroy`, even where the guess was right.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use reprise_sandbox::{Compilation, LoadError, METERING_VERSION, Runtime};
-use reprise_types::{Field, Type, wire};
+use reprise_types::upgrade::{Heritage, Plan};
+use reprise_types::{Field, Revision, Trigger, Type, wire};
 
 use crate::game::*;
 
@@ -188,4 +189,32 @@ fn a_module_that_may_be_corrupt_is_not_given_out_again() {
     runtime.forget_modules();
 
     assert!(!Arc::ptr_eq(&first, &runtime.admit(&wasm).unwrap()));
+}
+
+#[test]
+fn a_guess_that_a_column_is_kept_stands_for_consent_only_under_revision_6() {
+    let (mut live, mut next) = (schema(), schema());
+    live.tables[0]
+        .columns
+        .push(Field::new("notes", Type::Bytes));
+    let [takes, returns] = [&live, &next].map(|it| Type::Struct(it.tables[0].columns.clone()));
+    let function = &mut next.reducers[0];
+    (function.trigger, function.returns) = (Trigger::Migration, returns);
+    function.parameters = vec![Field::new("item", takes)];
+    let heritage = vec![Heritage {
+        table: "item".into(),
+        ..Heritage::default()
+    }];
+    let needs_consent = |reads: &[&[(&str, &str)]]| {
+        let description = wire::encode(&(&next, &heritage, reads));
+        let module = load(&module_for(&description, "", "")).unwrap();
+        [Revision(6), Revision::NEWEST].map(|revision| {
+            let (old, new) = (live.clone().into(), module.schema().clone());
+            let plan = Plan::at(revision, old, new, module.heritage()).unwrap();
+            plan.check_consent(&[], revision).is_err()
+        })
+    };
+
+    assert_eq!(needs_consent(&[&[("act", "notes")]]), [false, true]);
+    assert_eq!(needs_consent(&[&[("act", "notes")], &[]]), [false, false]);
 }

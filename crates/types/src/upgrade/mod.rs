@@ -31,6 +31,10 @@ pub struct Heritage {
     /// all the tables' heritage, as one list for each, and may be left out.
     #[serde(skip)]
     pub reads: Vec<(String, String)>,
+    /// Whether those are only the guess of an earlier Rust SDK. One that has them declared shows it by an
+    /// empty list after the tables' own, which earlier nodes pass over.
+    #[serde(skip)]
+    pub guesses_reads: bool,
 }
 
 /// What a module says about upgrades beside its schema, and which module it is.

@@ -119,10 +119,12 @@ impl Descent {
             ));
         }
 
+        let is_trusted =
+            !(heritage.guesses_reads && Features::at(revision).distrusts_guessed_reads);
         let reads = heritage
             .reads
             .iter()
-            .filter(|(reader, _)| Some(reader) == name);
+            .filter(|(reader, _)| is_trusted && Some(reader) == name);
         let read = reads
             .filter_map(|(_, column)| old.column_place(column))
             .collect();

@@ -32,7 +32,9 @@ extern "C" fn reprise_prepare() {
 #[unsafe(no_mangle)]
 extern "C" fn reprise_describe() {
     let heritage = registry().heritage();
-    let reads = Vec::from_iter(heritage.iter().map(|it| &it.reads));
+    let mut reads = Vec::from_iter(heritage.iter().map(|it| &it.reads[..]));
+    // One list more says that they are declared, and not guessed.
+    reads.push(&[]);
     let (schema, types) = type_names::gather(|| registry().schema());
     let vocabulary = Vocabulary {
         types,

@@ -143,7 +143,7 @@ fn heritage(table: &TableDeclaration) -> Heritage {
         defaults: defaults
             .map(|&(name, pack)| (name.into(), pack().into()))
             .collect(),
-        reads: Vec::new(),
+        ..Heritage::default()
     }
 }
 

@@ -422,19 +422,23 @@ fn a_column_that_a_function_consumes_needs_no_consent_but_a_real_loss_does() {
     );
 }
 
-/// See `journal/bugs/modules/KN-16-part-of-a-value.md`.
 #[test]
-#[should_panic(expected = "the items are dropped without consent")]
 fn an_earlier_sdks_guess_that_a_column_is_kept_is_no_consent() {
     // This is all that such a module says of a function that keeps only `old.items.len()`.
     let next = purse("id count").function("count_up", "id items");
-    let next = next.heritage(|it| it.reads.push(("count_up".into(), "items".into())));
+    let next = next.heritage(|it| {
+        it.reads.push(("count_up".into(), "items".into()));
+        it.guesses_reads = true;
+    });
+    let plan = purse("id items").plan(&next);
 
-    let verdict = purse("id items")
-        .plan(&next)
-        .check_consent(&[], Revision::NEWEST);
+    let verdict = plan.check_consent(&[], Revision::NEWEST);
 
     assert!(verdict.is_err(), "the items are dropped without consent");
+    assert_eq!(
+        plan.check_consent(&["purse.items".into()], Revision::NEWEST),
+        Ok(())
+    );
 }
 
 #[test]
