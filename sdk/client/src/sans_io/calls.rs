@@ -277,6 +277,10 @@ impl Calls {
         }
     }
 
+    pub(super) fn session_began(&mut self) {
+        self.held.session_began();
+    }
+
     pub(super) fn are_held(&self) -> bool {
         self.held.len() > 0
     }
@@ -349,7 +353,6 @@ impl Calls {
 
     /// Gives up on the calls that were sent in a session which has ended. The rest go to the next.
     pub(super) fn give_up_sent(&mut self, error: &Error, outbox: &mut Outbox) {
-        self.held.session_expired();
         while let Some((&sequence, call)) = self.unsettled.first_key_value()
             && !matches!(call.stage, Stage::Unsent)
         {

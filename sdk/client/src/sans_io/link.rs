@@ -239,6 +239,9 @@ impl Core {
         (welcome.schema.check()).map_err(|_| Malformed("the schema is not valid"))?;
 
         link.phase = Phase::Welcomed;
+        if let Claim::Open { .. } = self.claim {
+            self.calls.session_began();
+        }
         self.claim = Claim::Resume(welcome.session);
         (self.identity, self.shut_out_since) = (Some(welcome.identity), None);
         self.last_round_began = None;

@@ -45,8 +45,8 @@ impl Verdicts {
         self.0.remove(&call).is_some()
     }
 
-    /// Their positions need mean nothing to the next session.
-    pub(super) fn session_expired(&mut self) {
+    /// Their positions need mean nothing to a new session.
+    pub(super) fn session_began(&mut self) {
         (self.0.values_mut()).for_each(|held| held.position = Position(0));
     }
 }

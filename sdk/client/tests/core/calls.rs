@@ -145,6 +145,45 @@ fn a_reply_waits_until_the_restored_view_shows_its_effects() {
     assert_eq!(stage.verdicts(), [(call, committed(15))]);
 }
 
+/// The view is at 10, and the call ran at 15.
+fn expire_with_a_held_verdict() -> (Stage, Sequence) {
+    let mut stage = Stage::watching(&[(0, Op::Put(1, 1))]);
+    let call = stage.call();
+    stage.reconnect(20);
+    stage.reply(call, ran(15));
+    let expired = ErrorCode::SessionExpired.because("too late");
+    stage.hear(ServerMessage::Closing(expired));
+    stage.open();
+    assert_eq!(stage.verdicts(), []);
+    (stage, call)
+}
+
+#[test]
+fn a_view_that_is_lost_after_its_session_is_not_behind_a_verdict() {
+    let (mut stage, call) = expire_with_a_held_verdict();
+
+    stage.hear(ServerMessage::Closing(
+        ErrorCode::Forbidden.because("banned"),
+    ));
+
+    assert_eq!(stage.verdicts(), [(call, committed(15))]);
+    assert_eq!(
+        (stage.core.position(), stage.ships()),
+        (Position(15), vec![])
+    );
+}
+
+#[test]
+fn a_verdict_of_an_earlier_session_does_not_move_the_view_of_the_next() {
+    let (mut stage, call) = expire_with_a_held_verdict();
+
+    stage.welcome(3);
+    stage.swap(3, false, &[]);
+
+    assert_eq!(stage.verdicts(), [(call, committed(15))]);
+    assert_eq!(stage.core.position(), Position(3));
+}
+
 #[test]
 fn calls_beyond_the_window_wait_for_the_oldest_to_settle() {
     let mut stage = Stage::connected();

@@ -150,10 +150,15 @@ namespace Reprise
             }
         }
 
+        /// <summary>The positions of held verdicts need mean nothing to a new session.</summary>
+        public void SessionBegan()
+        {
+            foreach (var call in held.Values) call.Position = 0;
+        }
+
         /// <summary>Gives up on the calls that were sent. The rest go to the next session.</summary>
         public void SessionExpired(RepriseException error)
         {
-            foreach (var call in held.Values) call.Position = 0;
             GiveUp(call => call.Stage != Stage.Unsent, error);
         }
 

@@ -195,6 +195,7 @@ namespace Reprise
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
             nodes.Welcomed(link.Node, welcome.Nodes);
+            if (number == null) Calls.SessionBegan();
             number = welcome.Session;
             schema = welcome.Schema;
             Identity = welcome.Identity;

@@ -182,9 +182,13 @@ export class Calls {
     }
   }
 
+  /** The positions of held verdicts need mean nothing to a new session. */
+  sessionBegan(): void {
+    for (const held of this.#held.values()) held.position = 0;
+  }
+
   /** Gives up on the calls that were sent in a session which has ended. The rest go to the next. */
   giveUpSent(error: RepriseError): void {
-    for (const held of this.#held.values()) held.position = 0;
     for (const [sequence, call] of this.#unsettled) {
       if (call.stage !== "unsent") this.#giveUp(sequence, call, error);
     }

@@ -279,6 +279,7 @@ export class Session {
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
     this.#nodes.welcomed(link.node, welcome.nodes);
+    if ("nonce" in this.#claim) this.calls.sessionBegan();
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
     this.#shutOutSince = this.#lastRoundBegan = undefined;
