@@ -229,6 +229,9 @@ impl Group {
 
     /// How long to put off its first campaign.
     pub(crate) fn wait_for_a_call(&self) -> Duration {
-        TIME_TO_BE_CALLED * u32::from(self.is_alone() && self.is_stand_in())
+        // A founder that has stood before may have been put back to when its seat named no life.
+        let is_unseated = self.only_seat() == Some(VoterId::unknown(self.life.node));
+        let may_be_outgrown = self.is_alone() || is_unseated && self.epoch().0 > 0;
+        TIME_TO_BE_CALLED * u32::from(may_be_outgrown && self.is_stand_in())
     }
 }

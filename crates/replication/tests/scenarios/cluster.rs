@@ -18,7 +18,7 @@ const LONG_ENOUGH: u32 = 3000;
 #[derive(Default)]
 pub(crate) struct Cluster {
     machines: BTreeMap<char, Machine>,
-    founding: Configuration,
+    pub(crate) founding: Configuration,
     /// The voters, as the directory has them.
     pub listed: String,
     /// Those in one string can talk. Any other machine is off.

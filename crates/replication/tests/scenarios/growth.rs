@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reprise_replication::Need;
-use reprise_types::membership::EntryId;
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_wal::WorldLog;
 
 use crate::cluster::{Cluster, node};
@@ -44,6 +44,34 @@ fn an_image_from_the_middle_of_the_change_commits_nothing_by_itself() {
         cluster.assert_seated("abc");
         assert!(cluster.has_committed('a', "together"));
     }
+}
+
+/// The directory's first seat names no life, until its founder has seated itself.
+#[test]
+fn a_founder_that_is_put_back_to_before_it_had_its_seat_waits_to_be_called_too() {
+    let mut cluster = Cluster::placed_on("a");
+    cluster.founding = Configuration::founding([VoterId::unknown(node('a'))]);
+    cluster.wipe('a');
+    cluster.split("a");
+    cluster.run_until(|it| !it.image('a').entries.is_empty());
+    let image = cluster.image('a');
+    cluster.run();
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+    cluster.commit("together");
+
+    cluster.roll_back('a', image);
+    cluster.split("a bc");
+    for _ in 0..400 {
+        cluster.step();
+        assert!(!cluster['a'].group.is_primary());
+    }
+
+    cluster.connect("abc");
+    assert!(cluster.has_committed('a', "together"));
+    cluster.assert_seated("abc");
 }
 
 #[test]
