@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reprise_node::ReplicatorEvent;
 use reprise_types::{Moment, NodeId};
-use reprise_wal::{Log, LogError, Record, RecordBody, Scrub};
+use reprise_wal::{Folder, Log, LogError, Record, RecordBody, Scrub};
 
 use super::{Ending, Internal, Mail};
 use crate::checks::{Checked, Promise, describe_seats, require};
@@ -26,6 +26,7 @@ pub(super) struct Writer {
     pub(super) is_busy: bool,
     /// Whether the log has room even on a full disk.
     pub(super) has_ballast: bool,
+    has_lacked_room: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +44,7 @@ impl Writer {
             taken: Writes::default(),
             is_busy: false,
             has_ballast: false,
+            has_lacked_room: false,
         }
     }
 }
@@ -52,6 +54,14 @@ impl Simulation {
     pub(crate) fn is_writing(&self, node: NodeId) -> bool {
         let process = self.machines[node.0 as usize - 1].process.as_ref();
         process.is_some_and(|it| it.writer.is_busy)
+    }
+
+    /// Whether a node's disk has nothing free, though every write to its log has so far fitted in the padding.
+    pub(crate) fn is_on_its_last_padding(&self, node: NodeId) -> bool {
+        let machine = &self.machines[node.0 as usize - 1];
+        let writer = machine.process.as_ref().map(|it| &it.writer);
+        machine.disk.free_bytes() == Some(0)
+            && writer.is_some_and(|it| !it.has_lacked_room && !it.has_ballast)
     }
 
     pub(crate) fn is_flushing_founding(&self, node: NodeId) -> bool {
@@ -180,6 +190,7 @@ impl Simulation {
             return Ok(());
         }
         if let LogError::Full = error {
+            self.process(node).writer.has_lacked_room = true;
             self.deliver(node, Mail::Replicator(ReplicatorEvent::DiskFull));
             self.schedule(node, self.now() + FULL_DISK_RETRY, Internal::WriteLog);
             return Ok(());

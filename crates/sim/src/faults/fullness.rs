@@ -96,12 +96,15 @@ impl Simulation {
         Ok(())
     }
 
-    /// Every machine has its memory back once the storm is over.
+    /// Every machine has its memory back once the storm is over. A disk may stay full, and rightly keeps a cap
+    /// on its worlds until it has refused a write to the log.
     pub(crate) fn owed_in_room(&self) -> Option<String> {
         (1..=self.settings.worlds).find_map(|realm| {
             let history = &self.checker.histories[realm];
             let cap = (history.model().room.cap).filter(|_| self.owes_service(realm))?;
-            Some(format!("{} is still capped at {cap} bytes", history.name))
+            let voters = self.voters(self.checker.world(realm).ok()?);
+            let is_needed = voters.into_iter().any(|it| self.is_on_its_last_padding(it));
+            (!is_needed).then(|| format!("{} is still capped at {cap} bytes", history.name))
         })
     }
 }
