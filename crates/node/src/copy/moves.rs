@@ -13,7 +13,7 @@ use reprise_directory::{self as directory, Duty, Placement, calls};
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS};
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 
 use crate::copy::seat::is_gone;
@@ -61,14 +61,20 @@ impl Moves {
 
     /// A node that has seen an order naming it keeps its copy until the world has settled on a later one,
     /// so it can never drop a copy that has a seat.
-    pub(crate) fn volunteer(&mut self, primary: NodeId, serves: bool, context: &mut Context<'_>) {
+    pub(crate) fn volunteer(
+        &mut self,
+        primary: NodeId,
+        serves: bool,
+        is_disputed: bool,
+        context: &mut Context<'_>,
+    ) {
         let node = context.config().node;
         let named = self
             .current(&context.configuration)
             .filter(|it| it.goal.contains(&node));
         let order = named
             .map(|it| it.order)
-            .or(needs_no_order(context).then_some(0));
+            .or(needs_no_order(is_disputed, context).then_some(0));
         if let Some(order) = order
             && !context.votes()
             && self.offering.fire(context.tuning().peer_retry, context)
@@ -123,9 +129,13 @@ impl Moves {
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
-        } else if needs_no_order(context) {
+        } else if needs_no_order(is_disputed, context) {
+            // In a dispute the latest listing may be wrong, and after a restart there may be no agreed one.
+            let host = &context.host;
             let may_vote = |node: &NodeId| {
-                let row = directory::node(context.host.directory.tables(), *node);
+                let agreed = directory::node(host.agreed_directory.tables(), *node);
+                let latest = || directory::node(host.directory.tables(), *node);
+                let row = agreed.filter(|_| is_disputed).or_else(latest);
                 !present.names(*node) && row.is_some_and(|it| it.duty == Duty::Votes)
             };
             nodes.extend(self.offers.keys().copied().find(may_vote));
@@ -199,7 +209,10 @@ pub(crate) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Opti
 }
 
 /// A directory that cannot serve gives no orders, even to itself. No node ever drops its copy of it.
-fn needs_no_order(context: &Context<'_>) -> bool {
+fn needs_no_order(is_disputed: bool, context: &Context<'_>) -> bool {
+    let is_tied = is_disputed
+        && context.configuration.voters.len() == LEAST_SEATS
+        && !planted("dispute-waits-for-an-order");
     context.world == WorldId::DIRECTORY
-        && lost_partner(&context.configuration, &context.host.peers).is_some()
+        && (is_tied || lost_partner(&context.configuration, &context.host.peers).is_some())
 }

@@ -232,20 +232,21 @@ impl WorldCopy {
         let Some(primary) = self.primary().filter(|&it| it != node) else {
             return;
         };
+        let is_disputed = self.service.is_disputed();
         if !self.service.takes_clients() {
             if self.lacks_only_a_voter(&context.host.peers) {
-                self.moves.volunteer(primary, false, context);
-            } else if (self.state_manager.stopped_at().is_some() || self.service.is_disputed())
+                self.moves.volunteer(primary, false, is_disputed, context);
+            } else if (self.state_manager.stopped_at().is_some() || is_disputed)
                 && self.configuration().voters.len() == LEAST_SEATS
             {
                 // It has come as far as any copy can. A rewind needs its seat back, and so do two voters that differ.
-                self.moves.volunteer(primary, true, context);
+                self.moves.volunteer(primary, true, is_disputed, context);
             }
             return;
         }
         let progress = self.delivery.progress();
         if progress.checks.agreed.is_some() || progress.position == Position(0) {
-            self.moves.volunteer(primary, true, context);
+            self.moves.volunteer(primary, true, is_disputed, context);
         }
         if is_nominated {
             self.group.transfer(Some(node), context);

@@ -37,6 +37,10 @@ const DIRECTED: &[(&str, &str)] = &[
     ("drop-a-stopped-voter", "only_the_primary_can_lend"),
     ("cap-for-a-full-disk", "full_primary"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
+    (
+        "dispute-waits-for-an-order",
+        "directory_is_disputed_and_its_joiner_is_dead",
+    ),
     ("keep-wrong-listing", "wrong_listing"),
     (
         "revise-by-an-unagreed-directory",

@@ -96,6 +96,47 @@ impl Simulation {
         self.finish()
     }
 
+    pub(super) fn directory_is_disputed_and_its_joiner_is_dead(&mut self) -> Checked {
+        self.play_apart_from_the_directory()?;
+        self.dispute_beside_a_dead_joiner(WorldId::DIRECTORY)
+    }
+
+    pub(super) fn game_is_disputed_and_its_joiner_is_dead(&mut self) -> Checked {
+        let (world, _) = self.play_apart_from_the_directory()?;
+        self.dispute_beside_a_dead_joiner(world)
+    }
+
+    /// The node that was to have the third seat dies, the two voters differ, and the old third comes back.
+    fn dispute_beside_a_dead_joiner(&mut self, world: WorldId) -> Checked {
+        self.until_whole()?;
+        let voters @ [primary, replica, third] = self.cast(world);
+        let others = Vec::from_iter(self.settings.node_ids().filter(|&it| it != third));
+        self.sever(third, &others);
+        let joiner = |it: &Self| {
+            let goal = reprise_directory::placement(it.directory(), world)?.goal;
+            goal.into_iter().find(|node| !voters.contains(node))
+        };
+        self.until("a repair", |it| joiner(it).is_some())?;
+        let joiner = joiner(self).expect("it has just been named");
+        self.doom(Fault::Stop(Ending::Crash), joiner);
+        self.run_for(ms(500))?;
+
+        let odd = *self.dice.pick(&[primary, replica]);
+        // A wrong step may be overwritten before any round has seen it.
+        let serves = |it: &Self| it.machines[odd.0 as usize - 1].serving.contains(&world);
+        for attempt in 0..10 {
+            if serves(self) && !self.is_astray(odd, world) {
+                self.mislead(odd, world);
+                self.give_order(FleetRequest::CreateWorld, format!("quiet-{attempt}"));
+                self.run_for(ms(1500))?;
+            }
+        }
+        self.until("the dispute", |it| !serves(it))?;
+        self.mend(third, &others);
+        self.until("it to be caught", |it| !it.is_tainted(odd))?;
+        self.finish()
+    }
+
     /// Two empty founders hear the founding's id from the third, which is then emptied too.
     pub(super) fn empty_founders_have_heard_of_the_founding(&mut self) -> Checked {
         self.play()?;
