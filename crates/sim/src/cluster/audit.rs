@@ -1,9 +1,12 @@
 //! Looking at the disks behind the nodes' backs: what would a power cut leave, right now?
 
+use std::io;
 use std::sync::Arc;
 
-use reprise_snapshot::{self as snapshot, Load, Proof, Snapshot};
+use reprise_snapshot::{self as snapshot, Load, Proof, Snapshot, aside};
+use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, NodeId, Position, WorldId};
+use reprise_wal::{Folder, WorldLog};
 use reprise_world::World;
 
 use crate::checks::{Checked, History, Promise, Realm, require};
@@ -64,6 +67,7 @@ impl Simulation {
             if self.checker.ledger.is_forfeit(world) {
                 continue;
             }
+            take_back_snapshots(&disk, world, log).expect("a copy of a disk has no faults");
             self.audit_proofs(node, &disk, world)?;
             if base > LogIndex(0) && !is_harmed && !self.rot.is_unmended(node, world) {
                 self.audit_snapshots(node, &disk, world, base)?;
@@ -177,6 +181,24 @@ impl Simulation {
         let (frozen, _) = Load::run(Arc::new(disk.clone()), snapshot)?;
         Ok(World::restore(self.runtime.clone(), frozen)?)
     }
+}
+
+/// A copy's snapshots are set aside before its log is dropped. In between, they must stand for it from there.
+fn take_back_snapshots(disk: &Disk, world: WorldId, log: &WorldLog) -> io::Result<()> {
+    let last = EntryId {
+        epoch: log.entries.last().map_or(log.base.1, |it| it.epoch),
+        index: LogIndex(log.base.0.0 + log.entries.len() as u64),
+    };
+    let (prefix, names) = (aside::prefix(world, last), disk.list()?);
+    for name in &names {
+        if let Some(former) = name.strip_prefix(&prefix)
+            && former.starts_with("snapshot-")
+            && !names.iter().any(|it| it == former)
+        {
+            disk.rename(name, former)?;
+        }
+    }
+    Ok(())
 }
 
 /// Those whose manifests can be read, the oldest first.
