@@ -97,13 +97,9 @@ impl Simulation {
     }
 
     pub(super) fn directory_is_disputed_and_its_joiner_is_dead(&mut self) -> Checked {
-        self.play_apart_from_the_directory()?;
+        self.gather()?;
+        self.play()?;
         self.dispute_beside_a_dead_joiner(WorldId::DIRECTORY)
-    }
-
-    pub(super) fn game_is_disputed_and_its_joiner_is_dead(&mut self) -> Checked {
-        let (world, _) = self.play_apart_from_the_directory()?;
-        self.dispute_beside_a_dead_joiner(world)
     }
 
     /// The node that was to have the third seat dies, the two voters differ, and the old third comes back.
@@ -118,7 +114,7 @@ impl Simulation {
         };
         self.until("a repair", |it| joiner(it).is_some())?;
         let joiner = joiner(self).expect("it has just been named");
-        self.doom(Fault::Stop(Ending::Crash), joiner);
+        self.inflict(Fault::Stop(Ending::Crash), joiner, NEVER);
         self.run_for(ms(500))?;
 
         let odd = *self.dice.pick(&[primary, replica]);
@@ -134,6 +130,7 @@ impl Simulation {
         self.until("the dispute", |it| !serves(it))?;
         self.mend(third, &others);
         self.until("it to be caught", |it| !it.is_tainted(odd))?;
+        self.switch_on(joiner)?;
         self.finish()
     }
 
