@@ -12,9 +12,15 @@
 //! The folders are layers, and each uses only those before it: `peers`, `host`, `commit`, `state`,
 //! `backup`, `copy` and `replicator`.
 
+// The fixture shares a file with the tests outside the crate.
+#[cfg(test)]
+extern crate self as reprise_node;
+
 mod backup;
 mod commit;
 mod copy;
+#[cfg(test)]
+mod fixture;
 mod host;
 mod limits;
 mod outside;
@@ -41,7 +47,7 @@ pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, AgreedCalendar, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId,
     CrashRecord, ENDED, Effect, ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent,
-    GatewayId, ImportOptions, Job, Member, Now, OutsideRequest, Publication, Reach,
+    GatewayId, ImportOptions, Job, Leads, Member, Now, OutsideRequest, Publication, Reach,
     RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Rope, Severity,
     Shortfall, Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
     ViewEvent, WaitingWrites, date_of_key, dated_key, hash_of_key, metrics, survey,

@@ -4,6 +4,7 @@
 mod access;
 mod answers;
 mod bodies;
+mod client_cookie;
 mod console;
 mod export;
 mod failed_timers;
@@ -269,7 +270,7 @@ impl Front {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
             Route::ReaderTokens(url) => self.reader_tokens(url, &mut request, visit).await,
             Route::File(response) => Ok(response),
-            Route::History(asked) => self.history(*asked, visit).await,
+            Route::History(asked) => self.history(*asked, &request, visit).await,
             Route::Connect(handshake) => {
                 let (gateway, seat) =
                     self.seats
