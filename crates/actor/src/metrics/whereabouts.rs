@@ -21,10 +21,14 @@ impl Metrics {
         (!is_here).then(|| directory.voters_urls(Some(world), config))
     }
 
-    /// The URL of one of a world's voters, or of the directory's if there is no such world.
-    pub fn any_voter(&self, world: &str, config: &Config) -> Option<String> {
-        let directory = self.directory()?;
-        directory.voters_urls(directory.world(world), config).pop()
+    /// The URLs of a world's other voters, or of the directory's if there is no such world.
+    pub fn other_voters(&self, world: &str, config: &Config) -> Vec<String> {
+        let (directory, own) = (self.directory(), self.own_url(config));
+        let urls = directory.map(|it| it.voters_urls(it.world(world), config));
+        urls.into_iter()
+            .flatten()
+            .filter(|it| Some(it) != own.as_ref())
+            .collect()
     }
 
     /// The URL that clients are given for this node.

@@ -228,6 +228,7 @@ impl Replicator {
                 heartbeats: Default::default(),
                 directory: process.empty_directory(),
                 agreed_directory: process.empty_directory(),
+                calendar: VettedCalendar::new(now, process.crash_record.leads()),
                 process,
                 peers,
                 writes: Writes::default(),
@@ -247,7 +248,6 @@ impl Replicator {
                 next_trim_at: now.steady,
                 next_wake_at: now.steady,
                 jobs: BTreeMap::new(),
-                calendar: VettedCalendar::new(now),
                 world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
                 borrowed: Arc::default(),
@@ -429,6 +429,11 @@ impl Replicator {
         }
         self.seek_leftovers(effects);
         (self.address_file).load(self.host.process.folder.clone(), effects);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn host_mut(&mut self) -> &mut Host {
+        &mut self.host
     }
 
     fn add_copy(

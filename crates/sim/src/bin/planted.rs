@@ -28,6 +28,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
     ("time-by-calendar", "calendars_fall_behind"),
+    ("restart-accepts-a-leap", "calendars_leap_during_a_restart"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     (
         "start-a-clock-again",
@@ -37,6 +38,10 @@ const DIRECTED: &[(&str, &str)] = &[
     ("drop-a-stopped-voter", "only_the_primary_can_lend"),
     ("cap-for-a-full-disk", "full_primary"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
+    (
+        "dispute-waits-for-an-order",
+        "directory_is_disputed_and_its_joiner_is_dead",
+    ),
     ("keep-wrong-listing", "wrong_listing"),
     (
         "revise-by-an-unagreed-directory",
