@@ -9,7 +9,7 @@
 **Fix.** A restored world knows that for each of its [ancestors](B2022-old-export-after-a-restore.md). A world of an earlier cluster that has heard from one beyond there is left out, as `left_behind`. `--life` still chooses it.
 
 An undone world that had heard from no other still came back, since it looked like one that `--except` had left for later. So an ancestor now also has the time to which `restore --all` took every world back.
-A world is left behind if its cluster came before that restore's, and the plan for that time leaves its name out. `restore --world` still takes it.
+A world is left behind if its cluster came before that restore's, and the plan for that time leaves its name out. `restore --world` still takes it. That is now the only rule, since the first left out too much ([B3402](B3402-lasting-worlds-left-behind.md)).
 
 **Options for that.** A mark in the undone world's archive would have had a restore write there, which it may have no right to do, and would have outlasted a restore that was cleared away.
 The setting `reprise-restore` has the time, but only for worlds that are restored together, and only until retention takes their opening.

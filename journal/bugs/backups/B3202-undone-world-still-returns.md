@@ -11,3 +11,5 @@
 **Test.** Only the third way has one in the project's harness, which is B3204's. The check's script was run for all three.
 
 **Cost.** `restore --all` reads the births of each restored world's earlier lives.
+
+**Since then.** The first rule left out worlds that were whole, and such a world now goes back instead ([B3402](B3402-lasting-worlds-left-behind.md)).

@@ -9,6 +9,7 @@ use reprise_types::input::Ancestor;
 use reprise_types::{FoundingId, Position, Timestamp};
 
 use super::jobs::side_by_side;
+use super::peers::Records;
 use super::plan::{Planned, Planner};
 use crate::past::lives::is_unopened;
 
@@ -52,14 +53,14 @@ impl Departures {
 }
 
 impl Planner<'_> {
-    /// The worlds that have heard from another beyond where a restore into a later cluster left it, those that began
-    /// after the time to which one took every world back, and those that have heard from either.
+    /// The worlds that began after the time to which an earlier restore took every world back. Also where the
+    /// histories end that the rest have heard too much of, since they are those worlds' or a restore has left them.
     pub(super) fn left_behind(
         &self,
         worlds: &[Planned],
         stranded: &BTreeSet<String>,
         absent: &Cut,
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<(BTreeSet<String>, Cut)> {
         // A restore that was never finished has left no one behind yet, and the plan takes the others back to agree.
         let mut open = BTreeSet::from_iter(worlds.iter().map(|it| it.standing.nonce));
         open.extend(absent.keys());
@@ -92,30 +93,22 @@ impl Planner<'_> {
 
         let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
         let undoings = self.undoings(&departures)?;
-        let judged = side_by_side(worlds.iter().filter(|it| !is_wanted(it)), self.jobs, |it| {
-            Ok((
-                it,
-                self.was_undone(it, &departures)? || self.began_too_late(it, &undoings)?,
-            ))
+        let judged = side_by_side(worlds, self.jobs, |it| {
+            Ok(
+                match !is_wanted(it) && self.began_too_late(it, &undoings)? {
+                    true => (
+                        Some(it.name.clone()),
+                        vec![(it.standing.nonce, Position(0))],
+                    ),
+                    false => (None, self.outlived(it, &departures)?),
+                },
+            )
         })?;
-        let (mut left, mut rest) = (Vec::new(), Vec::new());
-        for (world, is_undone) in judged {
-            match is_undone {
-                true => left.push(world),
-                false => rest.push(world),
-            }
-        }
-        let mut names = BTreeSet::new();
-        while !left.is_empty() {
-            names.extend(left.iter().map(|it| it.name.clone()));
-            let nonces = BTreeSet::from_iter(left.iter().map(|it| it.standing.nonce));
-            left = rest
-                .extract_if(.., |it| {
-                    it.standing.heard.keys().any(|it| nonces.contains(it))
-                })
-                .collect();
-        }
-        Ok(names)
+        let (names, ends): (Vec<_>, Vec<_>) = judged.into_iter().unzip();
+        Ok((
+            names.into_iter().flatten().collect(),
+            Cut::from_iter(ends.concat()),
+        ))
     }
 
     /// Each time to which a restore took every world back, with each cluster that it took over from.
@@ -157,9 +150,10 @@ impl Planner<'_> {
         Ok(false)
     }
 
-    /// A world has been played on beside a restore in its own cluster, so that has not undone it.
-    fn was_undone(&self, world: &Planned, departures: &Departures) -> Result<bool> {
-        let heard = world.standing.heard.keys();
+    /// The departures that a world has heard beyond. It has been played on beside any in its own cluster, so those do
+    /// not count.
+    fn outlived(&self, world: &Planned, departures: &Departures) -> Result<Vec<(u64, Position)>> {
+        let (heard, mut outlived) = (world.standing.heard.keys(), Vec::new());
         for (&nonce, departure) in heard.filter_map(|it| departures.0.get_key_value(it)) {
             if !world.standing.has_heard_beyond(nonce, departure.position) {
                 continue;
@@ -168,11 +162,24 @@ impl Planner<'_> {
                 Some(life) => life.birth()?.map(|it| it.cluster) != self.cluster_of(world)?,
                 None => departure.is_direct,
             };
-            if is_elsewhere {
-                return Ok(true);
+            outlived.extend(is_elsewhere.then_some((nonce, departure.position)));
+        }
+        Ok(outlived)
+    }
+
+    /// The target cluster, if worlds have exchanged messages there since a restore of every world to the same
+    /// time. This run then only goes on from that one.
+    pub(super) fn resumed_cluster(&self, records: &Records) -> Result<Option<FoundingId>> {
+        let is_earlier_run = |it: &&Departure| it.all_at.is_some() && it.all_at == self.at.time();
+        for departure in self.departures.0.values().filter(is_earlier_run) {
+            if departure.is_direct
+                && records.has_peers(&departure.name)
+                && let Some(life) = self.life_with(&departure.name, departure.successor)?
+            {
+                return Ok(life.birth()?.map(|it| it.cluster));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     pub(super) fn life_with(&self, name: &str, nonce: u64) -> Result<Option<Archive>> {

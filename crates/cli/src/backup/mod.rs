@@ -1,6 +1,7 @@
 //! The commands that list backups, and make new worlds from them.
 
 mod attempt;
+mod deleted;
 mod fork;
 pub(crate) mod jobs;
 mod left_behind;

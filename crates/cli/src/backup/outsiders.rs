@@ -40,17 +40,37 @@ impl Planner<'_> {
     fn outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<BTreeSet<String>> {
         let recorded = side_by_side(worlds, self.jobs, |it| self.recorded_outsiders(it, named))?;
         let (mut outsiders, mut unsettled) = (BTreeSet::new(), Vec::<&Planned>::new());
-        for (world, (names, is_settled)) in worlds.iter().zip(recorded) {
+        let (mut passing, mut heard) = (Vec::new(), Vec::new());
+        for (world, (names, nonces, is_settled)) in worlds.iter().zip(recorded) {
+            passing.extend(nonces);
+            let peers = world
+                .peers()?
+                .into_iter()
+                .filter(|it| !named.contains(&it.1));
+            heard.extend(peers.map(|it| (world, it, is_settled)));
             outsiders.extend(names);
             unsettled.extend((!is_settled).then_some(world));
         }
-        if unsettled.is_empty() {
+        if unsettled.is_empty() && passing.is_empty() && heard.is_empty() {
             return Ok(outsiders);
         }
 
         let records = Records::of(self.cluster)?;
         let mut silent = BTreeSet::new();
+        // A peer may live on in a restored world, with less of its past or with more than is undone here.
+        let departures = records.departures().0;
+        let outlived = heard
+            .into_iter()
+            .filter_map(|(world, (nonce, name), is_settled)| {
+                // In a cluster that has not been lost, one under another name may be only a copy.
+                let departure =
+                    (departures.get(&nonce)).filter(|it| !is_settled || it.name == name);
+                departure.filter(|it| world.standing.has_heard_beyond(nonce, it.position))
+            });
+        let heirs = passing.iter().filter_map(|it| departures.get(it));
+        outsiders.extend(outlived.chain(heirs).map(|it| it.name.clone()));
         outsiders.extend(ahead_of(&unsettled, &records));
+        outsiders.extend(self.restored_outsiders(&unsettled, &named.iter().collect(), &records)?);
         for world in unsettled {
             let unsure = records
                 .unsure_of(world.standing.nonce)
@@ -90,9 +110,24 @@ impl Planner<'_> {
         worlds.iter().for_each(|it| _ = left_out.remove(&it.name));
         outsiders.extend(records.peers_of(&left_out));
 
-        // A restored world does not say what it had heard before, so that is read from the life that it left.
+        let positions = worlds.iter().map(|it| (&*it.name, it.standing.position));
+        outsiders.extend(records.peers_of_successors(&positions.collect()));
+        outsiders.extend(self.restored_outsiders(&worlds, &named, &records)?);
+        Ok(outsiders)
+    }
+
+    /// A restored world does not say what it had heard before, so that is read from the life that it left.
+    fn restored_outsiders(
+        &self,
+        worlds: &[&Planned],
+        named: &BTreeSet<&String>,
+        records: &Records,
+    ) -> Result<Vec<String>> {
+        if self.source.is_folder() || !worlds.iter().any(|it| it.reaches_outside) {
+            return Ok(Vec::new());
+        }
         let clusters =
-            BTreeSet::from_iter(side_by_side(&worlds, self.jobs, |it| self.cluster_of(it))?);
+            BTreeSet::from_iter(side_by_side(worlds, self.jobs, |it| self.cluster_of(it))?);
         let cut = Cut::from_iter(
             worlds
                 .iter()
@@ -122,8 +157,7 @@ impl Planner<'_> {
                 .any(|(&nonce, &it)| then.has_heard_beyond(nonce, it))
                 .then_some(departure.name))
         })?;
-        outsiders.extend(found.into_iter().flatten());
-        Ok(outsiders)
+        Ok(found.into_iter().flatten().collect())
     }
 
     /// It is `None` if they cannot be read. What follows the point may be the very input that no one can run.
@@ -139,20 +173,21 @@ impl Planner<'_> {
         }
     }
 
-    /// Those that the world is recorded to have dealt with after its point, in that life or a later one. Also says
-    /// whether that life is the last and is archived to its end, so that there can be no others.
+    /// Those that the world is recorded to have dealt with after its point, in that life or a later one. Also gives
+    /// the nonces of those that came and went, and says whether that life is the last and is archived to its end, so that there can be no others.
     fn recorded_outsiders(
         &self,
         world: &Planned,
         named: &[String],
-    ) -> Result<(BTreeSet<String>, bool)> {
+    ) -> Result<(BTreeSet<String>, Vec<u64>, bool)> {
         let peers = self.peers_after(world);
         let (mut is_settled, mut names) = (peers.is_some(), peers.unwrap_or_default());
         if self.source.is_folder() {
-            return Ok((names, false));
+            return Ok((names, Vec::new(), false));
         }
 
-        names = self.beyond_passing_worlds(names, world, named)?;
+        let mut passing = Vec::new();
+        names = self.beyond_passing_worlds(names, world, named, &mut passing)?;
 
         let lives = self.source.lives(&world.name)?;
         let own = lives.iter().find(|it| it.life() == world.life);
@@ -170,7 +205,7 @@ impl Planner<'_> {
                 names.extend(end.into_iter().flat_map(|it| it.1));
             }
         }
-        Ok((names, is_settled))
+        Ok((names, passing, is_settled))
     }
 
     /// A peer that has both come and gone since the point is undone whole, so only its own peers count.
@@ -179,12 +214,13 @@ impl Planner<'_> {
         peers: BTreeSet<String>,
         world: &Planned,
         named: &[String],
+        passing: &mut Vec<u64>,
     ) -> Result<BTreeSet<String>> {
         let (mut seen, mut lasting) = (BTreeSet::from_iter(named.iter().cloned()), BTreeSet::new());
         let mut unseen = Vec::from_iter(peers);
         while let Some(name) = unseen.pop() {
             if seen.insert(name.clone()) {
-                match self.peers_if_passing(&name, world.standing.time)? {
+                match self.peers_if_passing(&name, world.standing.time, passing)? {
                     Some(peers) => unseen.extend(peers),
                     None => _ = lasting.insert(name),
                 }
@@ -193,7 +229,12 @@ impl Planner<'_> {
         Ok(lasting)
     }
 
-    fn peers_if_passing(&self, name: &str, since: Timestamp) -> Result<Option<Vec<String>>> {
+    fn peers_if_passing(
+        &self,
+        name: &str,
+        since: Timestamp,
+        passing: &mut Vec<u64>,
+    ) -> Result<Option<Vec<String>>> {
         let mut peers = None;
         for life in self.source.lives(name)? {
             if !life.is_complete()? || is_unopened(&life)? {
@@ -209,6 +250,7 @@ impl Planner<'_> {
             {
                 return Ok(None);
             }
+            passing.push(life.life().nonce);
             peers
                 .get_or_insert_with(Vec::new)
                 .extend(self.end_of(&life)?.1);
@@ -228,13 +270,8 @@ impl Planner<'_> {
         }
         let mut peers = world.peers()?;
         peers.retain(|(nonce, name)| !named.contains(name) && !records.has(name, *nonce));
-        let (departures, since) = (records.departures(), self.recent_since(world)?);
+        let since = self.recent_since(world)?;
         let found = side_by_side(peers, self.jobs, |(nonce, name)| {
-            if (departures.0.get(&nonce))
-                .is_some_and(|it| world.standing.has_heard_beyond(nonce, it.position))
-            {
-                return Ok(Some(name));
-            }
             let has_long_ended = |life: &Archive| {
                 let is_early = life.deletion()?.is_some_and(|it| it.time < since);
                 anyhow::Ok(is_early && life.is_complete()?)

@@ -16,6 +16,7 @@ use super::jobs::side_by_side;
 use super::left_behind::Departures;
 use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{list, plain};
+use crate::past::lives::LEAST_SUCCESSOR_POSITION;
 
 /// How many worlds are asked at once.
 const JOBS: u8 = 32;
@@ -124,6 +125,25 @@ impl Records {
             .iter()
             .filter(move |it| has_heard(it.1))
             .map(|it| it.0.clone())
+    }
+
+    pub(super) fn has_peers(&self, name: &str) -> bool {
+        (self.0.get(name)).is_some_and(|it| !list(&it["peers"]).is_empty())
+    }
+
+    /// The worlds that have heard from one which took the place of one of these, whose name and position are given.
+    pub(super) fn peers_of_successors(
+        &self,
+        worlds: &BTreeMap<&str, Position>,
+    ) -> impl Iterator<Item = String> {
+        let is_successor = |peer: &Json| {
+            let heard = Position(peer["position"].as_u64().unwrap_or_default());
+            // A successor opens beyond every position of the world that it follows.
+            (worlds.get(&*plain(&peer["world"])))
+                .is_some_and(|&it| it.max(LEAST_SUCCESSOR_POSITION) < heard && heard.0 < u64::MAX)
+        };
+        let peers = (self.0.iter()).filter(move |it| list(&it.1["peers"]).iter().any(is_successor));
+        peers.map(|it| it.0.clone())
     }
 
     pub(super) fn names(&self) -> impl Iterator<Item = &String> {

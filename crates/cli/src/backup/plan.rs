@@ -15,10 +15,11 @@ use reprise_past::{
 };
 use reprise_types::input::Ancestor;
 use reprise_types::settings::WorldSettings;
-use reprise_types::{Position, Timestamp};
+use reprise_types::{FoundingId, Position, Timestamp};
 use serde::Serialize;
 
 use super::attempt::Attempt;
+use super::deleted::Deleted;
 use super::jobs::side_by_side;
 use super::left_behind::Departures;
 use super::rewind::rewound_id;
@@ -72,11 +73,14 @@ pub(super) struct Planner<'a> {
     pub max_rollback: Option<Duration>,
     /// Whether the operator vouches for a recording that ends before the time.
     pub assumes_idle: bool,
+    pub accepts_loss: bool,
     pub jobs: u8,
     /// The names in the archive that a rewind would give to a spare.
     pub spares: Vec<String>,
     /// Where the worlds that are live already left the histories that they were restored from.
     pub departures: Departures,
+    /// The cluster in which an earlier run's worlds have been played on. What it has deleted since stays deleted.
+    pub resumed: Option<FoundingId>,
 }
 
 #[derive(Default)]
@@ -86,7 +90,7 @@ pub(super) struct Plan {
     pub together: Vec<Planned>,
     pub left_out: BTreeMap<String, Outcome>,
     pub failed: BTreeMap<String, anyhow::Error>,
-    /// The ended matches that know more than the others do, and cannot come back since their keys were used again.
+    /// The ended worlds that know more than the others do, and cannot come back since others have taken their places.
     pub superseded: Vec<String>,
 }
 
@@ -114,7 +118,7 @@ pub(super) struct Planned {
     pub all_at: Option<Timestamp>,
     /// Whether its recording ends before the time that was asked for, and nothing shows that it was idle since.
     pub ends_early: bool,
-    is_deleted: bool,
+    pub is_deleted: bool,
     /// The worlds that it has messages for.
     destinations: Vec<String>,
     takes_messages: bool,
@@ -129,12 +133,6 @@ enum Found {
     Deleted(Vec<u64>, Archive, Timestamp),
     /// Its folder has no life in it.
     Nothing,
-}
-
-struct Deleted<'a> {
-    name: &'a str,
-    life: Archive,
-    time: Timestamp,
 }
 
 impl Planned {
@@ -167,6 +165,11 @@ impl Planned {
         })
     }
 
+    /// It is replayed again if it is needed.
+    pub(super) fn drop_state(&mut self) {
+        self.kept = Mutex::default();
+    }
+
     fn has_terms(&self) -> bool {
         self.settings.template.is_some() || self.settings.match_of.is_some()
     }
@@ -186,7 +189,7 @@ impl Planner<'_> {
                 let bytes = it.bytes + STATE_BYTES;
                 let total = kept_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
                 if total > KEPT_BYTES && names.len() > self.jobs.into() {
-                    it.kept = Mutex::default();
+                    it.drop_state();
                 }
             }
             bar.inc(1);
@@ -213,11 +216,12 @@ impl Planner<'_> {
             }
         }
         absent.extend(worlds.iter().filter_map(|it| it.parent?.departure()));
-        self.sift(&mut worlds, &absent, &mut plan)?;
+        let undone = self.sift(&mut worlds, &absent, &mut plan)?;
         (plan.together, plan.alone) = self.divide(worlds, !plan.failed.is_empty());
 
         let agreement = match plan.failed.is_empty() {
             true => output.during("finding where they agree", || {
+                self.agree_with_undone(&mut plan.together, undone, &mut absent)?;
                 self.agree_with_deleted(&mut plan, deleted, &absent)
             }),
             false if self.scope != Scope::All => return Ok(plan),
@@ -232,11 +236,14 @@ impl Planner<'_> {
         Ok(plan)
     }
 
-    /// Takes out the worlds that were left behind, and those that do not reach the time.
-    fn sift(&self, worlds: &mut Vec<Planned>, absent: &Cut, plan: &mut Plan) -> Result<()> {
+    /// Takes out the worlds that were left behind, and those that do not reach the time. Returns where earlier
+    /// restores have ended histories that the rest depend on.
+    fn sift(&self, worlds: &mut Vec<Planned>, absent: &Cut, plan: &mut Plan) -> Result<Cut> {
+        let mut undone = Cut::new();
         if self.scope == Scope::All {
             let stranded = self.stranded(worlds)?;
-            let left_behind = self.left_behind(worlds, &stranded, absent)?;
+            let (left_behind, ends) = self.left_behind(worlds, &stranded, absent)?;
+            undone = ends;
             worlds.retain(|it| !left_behind.contains(&it.name));
             (plan.left_out).extend(left_behind.into_iter().map(|it| (it, Outcome::LeftBehind)));
             // Those have had no input since their cluster was lost.
@@ -252,12 +259,38 @@ impl Planner<'_> {
             );
             plan.failed.insert(world.name, problem);
         }
+        Ok(undone)
+    }
+
+    /// Takes worlds back to before what earlier restores have undone, unless that is too far and the loss is accepted.
+    fn agree_with_undone(
+        &self,
+        worlds: &mut [Planned],
+        mut undone: Cut,
+        absent: &mut Cut,
+    ) -> Result<()> {
+        if undone.is_empty() {
+            return Ok(());
+        }
+        undone.extend(&*absent);
+        match self.agree(worlds, &undone) {
+            Ok(()) => *absent = undone,
+            Err(_) if self.accepts_loss => {}
+            Err(error) => bail!(
+                "an earlier restore has undone the other side of some messages, and to keep this side takes --accept-loss. \
+                 Otherwise {error:#}"
+            ),
+        }
         Ok(())
     }
 
     /// Parts the worlds that are tied to another, on either side, from the rest. A world that cannot be read may
     /// have sent to any that takes messages.
-    fn divide(&self, worlds: Vec<Planned>, has_failures: bool) -> (Vec<Planned>, Vec<Planned>) {
+    pub(super) fn divide(
+        &self,
+        worlds: Vec<Planned>,
+        has_failures: bool,
+    ) -> (Vec<Planned>, Vec<Planned>) {
         let heard = BTreeSet::from_iter(
             worlds
                 .iter()
@@ -285,165 +318,11 @@ impl Planner<'_> {
         Ok(self.source.with_heartbeats(life))
     }
 
-    /// A deletion completes a world's archive at once, while those of its peers are an interval behind. So a deleted
-    /// world that has heard from another beyond where that stands goes back too, to before its deletion.
-    fn agree_with_deleted(
-        &self,
-        plan: &mut Plan,
-        deleted: Vec<Deleted<'_>>,
-        absent: &Cut,
-    ) -> Result<()> {
-        self.agree(&mut plan.together, absent)?;
-        let (mut unread, mut ended) = (deleted, Vec::new());
-        let later = self.later_peers(plan, &unread)?;
-        loop {
-            ended.extend(self.replay_recent(plan, &later, &mut unread)?);
-            let stands = (plan.together.iter().chain(&plan.alone))
-                .map(|it| (it.standing.nonce, it.standing.position));
-            let cut = Cut::from_iter(absent.clone().into_iter().chain(stands));
-            let is_ahead = |world: &mut Planned| {
-                let mut stands = world
-                    .standing
-                    .heard
-                    .keys()
-                    .filter_map(|it| cut.get_key_value(it));
-                stands.any(|(&nonce, &position)| world.standing.has_heard_beyond(nonce, position))
-            };
-            let mut worlds = Vec::from_iter(ended.extract_if(.., is_ahead));
-            if worlds.is_empty() {
-                let known = (ended.iter().chain(&plan.together))
-                    .filter(|it| self.scope == Scope::All && it.settings.match_of.is_some());
-                let earlier = side_by_side(known, self.jobs, |it| self.earlier_matches(it))?;
-                let mut earlier =
-                    self.replay_recent(plan, &later, &mut earlier.into_iter().flatten().collect())?;
-                plan.superseded = earlier.extract_if(.., is_ahead).map(|it| it.name).collect();
-                return Ok(());
-            }
-            worlds
-                .iter()
-                .for_each(|it| _ = plan.left_out.remove(&it.name));
-            worlds.extend(plan.together.drain(..).chain(plan.alone.drain(..)));
-            worlds.sort_by(|one, other| one.name.cmp(&other.name));
-            (plan.together, plan.alone) = self.divide(worlds, false);
-            self.agree(&mut plan.together, absent)?;
-        }
-    }
-
-    fn earlier_matches<'a>(&self, world: &'a Planned) -> Result<Vec<Deleted<'a>>> {
-        let (name, mut earlier) = (&world.name, Vec::new());
-        let is_own = |nonce| {
-            nonce == world.life.nonce
-                || world.ancestors.iter().any(|it| it.nonce == nonce)
-                || world.nonces.contains(&nonce)
-        };
-        for life in self.source.lives(name)? {
-            if !is_own(life.life().nonce)
-                && let Some(deletion) = life.deletion()?
-                && !lives::is_unopened(&life)?
-            {
-                earlier.push(Deleted {
-                    name,
-                    life,
-                    time: deletion.time,
-                });
-            }
-        }
-        Ok(earlier)
-    }
-
-    /// The worlds that these are recorded to have dealt with after where they stand. A world's time may be any way
-    /// ahead of the clocks that date a deletion, so those dates cannot tell.
-    fn later_peers(&self, plan: &Plan, deleted: &[Deleted<'_>]) -> Result<BTreeSet<String>> {
-        let worlds = plan.possible_peers(deleted);
-        let peers = side_by_side(worlds, self.jobs, |it| Ok(self.peers_after(it)))?;
-        Ok(peers.into_iter().flatten().flatten().collect())
-    }
-
-    /// Takes and replays those that may know of something that the plan lacks, as they are `later` peers or were
-    /// deleted late enough.
-    fn replay_recent(
-        &self,
-        plan: &Plan,
-        later: &BTreeSet<String>,
-        deleted: &mut Vec<Deleted<'_>>,
-    ) -> Result<Vec<Planned>> {
-        let times = side_by_side(plan.possible_peers(deleted), self.jobs, |it| {
-            Ok((self.recent_since(it)?, self.cluster_of(it)?))
-        })?;
-        let times = BTreeSet::from_iter(times);
-        let earliest =
-            BTreeMap::from_iter(times.iter().rev().map(|&(time, cluster)| (cluster, time)));
-        let recent = deleted.extract_if(.., |it| {
-            later.contains(it.name) || times.first().is_some_and(|first| it.time >= first.0)
-        });
-        let replayed = side_by_side(
-            Vec::from_iter(recent),
-            self.jobs,
-            |Deleted { name, life, time }| {
-                if !later.contains(name)
-                    && (earliest.get(&life.birth()?.map(|it| it.cluster)))
-                        .is_none_or(|&since| time < since)
-                {
-                    return Ok(None);
-                }
-                let problem = || {
-                    format!(
-                        "cannot replay `{name}`, which was deleted just before; name it in --except"
-                    )
-                };
-                let mut world = match self.replay_life(name, life) {
-                    // It began after the point.
-                    Err(it) if matches!(it.downcast_ref(), Some(Unrecorded::Unpublished(_))) => {
-                        return Ok(None);
-                    }
-                    world => world.with_context(problem)?,
-                };
-                world.kept = Mutex::default();
-                Ok(Some(*world))
-            },
-        )?;
-        Ok(replayed.into_iter().flatten().collect())
-    }
-
-    /// A world that was deleted before this time, by the nodes' clocks, knows of nothing that this one's state lacks.
-    pub(super) fn recent_since(&self, world: &Planned) -> Result<Timestamp> {
-        let life = self.life_of(world)?;
-        let (whole_until, time) = (life.whole_until()?, world.standing.time);
-        let reached = match self.at.time() {
-            _ if world.standing.position < world.asked || matches!(self.at, Point::Position(_)) => {
-                time
-            }
-            Some(asked) => asked,
-            None => whole_until.unwrap_or_default().max(time),
-        };
-        // A world's time never goes back, so it may be far ahead of those clocks. Only its voters know by them how
-        // long its archive was whole. Those of a new world have yet to say, and its time is then close to theirs.
-        let vouched = match (
-            whole_until.filter(|it| *it > Timestamp(0)),
-            life.last_vouched()?,
-        ) {
-            (Some(until), _) => until,
-            (None, Some(last)) if world.is_deleted => last,
-            (None, Some(last)) => {
-                let end = last_time(&life)?.unwrap_or(time);
-                let is_close = end.max(last).since(end.min(last)) <= self.usual_lag()?;
-                if is_close {
-                    end.min(last)
-                } else {
-                    Timestamp(0)
-                }
-            }
-            (None, None) => reached,
-        };
-        // The margin is for the differences between the clocks.
-        Ok(reached.min(vouched) - LEAST_USUAL_LAG)
-    }
-
-    fn usual_lag(&self) -> Result<Duration> {
+    pub(super) fn usual_lag(&self) -> Result<Duration> {
         Ok((self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG))
     }
 
-    fn agree(&self, worlds: &mut [Planned], absent: &Cut) -> Result<()> {
+    pub(super) fn agree(&self, worlds: &mut [Planned], absent: &Cut) -> Result<()> {
         if worlds.is_empty() {
             return Ok(());
         }
@@ -487,14 +366,20 @@ impl Planner<'_> {
         self.replay_life(name, life).map(Found::World)
     }
 
-    /// Whether a restore of every world to that time leaves this name out.
-    pub(super) fn was_absent(&self, name: &str, time: Timestamp) -> bool {
-        let then = Planner {
-            at: Point::Time(time),
+    /// The same planner for another point.
+    pub(super) fn to(&self, at: Point) -> Self {
+        Self {
+            at,
             spares: self.spares.clone(),
             departures: Departures::default(),
+            resumed: None,
             ..*self
-        };
+        }
+    }
+
+    /// Whether a restore of every world to that time leaves this name out.
+    pub(super) fn was_absent(&self, name: &str, time: Timestamp) -> bool {
+        let then = self.to(Point::Time(time));
         matches!(
             then.find(name, None),
             Ok(Found::LeftOut(..) | Found::Deleted(..))
@@ -520,6 +405,14 @@ impl Planner<'_> {
                 );
                 passed.push(life.life().nonce);
                 continue;
+            }
+            if place > 0
+                && self.resumed.is_some()
+                && life.deletion()?.is_some()
+                && life.birth()?.map(|it| it.cluster) == self.resumed
+                && self.was_restored_to_the_point(life)?
+            {
+                return Ok(Found::LeftOut(Outcome::Deleted, Vec::new()));
             }
             let found = match self.scope == Scope::All && self.was_deleted(life)? {
                 true => {
@@ -552,6 +445,12 @@ impl Planner<'_> {
         ))
     }
 
+    fn was_restored_to_the_point(&self, life: &Archive) -> Result<bool> {
+        let world = self.source.open_life(life.clone())?.opened()?;
+        let mut ancestors = world.iter().flat_map(|it| it.ancestors());
+        Ok(ancestors.any(|it| it.all_at == self.at.time()))
+    }
+
     /// A rewind deletes a world before it makes the new one, and its spare only afterwards.
     fn check_not_rewound(&self, name: &str, life: &Archive) -> Result<()> {
         let birth = (!self.spares.is_empty()).then(|| life.birth());
@@ -582,7 +481,7 @@ impl Planner<'_> {
         })
     }
 
-    fn replay_life(&self, name: &str, life: Archive) -> Result<Box<Planned>> {
+    pub(super) fn replay_life(&self, name: &str, life: Archive) -> Result<Box<Planned>> {
         let life = self.source.with_heartbeats(life);
         if self.at == Point::End {
             life.check_end()?;
@@ -653,14 +552,6 @@ impl Planner<'_> {
 }
 
 impl Plan {
-    /// The worlds that may have dealt with one of those.
-    fn possible_peers(&self, deleted: &[Deleted<'_>]) -> Vec<&Planned> {
-        let worlds = self.together.iter().chain(&self.alone);
-        worlds
-            .filter(|it| it.reaches_outside && !deleted.is_empty())
-            .collect()
-    }
-
     /// None of the worlds that are tied to each other is restored unless all are.
     pub(super) fn fail_together(&mut self, error: &anyhow::Error) {
         let failures = self.together.drain(..);

@@ -102,7 +102,11 @@ impl Restore {
         }
         let earlier = wanted.iter().find_map(|(name, it)| Some((name, (*it)?)));
         let at = earlier.map_or(Ok(self.at), |(name, it)| it.resumed_at(self.at, name))?;
-        let planner = Planner {
+        let records = match outcomes.is_empty() || wanted.is_empty() {
+            true => Records::default(),
+            false => Records::of(&self.target.cluster)?,
+        };
+        let mut planner = Planner {
             source: &self.source,
             cluster: &self.target.cluster,
             scope: self.scope(),
@@ -110,18 +114,18 @@ impl Restore {
             max_rollback: self.max_rollback,
             jobs: self.jobs,
             spares,
-            departures: match outcomes.is_empty() || wanted.is_empty() {
-                true => Default::default(),
-                false => Records::of(&self.target.cluster)?.departures(),
-            },
+            departures: records.departures(),
+            resumed: None,
             assumes_idle: self.assume_idle,
+            accepts_loss: self.accept_loss,
         };
+        planner.resumed = planner.resumed_cluster(&records)?;
         let mut plan = planner.plan(&wanted, output)?;
         let planned = Vec::from_iter(wanted.into_iter().map(|it| it.0));
         if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
             ensure!(
                 plan.superseded.is_empty(),
-                "the archive has only one side of the last messages of an earlier match named {}; add --accept-loss",
+                "the archive has only one side of the last messages of an earlier world named {}; add --accept-loss",
                 plan.superseded.join(", ")
             );
             let worlds = Vec::from_iter(plan.alone.iter().chain(&plan.together));

@@ -101,7 +101,9 @@ fn a_restore_in_two_steps_compares_the_second_with_what_the_first_had_heard() {
     let new = Stage::start("caravan", &[], &[]);
     new.order(&format!("restore --all --except west {}", flag(&cut)));
 
-    assert_refused_for("east", &new, &format!("restore --all {}", flag(&cut)));
+    for worlds in ["--all", "--world west"] {
+        assert_refused_for("east", &new, &format!("restore {worlds} {}", flag(&cut)));
+    }
 }
 
 #[test]
@@ -164,5 +166,28 @@ fn a_world_that_has_come_and_gone_since_the_point_counts_only_for_what_it_passed
             "west" => _ = stage.order(&restore),
             _ => assert_refused_for("east", &stage, &restore),
         }
+    }
+}
+
+#[test]
+fn a_world_that_has_come_and_gone_counts_if_it_is_restored_before_its_peer_or_after() {
+    for is_first in [true, false] {
+        let (stage, _folder, archive) = trading_pair();
+        let hub = format!("restore --world west --at {} {archive}", now());
+        let shop = format!("restore --world shop --as store {archive}");
+        publish(&stage, "caravan", "shop");
+        stage.order("messages accept west --world shop");
+        ship(&stage, "shop");
+        wait_for_outbox(&stage);
+        stage.order("world delete shop --yes");
+        stage.order("world delete west --yes");
+        let (first, peer, second) = match is_first {
+            true => (shop, "store", hub),
+            false => (hub, "west", shop),
+        };
+
+        stage.order(&first);
+
+        assert_refused_for(peer, &stage, &second);
     }
 }

@@ -362,7 +362,7 @@ fn an_ended_match_whose_key_was_used_again_does_not_lose_its_last_message_unnoti
         &format!("restore --all {}", flag(&cut)),
     );
 
-    assert_says(refusal.unwrap_err(), "an earlier match named west--x");
+    assert_says(refusal.unwrap_err(), "an earlier world named west--x");
 }
 
 #[test]
@@ -383,4 +383,115 @@ fn a_quota_that_has_been_lifted_does_not_come_back_with_an_earlier_time() {
         stage.order("copy list --world west")["quota_bytes"],
         json!(null)
     );
+}
+
+#[test]
+fn a_world_that_is_a_message_ahead_of_one_that_was_restored_first_goes_back_to_agree() {
+    let cut = cut_at_the_first_message("east", "west");
+    let new = Stage::start("caravan", &[], &[]);
+    new.order(&format!("restore --world east {}", flag(&cut)));
+    let restore = |limit| format!("restore --all --max-rollback={limit} {}", flag(&cut));
+
+    assert_says(attempt(&new, &restore("0s")).unwrap_err(), "failed");
+    let answer = new.order(&restore("1h"));
+
+    assert_eq!(
+        answer["worlds"],
+        json!({"restored_together": ["west"], "live": ["east"]})
+    );
+    assert!(answer["states"][0]["rolled_back_from"].is_u64());
+}
+
+#[test]
+fn a_second_run_to_a_time_does_not_bring_back_what_was_played_and_deleted_since_the_first() {
+    let (mut old, _folder, archive) = trading_pair();
+    publish(&old, "caravan", "annex");
+    old.worlds.push("annex");
+    let restore = |time: &str| format!("restore --all --assume-idle --at {time} {archive}");
+    let time = now();
+    wait_for_archives(&mut old);
+    let other_time = now();
+    drop(old);
+    let mut new = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    new.order(&(restore(&time) + " --except annex"));
+    new.worlds = vec!["west", "east"];
+    new.order("outbox release --world west");
+    ship(&new, "east");
+    wait_for_outbox(&new);
+    wait_for_archives(&mut new);
+    new.order("world delete west --yes");
+
+    assert_says(
+        attempt(&new, &restore(&other_time)).unwrap_err(),
+        "messages to or from east",
+    );
+    assert_eq!(
+        new.order(&restore(&time))["worlds"],
+        json!({"restored": ["annex"], "live": ["east"], "deleted": ["west"]})
+    );
+}
+
+#[test]
+fn a_sender_that_was_restored_since_its_receivers_archive_ends_loses_no_message_unnoticed() {
+    for name in ["west", "weald"] {
+        let (mut old, folder, archive) = trading_pair();
+        let cut = TempDir::new().unwrap();
+        wait_for_archives(&mut old);
+        copy_world("east", folder.path(), cut.path());
+        ship(&old, "east");
+        wait_for_outbox(&old);
+        old.order("world delete west --yes");
+        old.order(&format!("restore --world west --as {name} {archive}"));
+        old.worlds = vec![name];
+        old.wait_for_archive();
+        for world in ["west", name] {
+            copy_world(world, folder.path(), cut.path());
+        }
+        drop(old);
+        let (new, restore) = (
+            Stage::start("caravan", &[], &[]),
+            format!("restore --all {}", flag(&cut)),
+        );
+
+        assert_says(
+            attempt(&new, &restore).unwrap_err(),
+            "an earlier world named west",
+        );
+        new.order(&(restore + " --accept-loss"));
+
+        assert_eq!(new.listed_worlds().len(), 2);
+    }
+}
+
+#[test]
+fn a_world_that_was_played_on_without_its_peer_is_not_left_behind_with_it() {
+    let (mut first, folder, _) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    ship(&first, "east");
+    wait_for_outbox(&first);
+    first.order("outbox hold --world west");
+    ship(&first, "east");
+    wait_for_archives(&mut first);
+    copy_world("west", folder.path(), cut.path());
+    first.order("outbox release --world west");
+    wait_for_outbox(&first);
+    wait_for_archives(&mut first);
+    copy_world("east", folder.path(), cut.path());
+    drop(first);
+    let mut second = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
+    second.order(&format!("restore --all --except east {}", flag(&cut)));
+    second.worlds = vec!["west"];
+    second.order("outbox release --world west");
+    wait_for_outbox(&second);
+    second.wait_for_archive();
+
+    let drill = second.order(&format!(
+        "restore --all --dry-run --max-rollback=1h {}",
+        flag(&cut)
+    ));
+
+    assert_eq!(drill["worlds"], json!({"checked": ["east", "west"]}));
+    for state in drill["states"].as_array().unwrap() {
+        assert_eq!(state["rolled_back_from"].is_u64(), state["world"] == "east");
+    }
 }
