@@ -34,3 +34,24 @@ The first cluster test failed now and then, since failovers could go to and fro 
 **What is left.** A snapshot's pieces and what a confined reader sends still cross whole, and worlds with large messages [take turns](N82-parcels-do-not-interleave.md). A voter drops any part from a confined reader, which it could not screen.
 A hop that lets a burst through and then slows to 8 Mbit/s may still have nodes take each other for dead as a transfer starts. The primary then changes, and the input crosses again:
 the first case carries 38 to 49 MB for 17, as it did without these fixes, while the other world waits for 2.4 s at worst.
+
+## A hop that slows
+
+**Open.** While the hop is wide, a link's window rightly grows. When it slows, all that is on its way is already in the hop's queue, ahead of every ping. At 8 Mbit/s, 160 KB is a peer's whole timeout.
+`so_do_they_if_the_hop_lets_a_burst_through_first`, in `server/src/peers/window.rs`, shows it with the real window and a model of the hop.
+
+Two kinds of fix were tried in that model, and not on real nodes. The figures are the longest silence, in ms, of six links that share 8 Mbit/s after a burst.
+
+| The window | After 256 KiB | 1 MiB | 8 MiB | 64 MiB | MB/s on a wide link of 60 ms |
+|---|---|---|---|---|---|
+| As it is | 366 | 1,153 | 8,488 | 67,203 | 92 |
+| At most 140 KiB | 366 | 879 | 876 | 643 | 2.4 |
+| At most 28 KiB | 190 | 190 | 189 | 190 | 0.5 |
+| At most 20 KiB | 141 | 139 | 139 | 141 | 0.3 |
+| Doubles in no less than 25 ms | 165 | 165 | 410 | 2,081 | 77 |
+| Doubles in no less than 200 ms | 116 | 116 | 140 | 313 | 54 |
+
+The one bound that always holds leaves too little for a busy world between zones, or for any rebuild. Slower growth only moves the burst that it takes: with a round trip of 10 ms, the last row has 378 ms after 8 MiB.
+It does nothing for a link that slows in mid-transfer, and every healthy transfer would pay for it. No window can know that its hop is about to slow.
+
+What is left is to wait longer for a peer while much is on its way to it. That was not built. A primary that dies under load would be missed as much later, and a third node that shares the hop cannot see that anything is on its way.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that has joined takes its own reader's token unless `node.json` says that it votes.
 
-**Test.** `security::readers::the_token_that_it_is_shown_…` now restarts its reader so.
+**Test.** `security::readers::the_token_that_it_is_shown_…` now restarts its reader so. Without the fix, that reader answers 401.
 
 **Cost.** None.

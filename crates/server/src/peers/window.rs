@@ -94,12 +94,14 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Links that always have more to send share a hop, beyond which a receipt takes `delay` at each time.
+    /// Links that always have more to send share a hop, beyond which a receipt takes `delay` at each time. The hop
+    /// lets the first `burst_bytes` through at once.
     /// Returns the longest that a ping would have queued, the share of the last ten seconds that the hop was in use,
     /// and the longest gap between pings that are sent every 20 ms.
     fn share(
         links: usize,
         bytes_per_s: u32,
+        mut burst_bytes: usize,
         delay: impl Fn(Duration) -> Duration,
     ) -> (Duration, f64, Duration) {
         let mut windows = Vec::from_iter((0..links).map(|_| Window::default()));
@@ -115,7 +117,8 @@ mod tests {
             for (link, window) in windows.iter_mut().enumerate() {
                 while window.room(now) > 0 {
                     window.on_sent(PEER_FRAME_BYTES, now);
-                    free_at = free_at.max(now) + frame_time;
+                    burst_bytes = burst_bytes.saturating_sub(PEER_FRAME_BYTES);
+                    free_at = free_at.max(now) + frame_time * u32::from(burst_bytes == 0);
                     receipts.push_back((free_at + delay(time), link, window.sent));
                     longest = longest.max(free_at.since(now));
                     busy += frame_time * u32::from(time.as_secs() >= 20);
@@ -132,7 +135,7 @@ mod tests {
     #[test]
     fn links_fill_a_narrow_hop_and_keep_no_ping_waiting_until_its_sender_is_taken_for_dead() {
         for links in 1..=2 {
-            let (queue, usage, _) = share(links, 2_000_000, |_| Duration::ZERO);
+            let (queue, usage, _) = share(links, 2_000_000, 0, |_| Duration::ZERO);
             assert!(
                 queue < Duration::from_millis(140) && usage > 0.9,
                 "{queue:?} {usage}"
@@ -142,10 +145,21 @@ mod tests {
 
     #[test]
     fn three_nodes_that_all_send_at_once_through_8_mbit_s_still_hear_each_other() {
-        let (_, usage, silence) = share(6, 1_000_000, |_| Duration::ZERO);
+        let (_, usage, silence) = share(6, 1_000_000, 0, |_| Duration::ZERO);
         assert!(
             silence < Duration::from_millis(160) && usage > 0.9,
             "{silence:?} {usage}"
+        );
+    }
+
+    /// N67.
+    #[test]
+    #[should_panic = "a peer is taken for dead"]
+    fn so_do_they_if_the_hop_lets_a_burst_through_first() {
+        let (_, _, silence) = share(6, 1_000_000, 1 << 20, |_| Duration::ZERO);
+        assert!(
+            silence < Duration::from_millis(160),
+            "a peer is taken for dead, after {silence:?}"
         );
     }
 
@@ -153,7 +167,9 @@ mod tests {
     fn a_long_hop_is_filled_too_even_if_it_has_become_long() {
         let far = Duration::from_millis(60);
         for since in [0, 10] {
-            let (_, usage, _) = share(1, 100_000_000, |it| far * u32::from(it.as_secs() >= since));
+            let (_, usage, _) = share(1, 100_000_000, 0, |it| {
+                far * u32::from(it.as_secs() >= since)
+            });
             assert!(usage > 0.7, "{usage}");
         }
     }
