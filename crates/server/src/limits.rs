@@ -6,6 +6,9 @@ use std::time::Duration;
 pub(crate) const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a hand-over may take before the node exits anyway.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a stopping node goes on for the requests that it has taken. That is more than a call waits for its outcome,
+/// and leaves time to exit within the ten seconds that supervisors allow.
+pub(crate) const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a stopping node waits for its note to be durable, and before that to hear whether the machine is stopping.
 pub(crate) const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the last replies get to leave before the process exits.

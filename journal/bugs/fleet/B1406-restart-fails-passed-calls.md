@@ -11,3 +11,17 @@
 **Tests.** `stops::a_call_that_a_stopping_voter_turns_down_is_passed_to_another`, and the unit test in `node_links.rs`. The first does not forbid 504, which a starved machine can cause.
 
 **Cost.** One more round trip for a request that is passed on after 50 ms of quiet. A stop takes up to 400 ms longer. A node that stalls for that long between the check and the request can still leave it in doubt.
+
+## A stop was shorter than a call's wait
+
+**Found by** the outside check of clients and access at 38b04800, which ran the first script again. It showed in two runs of five, with one to three answers of 504, and was put down to the stall above.
+
+**That guess was wrong.** With the nodes' logs beside each 504, five runs of six showed it, always at the first restart, and always 3.1 s after the signal. The script restarts the node that took the publish a second after it.
+The other two, and so the primary, were still compiling the module, which took about 4 s on a busy machine. A running node waits 5 s for a call's outcome. A stopping one exited after 3, and cut the calls that it had taken.
+Any stall of a world of 3 to 5 s did the same, and to direct callers too.
+
+**Fix.** The hand-over keeps its 3 s, and the requests that the node has taken get 6. So each call has the answer that a running node would have given.
+
+**Test.** `stops::it_waits_for_a_slow_call_as_long_as_a_running_node_would`.
+
+**Cost.** A stop with a slow request takes up to 7 s in place of 4. The shipped unit and pod allow 10. A publish or an export can still outlast that.

@@ -3,6 +3,7 @@
 use std::io::{Read, Write, pipe};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
@@ -48,7 +49,7 @@ fn it_finishes_an_answer_that_it_has_begun() {
 
     ask_to_stop(stage.pid(0).unwrap());
     // A node that would not wait has gone long before this is over. One that does gives up only at its deadline.
-    thread::sleep(std::time::Duration::from_secs(1));
+    thread::sleep(Duration::from_secs(1));
 
     let mut rest = Vec::new();
     _ = stream.read_to_end(&mut rest);
@@ -64,6 +65,32 @@ fn it_finishes_an_answer_that_it_has_begun() {
                 .contains("not every answer has been sent")
         });
     }
+}
+
+/// A busy machine may refuse the call, or let it time out, so this waits for one undisturbed go.
+#[test]
+fn it_waits_for_a_slow_call_as_long_as_a_running_node_would() {
+    let mut stage = Stage::with("mischief");
+    let request = format!(
+        "POST /v1/worlds/mischief/call/context HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: 2\r\n\r\n{{}}",
+        stage.token
+    );
+
+    wait_until("a call to outlast the hand-over", || {
+        NODES.iter().for_each(|&node| stage.wait_to_serve(node));
+        (1..3).for_each(|node| stage.pause(node).unwrap());
+        let stream = send_raw(&stage.urls[0], request.as_bytes());
+        thread::sleep(Duration::from_millis(100));
+        ask_to_stop(stage.pid(0).unwrap());
+        thread::sleep(Duration::from_millis(3600));
+        (1..3).for_each(|node| stage.resume(node).unwrap());
+
+        let status = read_status(&stream);
+        println!("the answer was {status:?}");
+        wait_until("the node to end", || stage.has_died(0).unwrap());
+        stage.restart(0).unwrap();
+        status.is_ok_and(|it| it == 200)
+    });
 }
 
 #[test]

@@ -130,13 +130,14 @@ impl Reports {
         }
 
         tracing::info!("asked to stop; handing over");
-        let deadline = Instant::now() + limits::HAND_OVER_TIMEOUT;
+        let deadline = Instant::now() + limits::LAST_ANSWER_TIMEOUT;
         replicator.post([ReplicatorEvent::HandOver]);
         let drained = self.until(|it| matches!(it, Report::Drained));
-        let finished = async { tokio::join!(drained, front.close()) };
-        match timeout_at(deadline, finished).await {
-            Ok((ended, ())) => _ = ended?,
-            Err(_) => tracing::warn!("stopping, though not everything has been handed over"),
+        let drained = timeout(limits::HAND_OVER_TIMEOUT, drained);
+        match tokio::join!(drained, timeout_at(deadline, front.close())) {
+            (Ok(Err(error)), _) => return Err(error),
+            (Ok(_), Ok(())) => {}
+            _ => tracing::warn!("stopping, though not everything has been handed over"),
         }
         if timeout_at(deadline, front.finish_answers()).await.is_err() {
             tracing::warn!("stopping, though not every answer has been sent");
