@@ -35,8 +35,17 @@ export function useWorld<World extends Client>(
       setPlayerChanges((count) => count + 1);
     });
     [currentSignIn.current, isNextMinted.current] = [signIn, false];
+    let connection: Connection<World> = CONNECTING;
+    let isHidden = false;
     const show = (isConnected: boolean, error?: RepriseError): void => {
-      if (isWanted) setLatest({ key, connection: { world, isConnected, error } });
+      connection = { world, isConnected, error };
+      if (isWanted)
+        setLatest({ key, connection: isHidden ? { ...CONNECTING, error } : connection });
+    };
+    const hide = (isInDoubt: boolean): void => {
+      if (isHidden === isInDoubt) return;
+      isHidden = isInDoubt;
+      show(connection.isConnected, connection.error);
     };
     const connect = async (): Promise<void> => {
       if (!isWanted) return;
@@ -45,7 +54,7 @@ export function useWorld<World extends Client>(
       if (!isWanted) return;
       world = await Kind.connect<World>({ ...options, token, refreshToken: signIn.refresh });
       if (!isWanted) return world.close();
-      signIn.guard(world);
+      signIn.guard(world, hide);
       world.onConnected(() => show(true));
       world.onDisconnected(() => show(false));
       world.onClosed((reason) => show(false, reason));

@@ -8,11 +8,9 @@ type Refresh = Options["refreshToken"];
 
 /** The least time between two checks, so that a function which causes a render does not spin. */
 const CHECK_PAUSE_MS = 100;
-/** The same, once a function has been seen to make a new player whenever it is called. */
-const MINTING_PAUSE_MS = 5000;
 /** How long to wait before asking again, if a function has failed. */
 const RETRY_MS = 1000;
-/** How long a page that loads or leaves waits for its function. */
+/** How long a page waits for its function as it loads or leaves, or while that fails. */
 const PATIENCE_MS = 3000;
 
 export class SignIn {
@@ -32,7 +30,10 @@ export class SignIn {
   readonly #isMinted: boolean;
   /** The answer of a function that was asked as the page loaded, until it comes. */
   #first: Promise<string> | undefined;
-  #pause: ReturnType<typeof setTimeout> | undefined;
+  #isPausing = false;
+  /** Runs from the first failure of a function for which calls wait. */
+  #doubt: ReturnType<typeof setTimeout> | undefined;
+  #onDoubt: (isInDoubt: boolean) => void = () => {};
   /** A token in the options stands for its player, and leaves nothing to check. */
   #isWatching: boolean;
 
@@ -88,9 +89,9 @@ export class SignIn {
     return undefined;
   }
 
-  /** From now on, this client's calls wait whenever it is not known whose they are. */
-  guard(client: Pick<Client, "holdCalls">): void {
-    this.#client = client;
+  /** From now on, this client's calls wait whenever it is not known whose they are. `onDoubt` hears if that lasts. */
+  guard(client: Pick<Client, "holdCalls">, onDoubt: (isInDoubt: boolean) => void): void {
+    [this.#client, this.#onDoubt] = [client, onDoubt];
     this.#holdCalls();
   }
 
@@ -115,9 +116,13 @@ export class SignIn {
   /** Asks the newest function who the player is. It does not wait for an earlier one, which may never answer. */
   async check(isRetry = false): Promise<void> {
     const { refresh, number } = this.#newest;
-    if (!this.#isWatching || this.#pause || (this.#checked === number && !isRetry)) return;
+    if (!this.#isWatching || this.#isPausing || (this.#checked === number && !isRetry)) return;
     this.#checked = number;
-    this.#pauseFor(CHECK_PAUSE_MS);
+    this.#isPausing = true;
+    setTimeout(() => {
+      this.#isPausing = false;
+      void this.check();
+    }, CHECK_PAUSE_MS);
     const ask = async () => playerOf((await refresh?.()) ?? "");
     try {
       const player = await ask();
@@ -125,24 +130,15 @@ export class SignIn {
       if (player === (this.#player ?? "")) return this.#confirm(number);
       const isMinted = (await ask()) !== player;
       if (!this.#isWatching) return;
-      if (isMinted && (this.#isMinted || !this.#player)) {
-        this.#pauseFor(MINTING_PAUSE_MS);
-        return this.#confirm(number);
-      }
+      if (isMinted && (this.#isMinted || !this.#player)) return this.#confirm(number);
       this.#isWatching = false;
       this.#onOtherPlayer(isMinted);
     } catch {
-      // Its issuer may be out of reach.
+      // Its issuer may be out of reach, or the player may have signed out.
+      if (this.#holds.has(number))
+        this.#doubt ??= setTimeout(() => this.#onDoubt(true), PATIENCE_MS);
       setTimeout(() => number === this.#newest.number && this.check(true), RETRY_MS);
     }
-  }
-
-  #pauseFor(milliseconds: number): void {
-    clearTimeout(this.#pause);
-    this.#pause = setTimeout(() => {
-      this.#pause = undefined;
-      void this.check();
-    }, milliseconds);
   }
 
   /** A guest plays on while signing in, which may take long or never end. */
@@ -155,7 +151,10 @@ export class SignIn {
   }
 
   #confirm(number: number): void {
-    this.#confirmed = Math.max(this.#confirmed, number);
+    if (number <= this.#confirmed) return;
+    clearTimeout(this.#doubt);
+    [this.#confirmed, this.#doubt] = [number, undefined];
+    this.#onDoubt(false);
     for (const [since, release] of this.#holds) {
       if (since <= number && this.#holds.delete(since)) release();
     }

@@ -229,6 +229,31 @@ test("a function that makes a new player each time is followed at most once", as
   }
 });
 
+test("a player who signs in is asked for soon, although the former function made guests", async () => {
+  const render = mount();
+  await render({ world: "open" });
+  await render({ world: "open", refreshToken: () => jwt(`guest ${signed}`) });
+
+  assert.ok(await becomesBob(render, { world: "open" }));
+});
+
+test("a page loses its world while a new function keeps failing", async () => {
+  const render = mount();
+  const world = await render({ refreshToken: () => jwt("ann") });
+  let isSignedIn = false;
+  const refreshToken = () => (isSignedIn ? jwt("ann") : assert.fail("login required"));
+  const comesToHave = async (wanted) => {
+    for (let turn = 0; (await render({ refreshToken })) !== wanted; turn++) {
+      assert.ok(turn < 200, "the page stays as it was");
+      await act(() => sleep(50));
+    }
+  };
+
+  await comesToHave(undefined);
+  isSignedIn = true;
+  await comesToHave(world);
+});
+
 test("a new player is connected whichever request for a token fails", async () => {
   for (const failing of [1, 2, 3]) {
     const render = mount();
