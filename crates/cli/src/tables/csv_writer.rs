@@ -58,7 +58,7 @@ pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<
         (Value::String(stamp), _) if name == STAMP_FIELD => format!("'{stamp}"),
         (Value::String(text), Type::String | Type::Bytes | Type::Identity) => marked(text),
         (Value::String(text), _) => text.clone(),
-        (value, Type::F64) if is_stamped && value.as_f64().is_some_and(is_long) => {
+        (value, _) if is_stamped && is_long(value, ty) => {
             format!("'{value}")
         }
         (value, _) => value.to_string(),

@@ -16,8 +16,8 @@ use super::marks::MARKED_FIELD;
 const MOST_DIGITS: usize = 15;
 /// It may save only those that it shows, as in `1.2346E+100`.
 const FEWEST_DIGITS: usize = 5;
-/// LibreOffice saves no more than this many after the point.
-const MOST_DECIMALS: usize = 20;
+/// It shows only this many of a number that came with an exponent, as in `1.26E-06`.
+const DIGITS_WITH_EXPONENT: usize = 3;
 /// Cutting a number off after [`MOST_DIGITS`] changes it by less than this part of it.
 const CUT_OFF: f64 = 2e-14;
 
@@ -28,9 +28,11 @@ pub(super) enum Rounded {
     Keep,
 }
 
-pub(super) fn is_long(float: f64) -> bool {
-    let is_too_fine = || format!("{float:.MOST_DECIMALS$}").parse() != Ok(float);
-    !fits(float, MOST_DIGITS) || (!fits(float, FEWEST_DIGITS) && is_too_fine())
+pub(super) fn is_long(value: &Value, ty: &Type) -> bool {
+    let Some(float) = value.as_f64().filter(|_| is_float(ty)) else {
+        return false;
+    };
+    !rounded(float, digits_kept(float, MOST_DIGITS)).is_some_and(|it| are_alike(it, float, ty))
 }
 
 pub(super) fn has_long(row: &Value, columns: &[Field]) -> bool {
@@ -53,12 +55,12 @@ pub(super) fn settle_rounded<'a>(
 ) -> Result<()> {
     let words = marked_cell.split_whitespace();
     let copies = BTreeMap::from_iter(words.filter_map(|it| it.split_once('=')));
-    for Field { name, .. } in columns.filter(is_f64) {
+    for Field { name, ty } in columns.filter(|it| is_float(&it.ty)) {
         let (Some(&exact), Some(Value::String(cell))) = (copies.get(&**name), row.get_mut(name))
         else {
             continue;
         };
-        if !matches!((cell.parse(), exact.parse()), (Ok(found), Ok(exact)) if is_rounding(found, exact))
+        if !matches!((cell.parse(), exact.parse()), (Ok(found), Ok(exact)) if !are_alike(found, exact, ty) && is_rounding(found, exact))
         {
             continue;
         }
@@ -75,21 +77,34 @@ pub(super) fn settle_rounded<'a>(
 }
 
 fn long_columns<'a>(row: &'a Value, columns: &'a [Field]) -> impl Iterator<Item = &'a str> {
-    let names = columns.iter().filter(is_f64).map(|it| &*it.name);
-    names.filter(move |name| row[name].as_f64().is_some_and(is_long))
+    let long = columns.iter().filter(|it| is_long(&row[&it.name], &it.ty));
+    long.map(|it| &*it.name)
 }
 
-fn is_f64(column: &&Field) -> bool {
-    *without_option(&column.ty) == Type::F64
+fn is_float(ty: &Type) -> bool {
+    matches!(without_option(ty), Type::F32 | Type::F64)
+}
+
+/// Whether a column of that type stores the same for both.
+fn are_alike(one: f64, other: f64, ty: &Type) -> bool {
+    one == other || (*without_option(ty) == Type::F32 && one as f32 == other as f32)
+}
+
+/// A spreadsheet keeps fewer than usual if the export has written an exponent.
+fn digits_kept(float: f64, usual: usize) -> usize {
+    match Value::from(float).to_string().contains('e') {
+        true => DIGITS_WITH_EXPONENT,
+        false => usual,
+    }
 }
 
 fn is_rounding(found: f64, exact: f64) -> bool {
     let is_cut_off = fits(found, MOST_DIGITS) && ((found - exact) / exact).abs() < CUT_OFF;
-    let rounds_to_it =
-        |float| (FEWEST_DIGITS..=MOST_DIGITS).any(|it| rounded(float, it) == Some(found));
+    let fewest = digits_kept(exact, FEWEST_DIGITS);
+    let rounds_to_it = |float| (fewest..=MOST_DIGITS).any(|it| rounded(float, it) == Some(found));
     // A spreadsheet rounds a last 5 up, even if the float lies just below it.
     let above = exact * (1.0 + CUT_OFF);
-    found != exact && (is_cut_off || rounds_to_it(exact) || rounds_to_it(above))
+    is_cut_off || rounds_to_it(exact) || rounds_to_it(above)
 }
 
 fn fits(float: f64, digits: usize) -> bool {

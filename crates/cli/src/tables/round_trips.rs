@@ -289,3 +289,31 @@ fn small_floats_outlast_being_saved_with_twenty_decimals() {
         assert_comes_back(&["f64"], &rows);
     }
 }
+
+#[test]
+fn floats_with_an_exponent_outlast_being_saved_with_three_digits() {
+    for (ty, float) in [
+        ("f64", 1.255e-6),
+        ("f64", 1.0 / 300_000.0),
+        ("option<f64>", -1.234e16),
+        ("f32", 7.125e-6_f32.into()),
+    ] {
+        let rows = [vec![json!(float)]];
+        let [plain, stamped] = [false, true].map(|it| saved(&export(&[ty], &rows, it), 3));
+
+        assert_eq!(import(&[ty], &stamped), rows);
+        assert!(try_import(&[ty], &plain, None).is_err(), "{plain}");
+        let restored = try_import(&[ty], &plain, Some(Rounded::Restore));
+        assert_eq!(restored.unwrap(), rows);
+    }
+}
+
+#[test]
+fn an_f32_is_not_asked_about_if_its_rounding_changes_nothing() {
+    for (float, digits) in [(0.1_f32, 15), (7.125e-6, 15), (1e-6, 3)] {
+        let rows = [vec![json!(f64::from(float))]];
+        let file = saved(&export(&["f32"], &rows, false), digits);
+
+        assert_eq!(import(&["f32"], &file), rows);
+    }
+}
