@@ -127,6 +127,7 @@ impl Api<'_> {
         let is_readable = |features: reprise_types::Features| match step {
             Restoration::Accounts(_) => features.sessions_keep_accounts,
             Restoration::Ancestors(_) => features.knows_ancestors,
+            Restoration::Conversions(_) => features.restores_conversions,
             _ => true,
         };
         if !is_readable(self.features_of(world))

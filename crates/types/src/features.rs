@@ -85,6 +85,8 @@ features! {
     guards_late_retries: 6,
     /// A receipt answers a later token of the same name. An earlier release's token tells the world its name.
     receipts_outlive_tokens: 7,
+    /// An issued token that claims another's session is told to open one of its own.
+    new_tokens_open_new_sessions: 7,
     /// A step in the world's time takes little from the day for which a receipt is retained.
     retention_ignores_leaps: 7,
     /// A keyed request that does not fit the module leaves a receipt, which bars only that same request.
@@ -156,6 +158,8 @@ features! {
     upgrades_build_index_copies: 5,
     /// An upgrade that changes a table's keys waits for the jobs that are part way through that table.
     upgrades_wait_for_jobs: 5,
+    /// The last of those jobs, if it repeats, leaves time for the switch before it begins again.
+    jobs_rest_for_upgrades: 7,
     /// Publishing the live module with another ceiling runs no upgrade reducer.
     same_module_skips_upgrade_reducer: 5,
     /// A world remembers the signatures that upgrades have taken from its reducers.
@@ -247,6 +251,8 @@ features! {
     restores_matches: 7,
     /// A restored world knows the worlds whose place it has taken.
     knows_ancestors: 7,
+    /// A match or a restored world knows the migration functions that had left its original's module.
+    restores_conversions: 7,
     /// A world that is half restored takes no publish, and a world at its limit on settings can be marked as part
     /// of an unfinished restore.
     guards_unfinished_restores: 7,

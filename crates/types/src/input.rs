@@ -534,6 +534,8 @@ pub enum Restoration {
     Accounts(Vec<(SessionId, Bytes)>),
     /// Names the worlds whose place the new one takes, the latest last. From revision 7.
     Ancestors(Vec<Ancestor>),
+    /// Carries over the migration functions that have left the module, and that clients must hear of. From revision 7.
+    Conversions(Vec<crate::Reducer>),
 }
 
 /// A world whose place another has taken, by a restore or a rewind.

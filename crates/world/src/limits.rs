@@ -158,6 +158,8 @@ pub(crate) const TIMERS_WARMED: usize = 16;
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the last of them, if it repeats, leaves for the switch before it begins again.
+pub(crate) const JOB_REST: Duration = Duration::from_millis(500);
 
 /// The rows that an administrator's SQL may look through. Large rows and long conditions count for more.
 pub const MAX_WRITE_SEARCH: usize = 1_000_000;

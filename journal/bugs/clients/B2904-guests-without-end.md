@@ -6,7 +6,7 @@
 
 **Cause.** The fix of B501 took a token of another player for a new sign-in. Connecting rendered the page, which brought a new function, and so another player.
 
-**Fix.** The hook asks such a function twice. If it names two players, it makes them and stands for no one. It is followed only away from a player who had signed in, and is then asked at most every five seconds.
+**Fix.** The hook asks such a function twice. If it names two players, it makes them and stands for no one. It is followed only away from a player who had signed in. It was then asked at most every five seconds, which caused [B3608](B3608-calls-go-to-the-guest.md).
 
 **Test.** `a function that makes a new player each time is followed at most once` in `sdk/typescript/tests/hooks.test.js`.
 

@@ -220,11 +220,13 @@ pub(super) fn send(
 ) -> Result<Json> {
     let bar = output.bar("restoring", count);
     let take = |step: Restoration| {
+        let is_optional = matches!(
+            step,
+            Restoration::Ancestors(_) | Restoration::Conversions(_)
+        );
         match new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile()) {
             // A node of an earlier release cannot read it, and the world opens without it.
-            Err(it) if it.is_malformed() && matches!(step, Restoration::Ancestors(_)) => {
-                Ok(Json::Null)
-            }
+            Err(it) if it.is_malformed() && is_optional => Ok(Json::Null),
             answer => answer,
         }
     };

@@ -11,8 +11,8 @@ use crate::rig::{Socket, Stage, find, output, repository};
 const IN_GRAMS: &str = "export const grams = migration(veins, { id: t.u32, ore: t.u16 },
     (old) => ({ ...old, grade: null, ore: old.ore * 1000 }));";
 
-/// Publishes veins in kilos, and then these columns and functions. Says for the news of each upgrade, and then for a
-/// new connection's welcome, whether a client for kilos would stop reading the veins.
+/// Publishes veins in kilos, and then these columns and functions. Says for the news of each upgrade, and then for the
+/// welcomes of that world and of a match of it, whether a client for kilos would stop reading the veins.
 fn closes_a_client_for_kilos(upgrades: &[(&str, &str)]) -> Vec<bool> {
     let (mut stage, folder) = (
         Stage::of_size(1, "bank", &["bank"], &[]),
@@ -59,6 +59,10 @@ fn closes_a_client_for_kilos(upgrades: &[(&str, &str)]) -> Vec<bool> {
         });
     }
     verdicts.push(closes(&Socket::with_session(&stage, 0).1.schema));
+    stage.order("world template mine --expire-after 600");
+    stage.order("world match mine one");
+    stage.worlds = vec!["mine--one"];
+    verdicts.push(closes(&Socket::with_session(&stage, 0).1.schema));
     verdicts
 }
 
@@ -68,7 +72,7 @@ fn clients_are_told_of_a_conversion_after_its_function_has_left_the_module() {
 
     assert_eq!(
         closes_a_client_for_kilos(&[(wider, IN_GRAMS), (wider, "")]),
-        [true; 3]
+        [true; 4]
     );
 }
 
@@ -80,7 +84,7 @@ fn a_function_that_left_a_column_alone_closes_no_one_when_that_column_grows_late
 
     assert_eq!(
         closes_a_client_for_kilos(&[(graded, grading), (graded, ""), (wider, "")]),
-        [false; 4]
+        [false; 5]
     );
 }
 
@@ -90,5 +94,5 @@ fn a_function_that_left_a_column_alone_closes_no_one_when_that_column_grows_late
 fn clients_are_told_of_a_conversion_that_keeps_the_columns_name_and_type() {
     let verdicts = closes_a_client_for_kilos(&[("ore: t.u16, grade: t.option(t.u8)", IN_GRAMS)]);
 
-    assert_eq!(verdicts, [true; 2], "it reads grams as kilos");
+    assert_eq!(verdicts, [true; 3], "it reads grams as kilos");
 }

@@ -171,10 +171,17 @@ impl Model {
     }
 
     fn resume(&mut self, id: SessionId, attach: &Attach) -> Result<SessionId, ErrorCode> {
+        let opens_anew = Features::at(self.revision).new_tokens_open_new_sessions;
         let session = self.sessions.get_mut(&id).filter(|it| !it.has_ended);
         let session = session.ok_or(ErrorCode::SessionExpired)?;
         if session.identity != attach.identity {
-            return Err(ErrorCode::Forbidden);
+            let tokens = [session.identity, attach.identity].map(|it| it.administrator_number());
+            return Err(match tokens {
+                [Some(_), Some(_)] if opens_anew && !session.is_revoked => {
+                    ErrorCode::SessionExpired
+                }
+                _ => ErrorCode::Forbidden,
+            });
         }
         if session.is_revoked {
             self.turned_away.insert(attach.identity);

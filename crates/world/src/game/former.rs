@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_sandbox::HostFault;
 use reprise_types::evolution::{can_call, old_row, project_saturating, translate, widen};
-use reprise_types::input::Invocation;
+use reprise_types::input::{Invocation, Restoration};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Features, Field, Identity, Outcome, Position, Reducer,
@@ -74,6 +74,24 @@ impl Game {
         });
         let position = clock.position;
         Ok(Answer::Ran(Outcome { position, result }))
+    }
+
+    /// The step that has a new world tell its clients of the same conversions as this one, if there are any.
+    pub(crate) fn conversions_step(&self) -> Option<Restoration> {
+        let is_told = |it: &&Reducer| conversion_for_today(it, self.tables().schema()).is_some();
+        let forms = Vec::from_iter(self.former.forms.iter().filter(is_told).cloned());
+        (!forms.is_empty()).then_some(Restoration::Conversions(forms))
+    }
+
+    /// For a world that has had no upgrade of its own.
+    pub(crate) fn set_conversions(&mut self, forms: &[Reducer]) {
+        let given = FormerReducers {
+            forms: forms.to_vec(),
+            unrecorded_until: self.former.unrecorded_until,
+            ..FormerReducers::default()
+        };
+        let schema = self.tables().schema();
+        self.former = Arc::new(given.after(schema, schema));
     }
 
     pub(crate) fn begin_recording_forms(&mut self, before: Revision, now: Revision) {

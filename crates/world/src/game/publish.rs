@@ -112,6 +112,9 @@ impl Game {
         out.logs.append(&mut first.logs);
         out.transcript = first.transcript.take();
         if result.is_ok() {
+            if matches!(self.rules, Rules::Restoring(_)) {
+                self.set_conversions(&[]);
+            }
             std::mem::swap(&mut self.store, &mut next.store);
             std::mem::swap(&mut self.rules, &mut next.rules);
             self.endings.append(&mut next.endings);

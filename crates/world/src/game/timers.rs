@@ -212,6 +212,9 @@ impl Game {
         if has_bred || cost(reducer, Identity::WORLD, &finished).is_some_and(|it| it.exhausted) {
             self.pause_timers(reducer, finished.work_us, clock, out);
         }
+        if repeats {
+            self.rest_job((id, reducer), &row, clock);
+        }
         Ok(Some(finished))
     }
 

@@ -100,6 +100,16 @@ impl World {
             return Ok(Err(ErrorCode::SessionExpired.because(problem)));
         };
         if session.identity != attach.identity {
+            // A backend's identity changes with its token, and the world may not know an old token's name.
+            let is_issued = |it: Identity| it.administrator_number().is_some();
+            if is_issued(session.identity)
+                && is_issued(attach.identity)
+                && !session.presence.is_revoked()
+                && Features::at(self.revision()).new_tokens_open_new_sessions
+            {
+                let problem = "the session was another token's; open a new one";
+                return Ok(Err(ErrorCode::SessionExpired.because(problem)));
+            }
             let problem = "the session belongs to someone else";
             return Ok(Err(ErrorCode::Forbidden.because(problem)));
         }

@@ -64,6 +64,7 @@ impl World {
         Some(
             rows.chain(failed)
                 .chain(ancestors.map(Restoration::Ancestors))
+                .chain(self.game.conversions_step())
                 .chain(outside)
                 .chain(self.account_steps(step_bytes))
                 .chain(carried)
@@ -105,8 +106,10 @@ impl World {
         let failed = self.game.failed_timer_steps(step_bytes);
         let outside = self.game.outside.template(step_bytes);
         let rows = self.game.filling(step_bytes)?;
+        let is_readable = Features::at(self.revision()).restores_conversions;
         Some(
             rows.chain(failed)
+                .chain(self.game.conversions_step().filter(|_| is_readable))
                 .chain(outside)
                 .chain(accounts)
                 .chain([open]),
@@ -171,6 +174,7 @@ impl World {
                 Ok(()) => {
                     self.forget_carried_receipts();
                     self.ancestors.clear();
+                    self.game.set_conversions(&[]);
                     let is_held = Features::at(self.revision()).reaches_outside;
                     self.game.outside = self.game.outside.cleared(is_held).into();
                     Ok(())
@@ -191,6 +195,9 @@ impl World {
             Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
                 self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
             }),
+            Restoration::Conversions(forms) => {
+                (self.game.check_restoring()).map(|()| self.game.set_conversions(forms))
+            }
             Restoration::Outside(pieces) => {
                 self.game
                     .put_back_outside(pieces, caller, self.clock.revision)

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use reprise_builder::bundled_module;
-use reprise_types::input::{Action, Claim, Input, Invocation, Packing};
+use reprise_types::evolution::converted_column;
+use reprise_types::input::{Action, Claim, Import, Input, Invocation, Packing, Restoration};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::upgrade::Stage as Progress;
 use reprise_types::{
-    Answer, Blob, Bytes, Data, ErrorCode, Identity, Revision, Signature, Timestamp, Type,
+    Answer, Blob, Bytes, Data, ErrorCode, Field, Identity, Revision, Schema, Signature, Timestamp,
+    Type,
 };
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_TIMER_CATCH_UP, MAX_WAIT_FOR_JOBS};
 use reprise_world::{NoticeBody, World};
@@ -123,6 +125,119 @@ fn an_upgrade_that_changes_keys_waits_for_a_job_and_outlasts_a_snapshot_meanwhil
 
     let paid = Vec::from_iter((0..PURSES.into()).map(|id| (id, 20)));
     assert_eq!(rows::<(u64, u32)>(&stage, "purse"), paid);
+}
+
+/// The wages take longer than their period, and are part way through.
+fn behind_with_wages(revision: Revision) -> Stage {
+    let mut stage = payroll_at(revision);
+    value(stage.ask(invoke("begin_wages", (MILLISECOND * 20, 9_u16))));
+    (0..2).for_each(|_| stage.wait(MILLISECOND * 10));
+    stage
+}
+
+fn changes_keys(stage: &mut Stage) -> bool {
+    stage.begin(version(2), None);
+    (0..60).any(|_| {
+        stage.wait(MILLISECOND * 10);
+        stage.apply([stage.step(1000)]);
+        matches!(progress(stage), Progress::Switched(_))
+    })
+}
+
+#[test]
+fn an_upgrade_switches_between_two_sweeps_of_a_job_that_is_behind() {
+    let mut stage = behind_with_wages(Revision::NEWEST);
+
+    assert!(changes_keys(&mut stage));
+    let purses = rows::<(u64, u32)>(&stage, "purse");
+    assert!(purses.iter().all(|it| it.1 == 20));
+    assert!(!changes_keys(&mut behind_with_wages(Revision(6))));
+}
+
+/// See `journal/bugs/modules/B3606-job-starves-an-upgrade.md`.
+#[test]
+#[should_panic(expected = "one is always part way")]
+fn an_upgrade_switches_although_two_repeating_jobs_overlap() {
+    let mut stage = behind_with_wages(Revision::NEWEST);
+    let second = (
+        1_u8,
+        stage.now,
+        MILLISECOND * 20,
+        Blob(Vec::new()),
+        9_u16,
+        0_u32,
+    );
+    let schema = stage.world.tables().schema().clone();
+    value(
+        stage.ask(Action::Import(Import {
+            table: "wages".into(),
+            columns: schema
+                .table(schema.table_id("wages").unwrap())
+                .columns
+                .clone(),
+            rows: vec![second.to_packed().into()],
+            is_whole: false,
+        })),
+    );
+
+    assert!(changes_keys(&mut stage), "one is always part way");
+}
+
+/// The steps of a restore in which a former function had turned the purses' ids from one type into another.
+fn with_a_conversion(took: Type, gave: Type) -> Vec<Action> {
+    let world = payroll().world;
+    let schema = world.tables().schema();
+    let mut function = schema
+        .reducer(schema.reducer_id("convert").unwrap())
+        .clone();
+    function.name = "earlier".into();
+    function.parameters[0].ty = Type::Struct(vec![Field::new("id", took)]);
+    function.returns = Type::Struct(vec![Field::new("id", gave)]);
+    let mut steps = Vec::from_iter(world.restoration(1000).unwrap());
+    steps.insert(1, Restoration::Conversions(vec![function]));
+    steps.into_iter().map(Action::Restore).collect()
+}
+
+fn after(actions: impl IntoIterator<Item = Action>) -> World {
+    let mut stage = Stage::unpublished();
+    stage.apply([crate::revisions::revise(&[Revision::NEWEST.0])]);
+    for action in actions {
+        value(stage.ask(action));
+    }
+    World::restore(runtime(), stage.world.freeze()).unwrap()
+}
+
+fn closes_a_client_for_short_ids(world: &World) -> bool {
+    let mut schema = Schema::clone(&world.client_schema());
+    schema.reducers.retain(|it| it.name != "convert");
+    let purses = schema.table(schema.table_id("purse").unwrap());
+    converted_column(&[Field::new("id", Type::U16)], purses, &schema).is_some()
+}
+
+#[test]
+fn conversions_pass_to_every_copy_but_do_not_outlast_an_unfinished_restore() {
+    let steps = with_a_conversion(Type::U16, Type::U32);
+    let original = after(steps.clone());
+    let restored = after(original.restoration(1000).unwrap().map(Action::Restore));
+    let a_match = after(original.template(1000).unwrap().map(Action::Restore));
+    let abandoned = after(steps.into_iter().take(2).chain([publish(version(1), None)]));
+
+    assert_eq!(
+        [&restored, &a_match, &abandoned].map(closes_a_client_for_short_ids),
+        [true, true, false]
+    );
+}
+
+/// See `journal/bugs/clients/B3610-growth-after-a-narrowing.md`.
+#[test]
+#[should_panic(expected = "it was built after the function")]
+fn a_column_that_a_function_once_narrowed_may_grow_under_its_clients() {
+    let world = after(with_a_conversion(Type::U64, Type::U16));
+
+    assert!(
+        !closes_a_client_for_short_ids(&world),
+        "it was built after the function"
+    );
 }
 
 #[test]
@@ -295,4 +410,28 @@ fn a_sweep_keeps_what_its_reducer_did_to_the_row_of_a_repeating_job() {
             "the row was overwritten"
         );
     }
+}
+
+#[test]
+fn a_backend_whose_token_is_replaced_is_told_to_open_a_new_session() {
+    let by = |identity, mut input| {
+        if let Input::Attach(attach) = &mut input {
+            attach.identity = identity;
+        }
+        input
+    };
+    let refusal = |revision, holder, claimant| {
+        let mut stage = payroll_at(revision);
+        let session = stage.attached(by(holder, open(2, 1)));
+        stage.rejection(by(claimant, resume(2, session, 2)))
+    };
+    let ([old, new], player) = ([1, 2].map(Identity::administrator), Identity(2));
+
+    assert_eq!(
+        refusal(Revision::NEWEST, old, new),
+        ErrorCode::SessionExpired
+    );
+    assert_eq!(refusal(Revision::NEWEST, old, player), ErrorCode::Forbidden);
+    assert_eq!(refusal(Revision::NEWEST, player, new), ErrorCode::Forbidden);
+    assert_eq!(refusal(Revision(6), old, new), ErrorCode::Forbidden);
 }

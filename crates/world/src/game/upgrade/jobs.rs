@@ -4,13 +4,13 @@
 use reprise_store::Migration;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Blob, Data, Features, Field, Revision, Schema, Table, TableId, TableKind, Type, cursor, probe,
-    row,
+    Blob, Data, Features, Field, IndexId, ReducerId, Revision, Schema, Table, TableId, TableKind,
+    Type, cursor, probe, row,
 };
 
 use crate::clock::Clock;
 use crate::game::Game;
-use crate::limits::{JOB_LOOK_INTERVAL, MAX_WAIT_FOR_JOBS};
+use crate::limits::{JOB_LOOK_INTERVAL, JOB_REST, MAX_WAIT_FOR_JOBS};
 
 /// The keys that an upgrade changes.
 pub(in crate::game) struct Rekeying {
@@ -53,6 +53,46 @@ impl Game {
             since,
             seen_at: clock.time,
         }))
+    }
+
+    /// Takes a repeating timer as it was before it fired. If that has ended the last sweep that an upgrade waits for,
+    /// the next must not begin before the upgrade has looked, although it may be due.
+    pub(in crate::game) fn rest_job(
+        &mut self,
+        (id, reducer): (TableId, ReducerId),
+        fired: &[u8],
+        clock: &Clock,
+    ) {
+        let conversion = self
+            .upgrades
+            .pending
+            .as_ref()
+            .and_then(|it| it.conversion.as_ref());
+        let (Some(conversion), Some(Stage::Waiting { .. })) =
+            (conversion, self.upgrades.standing().map(|it| &it.stage))
+        else {
+            return;
+        };
+        let (migration, schema) = (&conversion.migration, self.tables().schema());
+        let (rekeying, table) = (self.rekeying(migration, clock.revision), schema.table(id));
+        let is_sweeping = |row: &[u8]| rekeying.misleads(schema, table, row);
+        let mut key = Vec::new();
+        table.write_key(&mut key, IndexId::PRIMARY, fired);
+        if Features::at(clock.revision).jobs_rest_for_upgrades
+            && is_sweeping(fired)
+            && !self
+                .store
+                .get_by(id, IndexId::PRIMARY, &key)
+                .is_some_and(is_sweeping)
+            && self.job_in_the_way(migration, clock.revision).is_none()
+        {
+            let until = self
+                .limits
+                .paused_until
+                .entry(reducer)
+                .or_insert(clock.time);
+            *until = (clock.time + JOB_REST).max(*until);
+        }
     }
 
     pub(super) fn rekeying(&self, migration: &Migration, revision: Revision) -> Rekeying {
