@@ -7,7 +7,7 @@ use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
 use reprise_types::limits::UNCAPPED_QUOTA_BYTES;
-use reprise_types::{Bytes, Digest, Identity, Revision, Schema, TableId};
+use reprise_types::{Bytes, Digest, Identity, Reducer, Revision, Schema, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
@@ -61,7 +61,12 @@ impl Game {
         let (rules, schema) = load_closed(&self.runtime, wasm, terms)?;
         (self.rules, *self.store) = (rules, Store::new(schema));
         self.failed_timers = Arc::default();
+        self.set_conversions(&[]);
         Ok(())
+    }
+
+    pub(crate) fn put_back_conversions(&mut self, forms: &[Reducer]) -> Result<(), String> {
+        self.check_restoring().map(|()| self.set_conversions(forms))
     }
 
     pub(crate) fn put_back(

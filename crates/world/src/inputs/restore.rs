@@ -174,7 +174,6 @@ impl World {
                 Ok(()) => {
                     self.forget_carried_receipts();
                     self.ancestors.clear();
-                    self.game.set_conversions(&[]);
                     let is_held = Features::at(self.revision()).reaches_outside;
                     self.game.outside = self.game.outside.cleared(is_held).into();
                     Ok(())
@@ -195,9 +194,7 @@ impl World {
             Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
                 self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
             }),
-            Restoration::Conversions(forms) => {
-                (self.game.check_restoring()).map(|()| self.game.set_conversions(forms))
-            }
+            Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
             Restoration::Outside(pieces) => {
                 self.game
                     .put_back_outside(pieces, caller, self.clock.revision)

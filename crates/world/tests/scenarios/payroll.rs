@@ -220,7 +220,9 @@ fn conversions_pass_to_every_copy_but_do_not_outlast_an_unfinished_restore() {
     let original = after(steps.clone());
     let restored = after(original.restoration(1000).unwrap().map(Action::Restore));
     let a_match = after(original.template(1000).unwrap().map(Action::Restore));
-    let abandoned = after(steps.into_iter().take(2).chain([publish(version(1), None)]));
+    let another = payroll().world;
+    let again = another.restoration(1000).unwrap().map(Action::Restore);
+    let abandoned = after(steps.into_iter().take(2).chain(again));
 
     assert_eq!(
         [&restored, &a_match, &abandoned].map(closes_a_client_for_short_ids),
