@@ -168,13 +168,18 @@ impl Api<'_> {
     /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have
     /// announced already.
     fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> Result<bool, Error> {
-        // An operator must be able to see to whatever keeps a match from ending.
-        if !matches!(kind, RequestKind::Status | RequestKind::Outside { .. }) {
+        // An operator must be able to see to whatever keeps a match from ending, and to publish to all matches.
+        use RequestKind::{Logs, Outside, Publish, Schema, Status};
+        if !matches!(
+            kind,
+            Status | Outside { .. } | Publish(_) | Schema | Logs { .. }
+        ) {
             directory::check_entry(self.directory.tables(), world)?;
         }
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
         // Monitors ask for every copy's status, which is no use of a match.
-        if is_match && !matches!(kind, RequestKind::Status) {
+        let has_room = || directory::check_entry(self.directory.tables(), world).is_ok();
+        if is_match && !matches!(kind, Status) && has_room() {
             self.tell_replicator(world, ToReplicator::Use);
         }
         Ok(is_match && self.host.route(world).catalog().is_none())

@@ -31,6 +31,7 @@ export class SignIn {
   /** The answer of a function that was asked as the page loaded, until it comes. */
   #first: Promise<string> | undefined;
   #isPausing = false;
+  #retryMs = RETRY_MS;
   /** Runs from the first failure of a function for which calls wait. */
   #doubt: ReturnType<typeof setTimeout> | undefined;
   #onDoubt: (isInDoubt: boolean) => void = () => {};
@@ -71,7 +72,12 @@ export class SignIn {
     });
     this.#first = answer;
     const token = await soon(answer);
-    if (token) return this.#accept(token, number);
+    if (token) {
+      // A function that makes a new player each time has signed no one in.
+      const again = await soon((async () => refresh?.())());
+      const isMinted = again && playerOf(again) !== playerOf(token);
+      return isMinted ? undefined : this.#accept(token, number);
+    }
     const recheck = () => this.check(true);
     if (token === undefined) void answer.then(recheck, () => setTimeout(recheck, RETRY_MS));
     return undefined;
@@ -137,7 +143,9 @@ export class SignIn {
       // Its issuer may be out of reach, or the player may have signed out.
       if (this.#holds.has(number))
         this.#doubt ??= setTimeout(() => this.#onDoubt(true), PATIENCE_MS);
-      setTimeout(() => number === this.#newest.number && this.check(true), RETRY_MS);
+      // A guest's function may fail until they sign in, and no call waits for it.
+      this.#retryMs = isRetry && !this.#player ? 2 * this.#retryMs : RETRY_MS;
+      setTimeout(() => number === this.#newest.number && this.check(true), this.#retryMs);
     }
   }
 

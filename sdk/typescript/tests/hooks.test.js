@@ -229,6 +229,27 @@ test("a function that makes a new player each time is followed at most once", as
   }
 });
 
+test("a page that loads with such a function keeps its guest", async () => {
+  const render = mount();
+  const again = () => render({ world: "open", refreshToken: () => jwt(`guest ${signed}`) });
+
+  assert.equal(await again(), await again());
+});
+
+test("a guest's function that fails is asked ever less often", async ({ mock }) => {
+  const [render, later, waits] = [mount(), setTimeout, []];
+  mock.method(globalThis, "setTimeout", (callback, milliseconds) => {
+    if (milliseconds >= 4000) return waits.push(milliseconds);
+    return later(callback, milliseconds);
+  });
+  let asked = 0;
+  await render({ world: "open", refreshToken: () => assert.fail(`${++asked}`) });
+
+  while (waits.length === 0 && asked < 5) await sleep(20);
+
+  assert.equal(asked, 3);
+});
+
 test("a player who signs in is asked for soon, although the former function made guests", async () => {
   const render = mount();
   await render({ world: "open" });

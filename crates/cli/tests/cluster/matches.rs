@@ -312,12 +312,26 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
         })
     };
     assert_eq!(ask("PUT", "worlds/arena/matches/one"), 429);
-    assert_eq!(ask("GET", "worlds/arena--one/schema"), 429);
+    let query = stage.http(
+        0,
+        "POST",
+        "worlds/arena--one/sql",
+        &stage.token,
+        b"SELECT * FROM note",
+    );
+    assert_eq!(query.unwrap().status, 429);
     let mut socket = Socket::over(connect_from(1, &stage.urls[0]), "arena--one");
     socket.send(wire::encode(&Socket::hello(VERSION, None)));
     assert!(
         matches!(&socket.receive()[..], [.., ServerMessage::Closing(it)] if it.code == ErrorCode::Throttled)
     );
+
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    std::fs::write(folder.path().join("game.wasm"), module).unwrap();
+    stage.order(&format!(
+        "publish {}/game.wasm --world arena*",
+        folder.path().display()
+    ));
 
     stage.order("world template arena --expire-after 600 --max-matches 2");
     assert_eq!(ask("PUT", "worlds/arena/matches/one"), 200);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_sandbox::HostFault;
-use reprise_types::evolution::{can_call, old_row, project_saturating, translate, widen};
+use reprise_types::evolution::{can_call, can_read, old_row, project_saturating, translate, widen};
 use reprise_types::input::{Invocation, Restoration};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
@@ -196,9 +196,17 @@ fn conversion_for_today(form: &Reducer, schema: &Schema) -> Option<Reducer> {
     };
     let live = &schema.table(schema.table_id(name)?).columns;
     let today = |column: &Field| live.iter().find(|it| it.name == column.name);
-    let takes = took
-        .iter()
-        .map(|it| today(it).filter(|_| gave.contains(it)).unwrap_or(it));
+    // Once a column that it narrowed has grown another way, only clients from after the function would close for it.
+    let is_outgrown = |old: &Field, now: &Field| {
+        let was_narrowed =
+            |it: &Field| it.name == old.name && it != now && can_read(&it.ty, &old.ty);
+        gave.iter().any(was_narrowed) && !can_read(&old.ty, &now.ty)
+    };
+    let takes = took.iter().map(|it| {
+        today(it)
+            .filter(|now| gave.contains(it) || is_outgrown(it, now))
+            .unwrap_or(it)
+    });
     let takes = Vec::from_iter(takes.cloned());
     let retypes = takes
         .iter()
@@ -212,7 +220,8 @@ fn conversion_for_today(form: &Reducer, schema: &Schema) -> Option<Reducer> {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::Trigger;
+    use reprise_types::evolution::converted_column;
+    use reprise_types::{Table, TableKind, Trigger, Visibility};
 
     use super::*;
 
@@ -253,6 +262,33 @@ mod tests {
         };
         assert!(dropped(&["b"]).could_take(&pay(1)));
         assert!(!dropped(&["a"]).could_take(&pay(1)));
+    }
+
+    /// See `journal/bugs/clients/B3610-growth-after-a-narrowing.md`.
+    #[test]
+    #[should_panic(expected = "its clients are closed")]
+    fn a_column_that_a_function_once_narrowed_may_grow_past_what_it_was() {
+        let row = |ty| vec![Field::new("ore", ty)];
+        let mut live = schema("narrow", &[]);
+        live.tables.push(Table {
+            name: "vein".into(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: row(Type::U64),
+            indexes: Vec::new(),
+            auto_increment: None,
+        });
+        let function = Reducer {
+            trigger: Trigger::Migration,
+            parameters: vec![Field::new("vein", Type::Struct(row(Type::U32)))],
+            returns: Type::Struct(row(Type::U16)),
+            ..live.reducers.remove(0)
+        };
+        live.reducers.extend(conversion_for_today(&function, &live));
+
+        let known = row(Type::U16);
+        let converted = converted_column(&known, &live.tables[0], &live);
+        assert_eq!(converted, None, "its clients are closed");
     }
 
     #[test]

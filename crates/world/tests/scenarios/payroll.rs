@@ -230,16 +230,11 @@ fn conversions_pass_to_every_copy_but_do_not_outlast_an_unfinished_restore() {
     );
 }
 
-/// See `journal/bugs/clients/B3610-growth-after-a-narrowing.md`.
 #[test]
-#[should_panic(expected = "it was built after the function")]
-fn a_column_that_a_function_once_narrowed_may_grow_under_its_clients() {
+fn a_column_that_a_function_once_narrowed_may_grow_part_of_the_way_back() {
     let world = after(with_a_conversion(Type::U64, Type::U16));
 
-    assert!(
-        !closes_a_client_for_short_ids(&world),
-        "it was built after the function"
-    );
+    assert!(!closes_a_client_for_short_ids(&world));
 }
 
 #[test]
