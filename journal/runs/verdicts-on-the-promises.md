@@ -1,6 +1,6 @@
 # Verdicts on the promises that were weaker, or at odds
 
-A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here, as has each older report (KN) that has no file among the bugs. The verdicts are model-labelled. A second reader refuted eight of the first ones, and most of those are now bugs.
+A reading of 495c5681 listed 37 places that promised less than efa92482 or the brief (LESS), and 40 where two pages disagreed (CON). Each has a line here, as has each older report (KN) that has no file among the bugs. The verdicts are model-labelled. A second reader refuted eight of the first ones, and most of those are now bugs. Another agreed with the present words of RUN-13, TIME-8, TIME-13, LIVE-14, LIVE-21, UPG-1, OUT-5 and WEAK-11.
 
 | Verdict | Means |
 |---|---|
@@ -76,7 +76,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-17 | LIVE-18: cheap calls do not wait | Bug | As LESS-3: a cheap call passes the queue, but waits for the call that is running. That is N30 |
 | CON-18 | LIVE-17: neighbours | None | LIVE-17 is about one world. How many a token may make, and how large, is the operator's grant (SEC-11) |
 | CON-19 | RUN-7: a refused call did not run | Holds | KN-20 is fixed, at the price of B3105 |
-| CON-20 | A committed call's effects are in the cache | Cannot | If no node has room for the view, either the outcome is withheld for ever or it is given without a view. The view is emptied, and the game is told first, so it never shows a state from before the call |
+| CON-20 | A committed call's effects are in the cache | Bug | C9. A second reader refuted "cannot", since holding the reply is safe |
 | CON-21 | What makes an outcome unknown | Words | RUN-12 and the guide now name a restore and an accepted loss. RUN-13 names the two answers that no further looking can change: a refused token, and a deleted world |
 | CON-22 | A UUIDv7 without hyphens | Bug | WEAK-14. One hexadecimal digest in 64 looks like such a key, with a random date, and would be refused if they counted |
 | CON-23 | LIVE-14: no fault stops a node | Words | After a failed flush no one knows what the disk holds, so the node must exit. LIVE-14 now names that, a disk that cannot be read, and a poison input |
@@ -120,6 +120,9 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | KN-58, KN-61, KN-70 | A bent storm, two planted bugs that were not caught, and a false alarm | Holds | [They are mended](seeds-under-stricter-checks.md) |
 | KN-59 | Seeds of old branches | None | Those that were traced were faults of the checks. The others were not run again |
 | KN-69 | What the simulator and the fault test cannot show | None | These are limits of the methods |
+| KN-71 | Tests of costly views | Holds | `views/lanes.rs` tests a newcomer's penalty, and fails without it. `tenants/lanes.rs` closes a lane's watcher on real nodes. S15's tests went with the rules that they tested |
+| KN-68 | The fault test does not time a request that ends before the last mending | None | No answer is owed while faults go on. Its raw client no longer passes over `UnknownWorld`. The planted bugs are the simulator's to catch |
+| KN-73, KN-74 | What the model, the fuzzers and the benchmarks leave out | None | These are limits of the methods, and no fault is known behind them. The handshake still has no fuzz target |
 | KN-64 | The world of 20 GB was not measured | None | It is still untested |
 | N67 | On a link of 8 Mbit/s, a large input makes another world wait for 2.4 s | Bug | [Its file](../bugs/replication/N67-one-queue-for-all-worlds.md) has the attempts |
 | WEAK-8, WEAK-10, WEAK-11 | | | See LESS-33, LESS-34 and LESS-13 |

@@ -12,6 +12,8 @@
 - After ten, a view that holds a reply back is set aside: the cache is emptied, the game is told the node's reason, and replies wait no more. The client goes on asking, so the view comes back by itself, as [Q9](../queries/Q9-one-row-ended-whole-views.md) needs.
   A view that holds up nothing keeps its rows meanwhile. An outage between two refusals counts as three seconds at most.
 
+**Open.** That last rule breaks RUN-12, by which a committed call's effects are in the cache. Holding the reply would keep the promise, but a call with no time-out would then wait until a node has room.
+
 **Test.** Four stories in `conformance/waiting.rs`, from `a_time_out_holds_while_a_reply_waits_for_the_view` on, and the last two in the Rust client's `views.rs`.
 
 **Cost.** A game that makes calls through ten seconds of refusals sees no rows until the view is back. A view that is changed while it is refused is loaded again, and misses events.

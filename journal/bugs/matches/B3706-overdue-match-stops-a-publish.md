@@ -8,4 +8,4 @@
 
 **Fix.** A publish needs no room, and nor do the schema and the log that its command reads. They do not count as a visit while there is none.
 
-**Test.** `matches::a_match_can_be_made_in_place_…` now publishes, and is refused a query where it was refused the schema. It was not run without the fix.
+**Test.** `matches::an_overdue_match_does_not_stop_a_publish_to_all_matches`, which was not run without the fix.

@@ -10,7 +10,7 @@
 
 An attempt that waits unread in a paused node's socket cannot be told from a repeat that is sent after the publish, so that repeat is barred too. A plain key is often a payment's id, which its sender cannot change. Its refusal is therefore kept for the ten minutes of service and not for the day, and a provider's later retry runs. An attempt that is held up for longer than that is [WEAK-14](WEAK-14-plain-keys-expire.md). A UUIDv7 is barred for good.
 
-A key holds one refusal, so a different request that is refused under it lifts the bar on the first.
+**Open.** A key holds one refusal, so a different request that is refused under it lifts the bar on the first. `a_second_refusal_under_a_key_lifts_no_bar` is expected to fail.
 
 **Test.** `retries::a_call_that_did_not_fit_the_module_does_not_run_once_it_would`, and three tests of barred requests in the world's `late_retries`. The simulator's model has the rule.
 

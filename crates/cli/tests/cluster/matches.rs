@@ -294,6 +294,29 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     stage.order("world template arena --expire-after 600 --max-matches 1");
 
     find("another match", || create(&stage, &stage.token, "two").ok());
+    (stage, folder)
+}
+
+#[test]
+fn an_overdue_match_does_not_stop_a_publish_to_all_matches() {
+    let (stage, folder) = with_an_overdue_match();
+    let file = folder.path().join("game.wasm");
+    std::fs::write(&file, reprise_builder::bundled_module("mischief").unwrap()).unwrap();
+
+    let said = crate::rig::output(
+        stage
+            .command()
+            .args(["publish", "--world", "arena*"])
+            .arg(file),
+    );
+
+    assert_says(said.unwrap(), "arena--one");
+}
+
+#[test]
+fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
+    let (stage, _folder) = with_an_overdue_match();
+
     assert_eq!(
         stage.listed_worlds().len(),
         3,
@@ -305,36 +328,28 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     );
 
     // Asking for a match brings that node's directory up to date.
-    let ask = |method, path| {
+    let ask = |method, path, body: &str| {
         find("an answer", || {
-            let status = stage.http(0, method, path, &stage.token, b"").ok()?.status;
+            let status = stage
+                .http(0, method, path, &stage.token, body.as_bytes())
+                .ok()?
+                .status;
             (status < 500).then_some(status)
         })
     };
-    assert_eq!(ask("PUT", "worlds/arena/matches/one"), 429);
-    let query = stage.http(
-        0,
-        "POST",
-        "worlds/arena--one/sql",
-        &stage.token,
-        b"SELECT * FROM note",
+    assert_eq!(ask("PUT", "worlds/arena/matches/one", ""), 429);
+    assert_eq!(
+        ask("POST", "worlds/arena--one/sql", "SELECT * FROM note"),
+        429
     );
-    assert_eq!(query.unwrap().status, 429);
     let mut socket = Socket::over(connect_from(1, &stage.urls[0]), "arena--one");
     socket.send(wire::encode(&Socket::hello(VERSION, None)));
     assert!(
         matches!(&socket.receive()[..], [.., ServerMessage::Closing(it)] if it.code == ErrorCode::Throttled)
     );
 
-    let module = reprise_builder::bundled_module("mischief").unwrap();
-    std::fs::write(folder.path().join("game.wasm"), module).unwrap();
-    stage.order(&format!(
-        "publish {}/game.wasm --world arena*",
-        folder.path().display()
-    ));
-
     stage.order("world template arena --expire-after 600 --max-matches 2");
-    assert_eq!(ask("PUT", "worlds/arena/matches/one"), 200);
+    assert_eq!(ask("PUT", "worlds/arena/matches/one", ""), 200);
 }
 
 #[test]

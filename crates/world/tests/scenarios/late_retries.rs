@@ -375,6 +375,18 @@ fn a_request_that_did_not_fit_is_barred_and_may_be_put_right_under_its_key() {
     assert!(is_expired(&stage.answer(dated(fitting(8), START))));
 }
 
+/// See `journal/bugs/messages/KN-20-refused-import-runs.md`.
+#[test]
+#[should_panic(expected = "the refused request ran")]
+fn a_second_refusal_under_a_key_lifts_no_bar() {
+    let mut stage = stage();
+    stage.answer(misfit());
+    let refusal = ErrorCode::BadArguments.because("nor does this");
+    stage.answer(attempt(8, Packing::NoLongerFit(refusal)));
+
+    assert!(is_barred(&mut stage, fitting(7)), "the refused request ran");
+}
+
 #[test]
 fn a_refusal_hides_no_receipt_that_another_token_has_earned_since() {
     let mut stage = stage();

@@ -9,12 +9,14 @@ use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
 use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256};
 use reprise_client::Client;
-use reprise_types::{ErrorCode, Identity};
+use reprise_types::protocol::{ServerMessage, VERSION};
+use reprise_types::{ErrorCode, Identity, wire};
 use serde_json::{Value as Json, json};
 
 use super::{ask, refusal};
 use crate::clocks::{DAY, allow_skew, skew};
-use crate::rig::{Player, Stage, assert_says, finish, wait_until};
+use crate::rig::{Player, Socket, Stage, assert_says, finish, wait_until};
+use crate::sleep::wait_for_sleep;
 
 /// An OpenID Connect issuer.
 pub(super) struct Studio {
@@ -439,6 +441,38 @@ fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was(
             status
         );
     }
+}
+
+#[test]
+fn the_first_player_to_wake_a_copy_that_started_asleep_brings_their_account() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let flags = [
+        "--issuer",
+        &studio.url,
+        "--audience=game",
+        "--sleep-after-ms=300",
+    ];
+    let mut stage = Stage::start("lobby", &["vale"], &flags);
+    wait_for_sleep(&stage);
+    stage.kill(0).unwrap();
+    stage.restart(0).unwrap();
+    stage.wait_until_ready(0);
+    wait_for_sleep(&stage);
+
+    let mut socket = Socket::open(&stage, 0);
+    let token = key.sign(&studio.url, json!({}));
+    socket.send(wire::encode(&Socket::hello(VERSION, Some(&token))));
+
+    let answer = socket.receive();
+    assert!(
+        matches!(answer[..], [ServerMessage::Welcome(_), ..]),
+        "{answer:?}"
+    );
+    assert_eq!(
+        stage.rows("SELECT * FROM member")[0]["account"]["subject"],
+        "ann"
+    );
 }
 
 #[test]
