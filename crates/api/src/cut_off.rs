@@ -45,8 +45,12 @@ impl Api<'_> {
         else {
             return false;
         };
-        if !status.is_asleep {
-            self.proceed_with(ticket);
+        if !status.is_asleep
+            && let Some(pending) = self.requests.pending.remove(&ticket)
+        {
+            // The sync may yet be answered.
+            let ticket = self.host.issue_ticket();
+            self.proceed(ticket, pending);
         }
         true
     }
