@@ -385,10 +385,15 @@ impl Simulation {
                 || !self.checker.histories[realm].has_been_capped;
         }
         let found = found.len() as u64;
+        let loose_ends = self.caravan_histories().map(|(_, it)| {
+            let (outside, doubts) = (it.outside(), rows::<u64>(it, "doubt"));
+            (&outside.address.name, doubts, outside.outbox.failed_count())
+        });
         require!(
             Promise::Messages,
             found == stocked || !is_whole,
-            "{found} of {stocked} crates are left"
+            "{found} of {stocked} crates are left; each world's doubts and failed outcomes are {:?}",
+            Vec::from_iter(loose_ends)
         );
 
         let notes = Vec::from_iter(
