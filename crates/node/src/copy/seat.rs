@@ -171,7 +171,9 @@ impl WorldCopy {
                 work_us_per_s: 0,
             });
         }
-        if !self.is_serving() && !self.lacks_only_a_voter(peers) {
+        let is_tied =
+            self.service.is_disputed() && self.configuration().voters.len() == LEAST_SEATS;
+        if !self.is_serving() && !self.lacks_only_a_voter(peers) && !is_tied {
             self.scale.pause();
             return None;
         }

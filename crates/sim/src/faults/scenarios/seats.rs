@@ -102,6 +102,11 @@ impl Simulation {
         self.dispute_beside_a_dead_joiner(WorldId::DIRECTORY)
     }
 
+    pub(super) fn game_is_disputed_and_its_joiner_is_dead(&mut self) -> Checked {
+        let (world, _) = self.play_apart_from_the_directory()?;
+        self.dispute_beside_a_dead_joiner(world)
+    }
+
     /// The node that was to have the third seat dies, the two voters differ, and the old third comes back.
     fn dispute_beside_a_dead_joiner(&mut self, world: WorldId) -> Checked {
         self.until_whole()?;
@@ -120,11 +125,13 @@ impl Simulation {
         let odd = *self.dice.pick(&[primary, replica]);
         // A wrong step may be overwritten before any round has seen it.
         let serves = |it: &Self| it.machines[odd.0 as usize - 1].serving.contains(&world);
-        for attempt in 0..10 {
+        for attempt in 0..40 {
             if serves(self) && !self.is_astray(odd, world) {
                 self.mislead(odd, world);
-                self.give_order(FleetRequest::CreateWorld, format!("quiet-{attempt}"));
-                self.run_for(ms(1500))?;
+                if world == WorldId::DIRECTORY {
+                    self.give_order(FleetRequest::CreateWorld, format!("quiet-{attempt}"));
+                }
+                self.run_for(ms(200))?;
             }
         }
         self.until("the dispute", |it| !serves(it))?;
