@@ -1,4 +1,4 @@
-//! What a gateway does with a hello for a copy that has started asleep. On real nodes that lasts only milliseconds.
+//! What a gateway does with a hello or a read for a copy that has started asleep. On real nodes that lasts only milliseconds.
 
 mod rig;
 
@@ -7,21 +7,79 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, ConnectionId, DirectorySnapshot, Effect, GatewayEvent, GatewayId, Now, ReplicatorEvent,
-    Role, Status, ToGateway, ToReplicator, Tuning, UnauditedDirectory,
+    Actor, ConnectionId, DirectorySnapshot, Done, Effect, GatewayEvent, GatewayId, Now,
+    ReplicatorEvent, Request, RequestKind, Role, Status, ToGateway, ToReplicator, Tuning,
+    UnauditedDirectory,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_node::Gateway;
+use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::{Action, Batch, Claim, Input, Keyed, Origin};
-use reprise_types::protocol::{ClientMessage, MINOR, VERSION};
-use reprise_types::{BootId, Epoch, Identity, Moment, NodeId, Timestamp, WorldId, wire};
+use reprise_types::protocol::{ClientMessage, Freshness, MINOR, VERSION};
+use reprise_types::{BootId, Epoch, Identity, Moment, NodeId, RequestId, Timestamp, WorldId, wire};
 use reprise_world::{Output, World};
 
 #[test]
 fn a_signed_in_players_claim_waits_for_the_module_and_a_guests_does_not() {
     assert_eq!(orders_after_hello(Identity::account(1)), ["sync"]);
     assert_eq!(orders_after_hello(Identity::guest(1)), ["propose"]);
+}
+
+#[test]
+fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
+    let at = |seconds: u64| Now {
+        steady: Moment(seconds * 1_000_000),
+        wall: Timestamp::default(),
+    };
+    let process = rig::process(Tuning::default(), at(0));
+    let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
+    let mut turn = |event, now| {
+        let mut effects = Vec::new();
+        gateway.handle(event, now, &mut effects);
+        gateway.poll(now, &mut effects);
+        effects
+    };
+    let news = |news| GatewayEvent::Local(WorldId(1), news);
+    turn(
+        GatewayEvent::Local(WorldId::DIRECTORY, ToGateway::Listed(directory())),
+        at(0),
+    );
+    turn(news(ToGateway::Status(asleep())), at(0));
+    let request = Box::new(Request {
+        world: "vale".into(),
+        nonce: None,
+        token: Some("admin".into()),
+        address: None,
+        kind: RequestKind::Sql {
+            sql: "SELECT * FROM world".into(),
+            arguments: Vec::new(),
+            freshness: Freshness::Local,
+        },
+    });
+    let id = RequestId(1);
+    let effects = turn(GatewayEvent::Request { id, request }, at(0));
+    let sync = effects.into_iter().find_map(|it| match it {
+        Effect::Replicator(ReplicatorEvent::Local(WorldId(1), ToReplicator::Sync(it))) => Some(it),
+        _ => None,
+    });
+
+    let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
+    turn(
+        news(ToGateway::Catalog(Default::default(), catalog.into())),
+        at(0),
+    );
+    let awake = Status {
+        is_asleep: false,
+        has_state: true,
+        serves_local_reads: true,
+        ..asleep()
+    };
+    let effects = turn(news(ToGateway::Status(awake)), at(1));
+    assert!(effects.iter().any(|it| matches!(it, Effect::Executor(..))));
+
+    let late = ToGateway::Done(sync.unwrap(), Done::Synced);
+    assert!(turn(news(late), at(1)).is_empty());
 }
 
 /// What the gateway first asks of the world's replicator.
