@@ -28,7 +28,7 @@ fn a_signed_in_players_claim_waits_for_the_module_and_a_guests_does_not() {
 
 #[test]
 fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
-    let at = |seconds: u64| Now {
+    let at = |seconds: i64| Now {
         steady: Moment(seconds * 1_000_000),
         wall: Timestamp::default(),
     };
