@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **A lead.** A primary that is so slow to wake that it turns clients away starts its count again, as after any outage. A match whose every waking is that slow would stay.
+
+**The same check's other lead** was a match that was gone 1.3 s after a fresh read. It had been unused for longer than its expiry before that, so FLT-18 allowed the end.
+A copy answers a read without waiting for the primary to count it, and an end that has been proposed is not taken back. This comes from reading; the case was not staged again.

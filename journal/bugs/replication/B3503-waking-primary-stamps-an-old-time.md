@@ -18,5 +18,6 @@ Barring every primary without a state would stop a world whose other voters are 
 **What remains.** A primary that has lost its snapshot and has just restarted has only the calendars to go by. If one of them is also behind the world, entries repeat the world's last time until it hands over.
 
 **Test.** The scenario `primary_is_slow_to_wake_after_a_blackout` failed 11 of 20 seeds without the fix. Either rule alone passes it, since the lead soon reaches the fast copy; the need for both comes from reading.
+The finder's script passed eight restarts with the fix. Run beside it without the fix, it failed at the third.
 
 **Cost.** Such calls wait for the primary's load, or for its hand-over to a copy that has a state.
