@@ -20,7 +20,7 @@
 | KN-57 | Two scenarios still keep an absent voter's seat for long, since on default settings they meet B201. The scenarios of loans spare the lenders from corruption |
 | KN-62 | `./x nightly` has never run whole |
 | KN-63 | No recorded check has covered the tools, most of security, or real power cuts |
-| KN-65 | Tests failed with no proven cause. A conformance `growth` test failed once, and its output was lost. `upgrades::players_keep_their_connections_…` and `runaways::statics_…` each failed once. The mend for `fleet::a_new_machine_takes_its_share` is only the likely one. On two starved cores, `strand_a_small_node` in `archive_loans.rs` failed to set its scene in 1 run of 35 |
+| KN-65 | Tests failed with no proven cause. A conformance `growth` test failed once, and its output was lost. `upgrades::players_keep_their_connections_…` and `runaways::statics_…` each failed once. The mend for `fleet::a_new_machine_takes_its_share` is only the likely one. On two starved cores, `strand_a_small_node` in `archive_loans.rs` failed to set its scene in 1 run of 35. [A later hunt](../runs/tests-that-failed-by-chance.md) mended likely causes of the first and the last |
 | KN-68 | The fault test does not time a request that hangs, and ends before the last mending. It has not been seen to catch planted bugs in lanes and view hashes |
 | T3 | Storms take no entry from the directory, leave no lasting fault beside a hole in a log, and upgrade no game that meets caps |
 | KN-71 | Nothing tests a newcomer's penalty, and S15's tests are gone |

@@ -290,7 +290,12 @@ fn a_trial_that_was_refused_is_no_problem_in_the_archive() {
     });
     shrink(&mut poisoning.stage);
 
-    assert_says(poisoning.rewind(0, &[]).unwrap_err(), "nearly full");
+    // The trial is capped, unless a copy of it has had to wait for memory first.
+    let refusal = poisoning.rewind(0, &[]).unwrap_err();
+    assert!(
+        refusal.contains("nearly full") || refusal.contains("no memory to load"),
+        "{refusal}"
+    );
 
     let problems = poisoning.stage.order(&format!("backups {flag}"))["problems"].to_string();
     assert!(!problems.contains("-trial"), "{problems}");
