@@ -10,14 +10,12 @@
 | KN-40 | In overload some calls waited 6 to 10 s, for no known reason |
 | KN-41 | A failover under load can turn into refusals. One run refused 2,806 calls; the likely cause is mended, but not proven. An older run on a busy machine missed 47,858, and was not repeated |
 | KN-42 | A primary does not hand over if its replicator runs while its other threads starve. A slow disk or link makes calls wait long before any is refused |
-| KN-45 | Two quarantined copies had not caught up after 20 s. Slow simulated jobs are blamed. Mending a damaged snapshot also takes 26 s of the 30 allowed (N69) |
 
 ## Weak checks
 
 | Id | What goes wrong |
 |---|---|
-| KN-3 | Two known causes can still fail about 3 seeds in 93,000: a snapshot in tiny pieces outlasts the bound of 20 s, and a client gives out held outcomes while its lost, empty view is behind. Seed 40056769 is not diagnosed. [The last sweep](../runs/seeds-under-stricter-checks.md) had only 4,000 seeds |
-| KN-57 | Two scenarios still keep an absent voter's seat for long, since on default settings they meet B201. The scenarios of loans spare the lenders from corruption |
+| KN-3 | A snapshot in tiny pieces can outlast the simulator's bound of 20 s (KN-45). [The last sweep](../runs/seeds-from-930000000.md) had only 18,000 seeds, and left three other causes open |
 | KN-62 | `./x nightly` has never run whole |
 | KN-63 | No recorded check has covered the tools, most of security, or real power cuts |
 | KN-65 | Tests failed with no proven cause. A conformance `growth` test failed once, and its output was lost. `upgrades::players_keep_their_connections_…` and `runaways::statics_…` each failed once. The mend for `fleet::a_new_machine_takes_its_share` is only the likely one. On two starved cores, `strand_a_small_node` in `archive_loans.rs` failed to set its scene in 1 run of 35. [A later hunt](../runs/tests-that-failed-by-chance.md) mended likely causes of the first and the last |
