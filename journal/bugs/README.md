@@ -77,6 +77,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [WEAK-4](replication/WEAK-4-lost-majority-serves-on.md) | Two lost machines go on serving a world that was deleted by force |
 | [WEAK-5](replication/WEAK-5-rewind-accepts-a-loss.md) | `rewind --accept-loss` can undo acknowledged writes |
 | [WEAK-12](replication/WEAK-12-power-cut-beside-a-seated-absentee.md) | A world waits if one voter loses power while another is away with its seat |
+| [B1106](replication/B1106-founder-does-not-wait-to-be-called.md) | A founder that was put back to its first moments led at once, with its peers in reach |
+| [B3503](replication/B3503-waking-primary-stamps-an-old-time.md) | After a restart, a slow waking primary gave calls the world's old time |
 
 ## Storage and corruption
 
@@ -276,6 +278,14 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3209](backups/B3209-lossless-restore-is-refused.md) | A restore that lost nothing was refused for a match that had come and gone since its point |
 | [B5301](backups/B5301-field-given-twice.md) | A JSON object that named a field twice kept the last value |
 | [KN-14](backups/KN-14-archive-lags-and-may-have-a-gap.md) | The archive is a few seconds behind, and has a gap after a very long outage |
+| [B3401](backups/B3401-second-run-revives-a-match.md) | `restore --all --at`, run again, revived a match that had paid out since |
+| [B3402](backups/B3402-lasting-worlds-left-behind.md) | After one world was restored first, `restore --all` left out every world that was tied to it |
+| [B3403](backups/B3403-passing-world-lives-on.md) | A world that had come and gone was excused although it lived on |
+| [B3404](backups/B3404-second-step-by-name.md) | A restore in two steps doubled a message if the second named its world |
+| [B3405](backups/B3405-restored-sender-forgets.md) | `restore --all` lost a message whose sender had been restored while its receiver's archive lagged |
+| [B3406](backups/B3406-played-world-left-behind.md) | `restore --all` left out a world that had been played on |
+| [B3407](backups/B3407-exponents-lose-digits.md) | Floats with an exponent came back from a spreadsheet with three digits |
+| | [`recover` said that nothing had crossed, when it had not looked](backups/recover-listed-no-crossings.md) |
 
 ## The fleet
 
@@ -347,6 +357,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [STALL-1](fleet/STALL-1-dispute-as-a-seat-goes.md) | The directory's two voters differed, and the third node did not settle it |
 | [STALL-2](fleet/STALL-2-joiner-finds-no-primary.md) | A new node never caught up with the directory |
 | [STALL-3](fleet/STALL-3-players-are-not-gathered.md) | A primary that had been slow did not gather its players for over 20 s |
+| [B3501](fleet/B3501-moved-founder-gets-a-new-disk.md) | A founder that had once moved did not rejoin with a new disk |
+| [B3502](fleet/B3502-status-keeps-a-sleeping-match.md) | Asking for a sleeping match's status kept it from expiring |
 
 ## Messages and calls
 
@@ -381,6 +393,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3105](messages/B3105-refusal-outlasts-the-publish.md) | A remembered refusal said that a reducer which existed did not |
 | [KN-7](messages/KN-7-leap-ends-a-keys-day.md) | An administrator's plain key ran twice after the world's time stepped ahead |
 | [KN-21](messages/KN-21-players-behind-a-cut-link.md) | A node that could not reach its primary was thought to leave its players present |
+| [B1111](messages/B1111-expired-match-leaves-no-receipts.md) | A message to a match that had expired got `Unknown`, with no loss to explain it |
+| [B1112](messages/B1112-hung-directory-holds-messages.md) | Messages to no world stay in the outbox, if the directory's executor hangs on a node |
 
 ## Matches
 
@@ -408,6 +422,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3103](matches/B3103-match-expires-under-shipments.md) | A match expired while a hub's timers sent it coins |
 | [B3106](matches/B3106-namesake-gives-an-old-match.md) | A new template handed out the match of an earlier one with its name |
 | [B3107](matches/B3107-overdue-matches-pass-the-limit.md) | More matches can be in play than `--max-matches`, after an outage of the archive |
+| [B3706](matches/B3706-overdue-match-stops-a-publish.md) | One overdue match stopped a publish to its template and all its matches |
 
 ## Modules and upgrades
 
@@ -463,6 +478,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-16](modules/KN-16-part-of-a-value.md) | A migration that kept only part of a value needed no `--destroy` |
 | [LESS-5](modules/LESS-5-timers-pass-each-other.md) | Any timer could pass a table that had over 1,024 due |
 | [U12](modules/U12-upgrade-past-the-quota.md) | An upgrade that would pass the quota is refused |
+| [B3606](modules/B3606-job-starves-an-upgrade.md) | A repeating job that was behind kept an upgrade of its table's key from switching |
 
 ## Queries
 
@@ -529,6 +545,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5302](queries/B5302-untyped-division.md) | `SET d = d * ($1 / 100)` with 50.0 stored 0 |
 | [KN-38](queries/KN-38-more-than-1024-values.md) | A subquery that finds over 1,024 values is refused |
 | [KN-39](queries/KN-39-honest-watchers-closed-with-their-lane.md) | Honest watchers were closed with the costly one in their lane |
+| [B1110](queries/B1110-late-sync-panics-a-gateway.md) | A local read of a sleeping world could panic its gateway |
 
 ## Clients
 
@@ -616,6 +633,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B2902](clients/B2902-sign-in-gives-up.md) | One failed request for a token left a React page without a world |
 | [B2904](clients/B2904-guests-without-end.md) | A React page for guests connected again without end |
 | [KN-2](clients/KN-2-overload-feeds-itself.md) | On a full network, clients keep moving, and that keeps it full |
+| [B1109](clients/B1109-lost-view-behind-a-verdict.md) | A lost view stood at an earlier position than a verdict |
+| [B3601](clients/B3601-copies-forget-conversions.md) | A match, a fork or a restored world let an old client read a converted column |
+| [B3602, B3603](clients/B3602-conversion-beside-a-widening.md) | A plain widening hid a conversion from clients, or was taken for one |
+| [B3604](clients/B3604-signed-in-page-plays-as-a-guest.md) | A React page that loaded signed in played as a guest |
+| [B3605](clients/B3605-last-call-of-a-leaving-page.md) | A React page's last call was dropped if the page left while its calls were held |
+| [B3607](clients/B3607-replaced-token-closes-a-backend.md) | A backend's client closed for good when it was given its token's replacement |
+| [B3608](clients/B3608-calls-go-to-the-guest.md) | For five seconds after a guest signed in, a React page's calls went to the guest |
+| [B3609](clients/B3609-failing-function-keeps-rows.md) | A React page whose function threw after a sign-out kept the former player's rows |
+| [B3610](clients/B3610-growth-after-a-narrowing.md) | A column that a function once narrowed closes its clients when it grows |
+| [B3704, B3707](clients/B3704-loading-page-and-its-guest.md) | A guest's React page lost its guest, or asked for a token every second |
+| | [A local cluster could be given a port that browsers refuse](clients/a-port-that-browsers-refuse.md) |
 
 ## Abuse and overload
 
@@ -713,3 +741,5 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-66](checks/KN-66-any-refusal-passed.md) | The simulator let almost any refusal pass |
 | [KN-67](checks/KN-67-any-wait-passed.md) | The simulator's operator rescued any world that had too few seats |
 | [T4](checks/T4-init-before-a-death-is-noticed.md) | The test of `cluster init` gave its order before a death could be noticed |
+| [B1107](checks/B1107-cap-of-a-disk-that-still-logs.md) | The simulator owed the end of a cap that a full disk rightly kept |
+| [B1108](checks/B1108-snapshot-that-is-set-aside.md) | The simulator took a snapshot that had been set aside for a lost one |
