@@ -644,6 +644,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3610](clients/B3610-growth-after-a-narrowing.md) | A column that a function once narrowed closes its clients when it grows |
 | [B3704, B3707](clients/B3704-loading-page-and-its-guest.md) | A guest's React page lost its guest, or asked for a token every second |
 | | [A local cluster could be given a port that browsers refuse](clients/a-port-that-browsers-refuse.md) |
+| [B3709](clients/B3709-sign-out-while-loading.md) | A React page that signed out as it loaded made its next call as the former player |
 
 ## Abuse and overload
 

@@ -57,8 +57,8 @@ export class SignIn {
 
   #accept(token: string, number: number): string {
     if (this.#player === undefined) {
-      [this.#player, this.#checked] = [playerOf(token), number];
-      this.#confirm(number);
+      // Any later function has only been found to agree with a guest.
+      [this.#player, this.#checked, this.#confirmed] = [playerOf(token), number, number];
     }
     void this.check();
     return token;

@@ -188,7 +188,23 @@ test("a page that loads signed in is no guest, although the world admits guests"
   assert.match((await mount()({ world: "open", refreshToken })).token, /ann$/);
 });
 
-test("its player is a guest until a slow sign-in ends", async () => {
+test("a page that signs out as it loads makes no call as the former player", async () => {
+  const render = mount();
+  let answer;
+  const token = new Promise((resolve) => (answer = resolve));
+  let asked = 0;
+  const signedOut = { world: "open", refreshToken: () => (asked++ ? new Promise(() => {}) : "") };
+  await render({ world: "open", refreshToken: () => token });
+  await render(signedOut);
+  await act(async () => answer(jwt("ann")));
+
+  const world = await render(signedOut);
+  world.call();
+
+  assert.ok(world.token === "guest" || world.sendCalls() === 0);
+});
+
+test("a page's player is a guest until a slow sign-in ends", async () => {
   const render = mount();
   let answer;
   const token = new Promise((resolve) => (answer = resolve));
