@@ -277,9 +277,9 @@ fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before
     assert_eq!(crates(&stage, "east"), [2]);
 }
 
-#[test]
+/// The archive is down, and the match `one` has made way for `two`.
 #[cfg(unix)]
-fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
+fn with_an_overdue_match() -> (Stage, tempfile::TempDir) {
     let folder = tempfile::TempDir::new().unwrap();
     let store = folder.path().join("store");
     let link = folder.path().join("link");
@@ -298,6 +298,7 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
 }
 
 #[test]
+#[cfg(unix)]
 fn an_overdue_match_does_not_stop_a_publish_to_all_matches() {
     let (stage, folder) = with_an_overdue_match();
     let file = folder.path().join("game.wasm");
@@ -314,6 +315,7 @@ fn an_overdue_match_does_not_stop_a_publish_to_all_matches() {
 }
 
 #[test]
+#[cfg(unix)]
 fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     let (stage, _folder) = with_an_overdue_match();
 
