@@ -15,6 +15,9 @@ use crate::{Archive, ArchiveError, Bucket, Result, Timeline, envelope};
 
 /// No world can have this name.
 pub(crate) const HEARTBEATS: &str = ".heartbeats";
+/// An empty file with this ending is written beside a node's first heartbeat, and not beside later ones. One of those
+/// would hide that the archive had been emptied just before it.
+const FIRST: &str = "_first";
 
 /// One node's word. Each replaces the last, which stays true.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -99,17 +102,31 @@ impl Archive {
 }
 
 impl Heartbeat {
-    /// Whether the archive has a heartbeat of this node's.
+    /// Whether the archive has had a heartbeat of this node's ever since its first.
     pub fn exists(bucket: &dyn Bucket, cluster: FoundingId, node: NodeId) -> Result<bool> {
         let files = bucket.files(HEARTBEATS, "").map_err(at(HEARTBEATS))?;
-        Ok(files.contains(&file_name(cluster, node)))
+        let name = file_name(cluster, node);
+        Ok(files.contains(&name) && files.contains(&(name + FIRST)))
     }
 
-    /// Replaces that.
-    pub fn write(&self, bucket: &dyn Bucket, cluster: FoundingId, node: NodeId) -> Result<()> {
+    /// Replaces that, unless this `is_first`.
+    pub fn write(
+        &self,
+        bucket: &dyn Bucket,
+        cluster: FoundingId,
+        node: NodeId,
+        is_first: bool,
+    ) -> Result<()> {
         let path = format!("{HEARTBEATS}/{}", file_name(cluster, node));
         let sealed = envelope::seal(&path, &wire::encode(self));
-        bucket.put(&path, sealed).map_err(at(&path))
+        bucket.put(&path, sealed).map_err(at(&path))?;
+        let mark = path + FIRST;
+        match is_first {
+            true => bucket
+                .put(&mark, envelope::seal(&mark, &[]))
+                .map_err(at(&mark)),
+            false => Ok(()),
+        }
     }
 
     fn read(bucket: &dyn Bucket, path: &str) -> Result<Self> {
@@ -129,6 +146,7 @@ impl Heartbeats {
     /// One that is damaged vouches for nothing.
     fn read(bucket: &dyn Bucket) -> Result<Self> {
         let files = bucket.files(HEARTBEATS, "").map_err(at(HEARTBEATS))?;
+        let files = files.into_iter().filter(|it| !it.ends_with(FIRST));
         let mut all = Self::default();
         for (node, file) in BTreeSet::from_iter(files).iter().enumerate() {
             let heartbeat = Heartbeat::read(bucket, &format!("{HEARTBEATS}/{file}"))
@@ -158,5 +176,29 @@ impl Heartbeats {
 
     fn of(&self, life: Timeline) -> impl Iterator<Item = &(usize, Lull)> {
         self.lulls.get(&life).into_iter().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryBucket;
+
+    #[test]
+    fn a_heartbeat_that_is_on_its_way_does_not_hide_that_the_archive_was_emptied() {
+        let (bucket, cluster, node) = (MemoryBucket::default(), FoundingId::UNNAMED, NodeId(1));
+        let exists = || Heartbeat::exists(&bucket, cluster, node).unwrap();
+        let write = |is_first| {
+            Heartbeat::default()
+                .write(&bucket, cluster, node, is_first)
+                .unwrap()
+        };
+        write(true);
+        assert!(exists());
+
+        bucket.contents().clear();
+        write(false);
+
+        assert!(!exists());
     }
 }

@@ -57,7 +57,7 @@ fn only_a_majority_can_say_that_a_world_was_idle() {
                 ..Heartbeat::default()
             };
             heartbeat
-                .write(&*bucket, FoundingId(1), NodeId(node))
+                .write(&*bucket, FoundingId(1), NodeId(node), true)
                 .unwrap();
         }
         Archive::new(bucket, "w", life)

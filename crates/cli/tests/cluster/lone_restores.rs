@@ -191,3 +191,22 @@ fn a_world_that_has_come_and_gone_counts_if_it_is_restored_before_its_peer_or_af
         assert_refused_for(peer, &stage, &second);
     }
 }
+
+/// B3403. An ancestor does not say whether a world under another name took its place, or is a copy.
+#[test]
+#[should_panic = "a message is doubled"]
+fn a_world_is_compared_with_a_peer_that_has_gone_back_under_another_name() {
+    let (stage, _folder, archive) = trading_pair();
+    let before = now();
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    stage.order("world delete east --yes");
+    stage.order("world delete west --yes");
+    stage.order(&format!(
+        "restore --world west --as weald --at {before} --accept-loss {archive}"
+    ));
+
+    let restored = attempt(&stage, &format!("restore --world east {archive}"));
+
+    assert!(restored.is_err(), "a message is doubled");
+}

@@ -57,8 +57,10 @@ pub(super) struct LogSender {
     has_lost: bool,
     /// The rounds that may pass before the next thorough look.
     rounds_to_survey: u32,
-    /// Whether a thorough look is owed even if there is nothing to send.
-    pub is_in_doubt: bool,
+    /// How often it has been given reason to look thoroughly even if there is nothing to send, and how often it had
+    /// been when the last such look began.
+    doubts: u64,
+    resolved_doubts: u64,
     /// How many thorough looks there have been.
     pub surveys: u64,
     /// The epoch in which it last looked thoroughly because the world was idle.
@@ -197,7 +199,16 @@ impl LogSender {
     /// The same for entries that the spool has.
     pub(super) fn leave_to_spool(&mut self, through: LogIndex) {
         self.forsake(through);
-        (self.spooled, self.is_in_doubt) = (Some(through), true);
+        self.spooled = Some(through);
+        self.doubt();
+    }
+
+    pub(super) fn doubt(&mut self) {
+        self.doubts += 1;
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.resolved_doubts < self.doubts
     }
 
     pub(super) fn has_spooled(&self) -> bool {
@@ -230,7 +241,7 @@ impl LogSender {
             && (self.position < Some(self.cleared.1)
                 || self.restorable() < self.cleared.0
                 || self.flaw.is_some()
-                || self.is_in_doubt
+                || self.is_in_doubt()
                 || brief.copy.is_urgent && self.rounds_to_survey == 0
                 || self.is_last_survey_due(brief, context))
         {
@@ -311,7 +322,7 @@ impl LogSender {
     }
 
     fn must_survey(&self) -> bool {
-        self.rounds_to_survey == 0 || self.is_in_doubt || self.standing != Standing::Whole
+        self.rounds_to_survey == 0 || self.is_in_doubt() || self.standing != Standing::Whole
     }
 
     fn collect(&mut self, brief: &Brief<'_>, known: &mut Archived, context: &mut Context<'_>) {
@@ -377,7 +388,7 @@ impl LogSender {
         };
 
         (known.origin, known.reach) = (survey.origin, survey.reach);
-        (self.has_lost, self.is_in_doubt) = (finding.has_lost, false);
+        (self.has_lost, self.resolved_doubts) = (finding.has_lost, finding.question.doubts);
         self.surveys += 1;
         self.rounds_to_survey = match survey.end > commit && !copy.is_primary {
             true => 0,
@@ -450,6 +461,7 @@ impl LogSender {
             base: brief.copy.log.base(),
             elsewhere: self.elsewhere,
             is_thorough,
+            doubts: self.doubts,
             earlier: Survey {
                 origin: known.origin,
                 reach: known.reach,
@@ -485,6 +497,30 @@ impl LogSender {
                 Err(error) if !planted("archive-ignores-failure") => Err(error),
                 _ => Ok(Done::Sent(stretch.last())),
             }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backup::fixture::as_a_replica;
+    use crate::fixture::{run_jobs, with_context};
+
+    #[test]
+    fn a_doubt_outlasts_a_survey_that_began_before_it() {
+        with_context(|context| {
+            let mut sender = LogSender::default();
+            let mut turn = |sender: &mut LogSender| {
+                as_a_replica(|it| sender.advance(it, &mut Archived::default(), true, context));
+                run_jobs(context)
+            };
+            assert_eq!(turn(&mut sender), ["look at the archive"]);
+
+            sender.doubt();
+            (0..5).for_each(|_| _ = turn(&mut sender));
+
+            assert_eq!((sender.surveys, sender.is_in_doubt()), (2, false));
         });
     }
 }

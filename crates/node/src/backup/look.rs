@@ -25,6 +25,8 @@ pub(super) struct Question {
     pub elsewhere: LogIndex,
     /// Whether to take nothing for granted, and ask how far the world could be restored.
     pub is_thorough: bool,
+    /// How many doubts it has had so far. The answer says nothing of a later one.
+    pub doubts: u64,
     /// What it found when it last did, and has sent since.
     pub earlier: Survey,
 }

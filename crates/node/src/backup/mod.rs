@@ -14,6 +14,8 @@
 
 mod alarm;
 mod facts;
+#[cfg(test)]
+mod fixture;
 mod gather;
 mod log;
 mod look;
@@ -117,7 +119,7 @@ impl Archiver {
 
     /// Has it make sure of the archive again, however idle the world is.
     pub(crate) fn doubt(&mut self) {
-        self.log.is_in_doubt = true;
+        self.log.doubt();
     }
 
     /// Returns the last entry that the log may drop.
@@ -328,7 +330,7 @@ impl Archiver {
         !self.is_on_duty
             || self.alarm.reason.is_none()
                 && self.log.is_checked()
-                && !self.log.is_in_doubt
+                && !self.log.is_in_doubt()
                 && !self.recorder.is_busy()
                 && self.log.restorable() >= self.log.owed()
                 && self.snapshots.is_done_with(snapshot)

@@ -121,48 +121,12 @@ impl SnapshotSender {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::time::Duration;
-
-    use reprise_actor::Archiving;
-    use reprise_archive::{Archive, MemoryBucket, Policy, Timeline};
-    use reprise_types::Epoch;
-
     use super::*;
-    use crate::backup::Holdings;
+    use crate::backup::fixture::{INTERVAL, as_a_replica};
     use crate::fixture::{run_jobs, snapshot, with_context};
 
-    const INTERVAL: Duration = Duration::from_secs(5);
-
     fn advance_as_a_replica(sender: &mut SnapshotSender, context: &mut Context<'_>) {
-        let (bucket, last) = (Arc::new(MemoryBucket::default()), LogIndex(1));
-        let brief = Brief {
-            archive: &Archive::new(bucket.clone(), "w", Timeline::first(7)),
-            settings: &Archiving {
-                bucket,
-                interval: INTERVAL,
-                policy: Policy {
-                    snapshot_interval: INTERVAL,
-                    retention: INTERVAL,
-                },
-                backlog_bytes: 0,
-                spare_disk_bytes: 0,
-                entries_per_turn: 1,
-                pieces_per_job: 1,
-            },
-            copy: &Holdings {
-                log: &Default::default(),
-                commit: last,
-                shown: None,
-                proven: None,
-                epoch: Epoch(2),
-                is_primary: false,
-                last: None,
-                is_urgent: false,
-                dispensable: last,
-            },
-        };
-        sender.advance(&brief, last, context);
+        as_a_replica(|brief| sender.advance(brief, LogIndex(1), context));
     }
 
     #[test]

@@ -62,7 +62,8 @@ impl Replicator {
             let exists = Heartbeat::exists(&*bucket, cluster, node).ok();
             promise.keep(Beat {
                 was_missing: exists == Some(false),
-                is_written: exists.is_some() && heartbeat.write(&*bucket, cluster, node).is_ok(),
+                is_written: exists
+                    .is_some_and(|it| heartbeat.write(&*bucket, cluster, node, !it).is_ok()),
             })
         }));
     }
