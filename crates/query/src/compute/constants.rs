@@ -62,7 +62,14 @@ impl Binder<'_> {
 
     /// Those of `COALESCE`. A number among them is shown and not compared, so it keeps its own digits.
     pub(super) fn alternatives(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
-        if !left.is_fractional() && !right.is_fractional() {
+        // As in arithmetic, an argument for a float may have a fraction.
+        let may_be_fraction =
+            |it: &Bound, other| self.bare_number.is_float() && it.is_untyped() && is_number(other);
+        if !(left.is_fractional()
+            || right.is_fractional()
+            || may_be_fraction(&left, &right)
+            || may_be_fraction(&right, &left))
+        {
             return self.alike(left, right);
         }
         let [left, right] = self.operands(left, right)?.map(Bound::Term);
@@ -107,6 +114,16 @@ impl Binder<'_> {
             }
             _ => Operation::Integer(whole_number(text)?),
         })
+    }
+}
+
+fn is_number(bound: &Bound) -> bool {
+    match bound {
+        Bound::Term(term) => {
+            let ty = without_option(&term.field.ty);
+            is_integer(ty) && !matches!(ty, Type::Timestamp | Type::Duration)
+        }
+        other => matches!(other, Bound::Literal(Literal::Number(_))),
     }
 }
 

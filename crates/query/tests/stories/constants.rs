@@ -195,6 +195,19 @@ fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_st
 }
 
 #[test]
+fn nor_is_one_that_has_a_whole_default() {
+    for default in ["0", "gold"] {
+        let sql = format!("UPDATE t SET rating = COALESCE($1, {default})");
+        let (span, text) = (0..sql.len(), "0.25".into());
+        let arguments = vec![Argument { text, ty: None }];
+        (game()
+            .catalog
+            .write(&sql, &[Execution { span, arguments }], Identity::OWNER))
+        .unwrap();
+    }
+}
+
+#[test]
 fn nothing_may_follow_a_numeral_unseen() {
     for numeral in ["1_000_000", "0b11", "0o17", "10k", "1e", "1.5x"] {
         let answer = ask(&game(), &format!("SELECT lasted + {numeral} FROM t"));
