@@ -9,6 +9,7 @@
 **Fix.** The live worlds are asked where they left their histories whenever the restored world has a peer outside the restore, or one is excused. It is refused if it has heard beyond such a place, or if an excused world has a live successor.
 
 **What is left.** If the hub goes back under a new name, the shop's later restore still passes. A first form of the fix refused that, and with it every restore beside an old copy of a peer, since an ancestor does not say whether its successor is a copy.
+`lone_restores::a_world_is_compared_with_a_peer_that_has_gone_back_under_another_name` is expected to fail.
 
 **Test.** `lone_restores::a_world_that_has_come_and_gone_counts_if_it_is_restored_before_its_peer_or_after`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A copy that has not slept gets them after five seconds, as it gets the last of the memory. The outside script now passes.
 
-**Test.** `load_queue::tests::the_spare_addresses_go_only_to_copies_that_were_running`. It was not run without the fix.
+**Test.** `load_queue::tests::the_spare_addresses_go_only_to_copies_that_were_running`. It fails without the fix.
 
 **Cost.** None.

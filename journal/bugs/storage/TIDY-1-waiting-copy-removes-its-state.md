@@ -9,6 +9,6 @@ With three such tests on two cores, it happened in 2 runs of 12.
 
 **Fix.** A waiting copy tidies only once a whole snapshot has come from a peer.
 
-**Test.** The one that found it, which meets the wait only on a busy machine. With the fix, 34 such runs of 35 passed. In the other the scene never came about: the primary did not give way, and the world served on.
+**Test.** `storing::tests::a_copy_that_waits_to_load_an_unread_snapshot_removes_no_other` gives that part of a copy its turns, and always fails without the fix. There is also the one that found it, which meets the wait only on a busy machine. With the fix, 34 such runs of 35 passed. In the other the scene never came about: the primary did not give way, and the world served on.
 
 **Cost.** None.
