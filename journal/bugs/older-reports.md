@@ -15,7 +15,7 @@
 
 | Id | What goes wrong |
 |---|---|
-| KN-3 | A snapshot in tiny pieces can outlast the simulator's bound of 20 s (KN-45). [The last sweep](../runs/seeds-from-930000000.md) had only 18,000 seeds, and left three other causes open |
+| KN-3 | A snapshot in tiny pieces can outlast the simulator's bound of 20 s (KN-45). [The last sweep](../runs/seeds-from-930000000.md) had only 20,000 seeds, and left three other causes open |
 | KN-62 | `./x nightly` has never run whole |
 | KN-63 | No recorded check has covered the tools, most of security, or real power cuts |
 | KN-65 | Tests failed with no proven cause. A conformance `growth` test failed once, and its output was lost. `upgrades::players_keep_their_connections_…` and `runaways::statics_…` each failed once. The mend for `fleet::a_new_machine_takes_its_share` is only the likely one. On two starved cores, `strand_a_small_node` in `archive_loans.rs` failed to set its scene in 1 run of 35. [A later hunt](../runs/tests-that-failed-by-chance.md) mended likely causes of the first and the last |

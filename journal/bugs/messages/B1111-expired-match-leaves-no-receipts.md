@@ -1,6 +1,6 @@
 # B1111. A message to a match that had expired got `Unknown`, with no loss to explain it
 
-**Open.** **Found by** seed 930008116 of 38b04800, once in 18,000. It has no scenario, and was not tried on real nodes.
+**Open.** **Found by** seed 930008116 of 38b04800, once in 20,000. It has no scenario, and was not tried on real nodes.
 
 **How it showed.** 59 of 60 crates were left. The last was in its sender's table of doubts.
 
