@@ -22,7 +22,7 @@ Now all that can be refused comes first: the spare, and for a world of over 1 Mi
 created by force and filled past any cap, which only the cluster's own token can do. That costs a third restore, and a rule in the directory. If other worlds take the trial's room during
 the restore, the nodes go over their three quarters by up to that much. The refusal of a creation was `malformed`, and is now `too_large`.
 
-The tests are in `cluster/rewinds.rs`. `a_rewind_whose_spare_fills_the_nodes_waits_for_the_room_that_the_old_world_leaves` met the refusal only now and then. Those after it restart the nodes with too little memory, and so meet it every time.
+The tests are in `cluster/rewinds.rs`. The first met the refusal only now and then, and has given way to `a_rewind_finishes_although_the_nodes_fill_up_just_before_its_deletion`. Those after it restart the nodes with too little memory, and so meet it every time.
 Like the spare, the trial leaves a life in the archive. One that was refused can never be opened, so `backups` does not list an unopened spare or trial among its problems: `a_trial_that_was_refused_is_no_problem_in_the_archive`.
 
 **What cannot be had.** 1.2 bytes for each of `used_bytes` cannot hold for small worlds: an empty one takes 1.6 MB, and the last 3 s of changes, which resuming views are promised, may outweigh the rows.

@@ -121,6 +121,7 @@ async fn bump(client: Client, name: String, count: Arc<AtomicU64>, is_over: Arc<
         // A busy machine may shed calls. If this one has run after all, the next will show it.
         if let Verdict::Refused(error) = &verdict
             && error.code == ErrorCode::Overloaded
+            && error.message.contains("more work than time")
         {
             tokio::time::sleep(Duration::from_millis(10)).await;
             continue;
