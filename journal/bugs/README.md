@@ -286,6 +286,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3406](backups/B3406-played-world-left-behind.md) | `restore --all` left out a world that had been played on |
 | [B3407](backups/B3407-exponents-lose-digits.md) | Floats with an exponent came back from a spreadsheet with three digits |
 | | [`recover` said that nothing had crossed, when it had not looked](backups/recover-listed-no-crossings.md) |
+| [B3702](backups/B3702-drained-node-drops-its-backlog.md) | A drained node that restarts deletes the log that it kept for the archive |
+| [B3708, B3703](backups/B3708-replicas-have-the-gap.md) | A deletion and a feed do not wait for the log that only replicas have kept |
+| [DOUBT-1](backups/DOUBT-1-emptied-archive-goes-unnoticed.md) | A sleeping world was not sent again to an archive that had been emptied |
 
 ## The fleet
 
@@ -546,6 +549,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-38](queries/KN-38-more-than-1024-values.md) | A subquery that finds over 1,024 values is refused |
 | [KN-39](queries/KN-39-honest-watchers-closed-with-their-lane.md) | Honest watchers were closed with the costly one in their lane |
 | [B1110](queries/B1110-late-sync-panics-a-gateway.md) | A local read of a sleeping world could panic its gateway |
+| [GUESS-1](queries/GUESS-1-whole-default-cuts-an-argument.md) | `SET rating = COALESCE($1, 0)` with 0.25 stored 0 |
 
 ## Clients
 
