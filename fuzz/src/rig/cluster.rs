@@ -281,6 +281,12 @@ impl Process {
 struct NoPast(Reach);
 
 impl CrashRecord for NoPast {
+    fn leads(&self) -> Option<reprise_node::Leads> {
+        None
+    }
+
+    fn note_leads(&self, _: reprise_node::Leads) {}
+
     fn aborts(&self) -> &[(WorldId, Place)] {
         &[]
     }
