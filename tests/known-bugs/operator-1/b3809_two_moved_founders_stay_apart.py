@@ -12,7 +12,10 @@ moved = {a: free_port(), b: free_port()}
 def start(node):
     listed, node.peer = node.peer, moved[node]
     node.start(); node.peer = listed
-    it.ready(); time.sleep(5)
+    if not until(lambda: all(other.is_ready() for other in it.nodes), 45):
+        say(node.log()[-2000:])
+        verdict(True, f"45 s after {node.name} starts, the nodes say {[other.ask('GET', '/v1/ready') for other in it.nodes]}")
+    time.sleep(5)
 
 
 for node in a, b:
