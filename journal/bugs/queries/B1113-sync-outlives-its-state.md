@@ -1,0 +1,11 @@
+# B1113. A query could miss confirmed writes if its copy was rebuilt under it
+
+**Found by** seed 458, at db7f1af4. It was not shown on real nodes.
+
+**How it showed.** Promise 3: a query for the latest rows was asked after position 380 had been seen, and read position 221.
+
+**Cause.** Such a query takes two steps: the gateway has the copy sync, and then sends the query to the executor. A request remembered that its world had synced, but not which state had said so. Node 2 had caught up from a peer's snapshot. A millisecond later it gave that state up, to run its log again from the start (`replay_if_unwitnessed`). The new state refuses a query that was planned for the old one, but the gateway then only planned it again, and the new state answered in the middle of its replay. Any rebuild could do the same.
+
+A status without a state fails the reads that wait for a result. It misses one whose sync's answer is still on its way, since statuses come straight from the replicator and answers go through a view actor.
+
+The fault is the product's, and 38b04800 has the same code.
