@@ -40,7 +40,7 @@ use std::sync::Arc;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Awaited, DirectorySnapshot, Done, Effect, FleetRequest, Process, Proposal, Request,
-    RequestKind, Reservation, Ticket,
+    RequestKind, Reservation, StateGeneration, Ticket,
 };
 use reprise_auth::{Bearer, Need};
 use reprise_limits::{PoolPermit, Principal};
@@ -115,6 +115,8 @@ struct PendingRequest {
     waiting_since: Moment,
     /// The last world that this node was brought up to date with for the request's sake.
     synced: Option<WorldId>,
+    /// Which of that copy's states was up to date. A later one may be replaying from further back.
+    synced_state: StateGeneration,
     /// When the sync that it waits for was last asked for, and whether that was a repeat.
     sync_asked: (Moment, bool),
     /// The module of a publish, once it is known to be fit.
@@ -287,6 +289,7 @@ impl Api<'_> {
             ready_at: self.now,
             waiting_since: self.now,
             synced: None,
+            synced_state: StateGeneration::default(),
             sync_asked: (self.now, false),
             compiled: None,
             has_kept_quota: false,
@@ -346,6 +349,7 @@ impl Api<'_> {
         match (done, &pending.wait) {
             (Done::Synced, &Wait::Sync(world)) => {
                 pending.synced = Some(world);
+                pending.synced_state = self.host.route(world).catalog_version().generation;
                 // A repeat's answer must not be taken for that of a later sync.
                 let (_, is_repeated) = pending.sync_asked;
                 let ticket = if is_repeated {

@@ -182,11 +182,13 @@ impl Api<'_> {
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let is_unfilled = self.visit_match(world, &pending.kind)?;
+        let state = self.host.route(world).catalog_version().generation;
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && serves(it, &pending.kind));
         let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
-        let is_synced = pending.synced == Some(world) && is_running;
+        let is_synced =
+            pending.synced == Some(world) && pending.synced_state == state && is_running;
 
         let step = match &pending.kind {
             _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),

@@ -7,9 +7,9 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, ConnectionId, DirectorySnapshot, Done, Effect, GatewayEvent, GatewayId, Now,
-    ReplicatorEvent, Request, RequestKind, Role, Status, ToGateway, ToReplicator, Tuning,
-    UnauditedDirectory,
+    Actor, CatalogVersion, ConnectionId, DirectorySnapshot, Done, Effect, GatewayEvent, GatewayId,
+    Now, ReplicatorEvent, Request, RequestKind, Role, StateGeneration, Status, Ticket, ToGateway,
+    ToReplicator, Tuning, UnauditedDirectory,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_node::Gateway;
@@ -46,23 +46,7 @@ fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
         at(0),
     );
     turn(news(ToGateway::Status(asleep())), at(0));
-    let request = Box::new(Request {
-        world: "vale".into(),
-        nonce: None,
-        token: Some("admin".into()),
-        address: None,
-        kind: RequestKind::Sql {
-            sql: "SELECT * FROM world".into(),
-            arguments: Vec::new(),
-            freshness: Freshness::Local,
-        },
-    });
-    let id = RequestId(1);
-    let effects = turn(GatewayEvent::Request { id, request }, at(0));
-    let sync = effects.into_iter().find_map(|it| match it {
-        Effect::Replicator(ReplicatorEvent::Local(WorldId(1), ToReplicator::Sync(it))) => Some(it),
-        _ => None,
-    });
+    let sync = sync_among(turn(query(Freshness::Local), at(0)));
 
     let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
     turn(
@@ -80,6 +64,70 @@ fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
 
     let late = ToGateway::Done(sync.unwrap(), Done::Synced);
     assert!(turn(news(late), at(1)).is_empty());
+}
+
+#[test]
+fn a_read_syncs_again_if_the_state_that_synced_has_been_replaced() {
+    let now = Now {
+        steady: Moment(0),
+        wall: Timestamp::default(),
+    };
+    let process = rig::process(Tuning::default(), now);
+    let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
+    let mut turn = |event| {
+        let mut effects = Vec::new();
+        gateway.handle(event, now, &mut effects);
+        gateway.poll(now, &mut effects);
+        effects
+    };
+    let news = |news| GatewayEvent::Local(WorldId(1), news);
+    let state = |generation| {
+        let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
+        let version = CatalogVersion {
+            generation: StateGeneration(generation),
+            ..Default::default()
+        };
+        news(ToGateway::Catalog(version, catalog.into()))
+    };
+    let is_asked = |effects: Vec<_>| effects.iter().any(|it| matches!(it, Effect::Executor(..)));
+    let listed = ToGateway::Listed(directory());
+    turn(GatewayEvent::Local(WorldId::DIRECTORY, listed));
+    turn(state(1));
+    turn(news(ToGateway::Status(Status {
+        is_asleep: false,
+        has_state: true,
+        ..asleep()
+    })));
+    let sync = sync_among(turn(query(Freshness::Latest))).unwrap();
+    assert!(is_asked(turn(news(ToGateway::Done(sync, Done::Synced)))));
+
+    turn(state(2));
+    let effects = turn(news(ToGateway::Done(sync, Done::Outdated)));
+    let sync = sync_among(effects).expect("the new state may be behind");
+    assert!(is_asked(turn(news(ToGateway::Done(sync, Done::Synced)))));
+}
+
+fn query(freshness: Freshness) -> GatewayEvent {
+    let request = Box::new(Request {
+        world: "vale".into(),
+        nonce: None,
+        token: Some("admin".into()),
+        address: None,
+        kind: RequestKind::Sql {
+            sql: "SELECT * FROM world".into(),
+            arguments: Vec::new(),
+            freshness,
+        },
+    });
+    let id = RequestId(1);
+    GatewayEvent::Request { id, request }
+}
+
+fn sync_among(effects: Vec<Effect>) -> Option<Ticket> {
+    effects.into_iter().find_map(|it| match it {
+        Effect::Replicator(ReplicatorEvent::Local(WorldId(1), ToReplicator::Sync(it))) => Some(it),
+        _ => None,
+    })
 }
 
 /// What the gateway first asks of the world's replicator.
