@@ -1,6 +1,6 @@
 # B1113. A query could miss confirmed writes if its copy was rebuilt under it
 
-**Found by** seed 458, at db7f1af4. It was not shown on real nodes.
+**Found by** seed 458, at 99be31a5. It was not shown on real nodes.
 
 **How it showed.** Promise 3: a query for the latest rows was asked after position 380 had been seen, and read position 221.
 
@@ -9,3 +9,11 @@
 A status without a state fails the reads that wait for a result. It misses one whose sync's answer is still on its way, since statuses come straight from the replicator and answers go through a view actor.
 
 The fault is the product's, and 38b04800 has the same code.
+
+**Fix.** A request notes which state answered its sync, and syncs again if the copy has had another since. A state's catalog and its answers reach a gateway by the same view actor, in order, so the catalog that the gateway has names the state that answered.
+
+**Test.** `a_read_syncs_again_if_the_state_that_synced_has_been_replaced` in `node/tests/greetings.rs`, which fails without the fix. With the fix alone on 99be31a5, seed 458 runs the same until the rebuild, and the query then reads position 385. There is no directed scenario.
+
+**Cost.** One more sync for a request whose copy is loaded again under it.
+
+**Lead.** Requests for logs, failed timers and outside calls name no state to the executor, so a new state would not refuse one that was meant for the old. That was read in the code, and not shown.
