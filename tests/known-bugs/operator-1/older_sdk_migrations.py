@@ -38,7 +38,7 @@ def expect(passes, world, wasm, *more, program=REPRISE):
 expect(True, "w0", guessed, program=PREVIOUS); expect(True, "w1", declared, program=PREVIOUS); expect(False, "w2", silent, program=PREVIOUS)
 it.program = REPRISE; it.roll(); time.sleep(15)
 [it.call(world, "put", id=2) for world in worlds]; say([it.status(world).get("revision") for world in worlds])
-expect(False, "w3", guessed); expect(False, "w4", guessed, program=PREVIOUS); expect(True, "w5", guessed, "--destroy", "purse.items")
+expect(False, "w3", guessed); expect(False, "w4", guessed, program=PREVIOUS); expect(True, "w5", guessed, "--destroy")
 expect(True, "w6", declared); expect(False, "w7", silent)
 before = [it.rows(world, "SELECT * FROM purse") for world in worlds]; it.archived(*worlds); it.lose(); it.start()
 wrong += ["restart"] * (before != [it.rows(world, "SELECT * FROM purse") for world in worlds]) + ["drill"] * it.show("restore", "--all", "--dry-run")[0]
