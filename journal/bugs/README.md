@@ -289,6 +289,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3702](backups/B3702-drained-node-drops-its-backlog.md) | A drained node that restarts deletes the log that it kept for the archive |
 | [B3708, B3703](backups/B3708-replicas-have-the-gap.md) | A deletion and a feed do not wait for the log that only replicas have kept |
 | [DOUBT-1](backups/DOUBT-1-emptied-archive-goes-unnoticed.md) | A sleeping world was not sent again to an archive that had been emptied |
+| [B3801](backups/B3801-copy-hides-a-departure.md) | A closed copy hides where a world was restored from |
+| [B3802](backups/B3802-copy-takes-the-hub-back.md) | A closed copy of an ended world makes `restore --all` drop its peer's writes |
+| [B3803](backups/B3803-copied-sender-is-not-compared.md) | A deleted world's last messages are lost if it was once copied |
+| [B3804](backups/B3804-restored-sender-still-forgets.md) | B3405 remains for every restore but a single `--all` |
+| [B3805](backups/B3805-second-run-pays-a-service-again.md) | B3401 remains for a match that pays through a web service |
+| [B3806](backups/B3806-second-step-loses-a-coin.md) | The second step of a restore loses a message without `--accept-loss` |
+| [B3807](backups/B3807-undone-world-returns-after-a-rename.md) | An undone world returns if its peer has been renamed |
+| [B3808](backups/B3808-copy-counts-as-an-heir.md) | A closed copy of a passing world gets its peer's restore refused |
+| [B3810](backups/B3810-first-step-is-forgotten.md) | The second step of a restore forgets a world of the first that has been deleted |
 
 ## The fleet
 
@@ -362,6 +371,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [STALL-3](fleet/STALL-3-players-are-not-gathered.md) | A primary that had been slow did not gather its players for over 20 s |
 | [B3501](fleet/B3501-moved-founder-gets-a-new-disk.md) | A founder that had once moved did not rejoin with a new disk |
 | [B3502](fleet/B3502-status-keeps-a-sleeping-match.md) | Asking for a sleeping match's status kept it from expiring |
+| [B3809](fleet/B3809-two-moved-founders-stay-apart.md) | Two founders that have moved and had new disks never link |
 
 ## Messages and calls
 
@@ -550,6 +560,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-39](queries/KN-39-honest-watchers-closed-with-their-lane.md) | Honest watchers were closed with the costly one in their lane |
 | [B1110](queries/B1110-late-sync-panics-a-gateway.md) | A local read of a sleeping world could panic its gateway |
 | [GUESS-1](queries/GUESS-1-whole-default-cuts-an-argument.md) | `SET rating = COALESCE($1, 0)` with 0.25 stored 0 |
+| [B1113](queries/B1113-sync-outlives-its-state.md) | A query could miss confirmed writes if its copy was rebuilt under it |
 
 ## Clients
 
