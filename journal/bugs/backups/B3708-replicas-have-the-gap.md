@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried. A deleted world's copy could stay until it has sent its spool, as one that is moved does.
 
-**Test.** `operator-1/replicas_have_the_gap.py` in `tests/known-bugs` is expected to fail, with `delete` for B3708.
+**Test.** `operator-1/replicas_have_the_gap.py` in `tests/known-bugs` is expected to fail, and shows B3703. With `delete` it sets the scene of B3708, which showed in three runs of three at 8c3baee4, on a very busy machine. It showed in none of three on later builds and a quieter machine, and no change is known to have mended it.

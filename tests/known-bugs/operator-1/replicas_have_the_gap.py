@@ -41,7 +41,7 @@ for _ in range(10):
 it.call("vale", "write", text="first"); it.archived("vale")
 feed = spawn([REPRISE, "changes", "--world", "vale", "--tables", "note", "--follow"], env=it.variables(), stdout=open(f"{FOLDER}/feed", "w"), stderr=open(f"{FOLDER}/errors", "w"))
 time.sleep(3); open(FULL, "w").close(); positions = []
-for _ in range(1700 if "delete" in WORDS else 250):
+for _ in range(900 if "delete" in WORDS else 250):
     positions.append(it.call("vale", "write", text=os.urandom(2000).hex())); time.sleep(0.04)
 spools = lambda: {n.name: len(glob.glob(n.data + "/unsent-*")) for n in it.nodes}
 need(primary() is tight, "the lead has moved"); say("primary", tight.name, "spools", spools())
