@@ -42,3 +42,5 @@ They were on 32 cores, at a load of 150 to 750, with the nodes' files in memory.
 - `full_disks::a_world_can_be_deleted_…` and its sibling passed all 11 runs, so 5dbc9714 may have mended them.
 
 Other failures were the hunt's own. Two tests lacked `promtool`, `a_mark_that_is_put_back_…` needs its folder on a disk, and `failed_timers_outlast_…` was given modules of an older SDK.
+
+`stops::it_finishes_an_answer_that_it_has_begun` failed once in a later full run. Its node had stopped as it was asked to, before the stage's last check that none has died. The test now tells the stage.

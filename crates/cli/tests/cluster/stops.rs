@@ -34,7 +34,7 @@ fn it_ends_though_nothing_reads_its_log() {
 
 #[test]
 fn it_finishes_an_answer_that_it_has_begun() {
-    let stage = Stage::with("mischief");
+    let mut stage = Stage::with("mischief");
     (0..16).for_each(|it| stage.add_scores(it * 2000..(it + 1) * 2000));
     let sql = "SELECT * FROM score";
     let request = format!(
@@ -65,6 +65,8 @@ fn it_finishes_an_answer_that_it_has_begun() {
                 .contains("not every answer has been sent")
         });
     }
+    // The stage would take a node that has already ended for one that has died.
+    stage.kill(0).unwrap();
 }
 
 /// A busy machine may refuse the call, or let it time out, so this waits for one undisturbed go.
