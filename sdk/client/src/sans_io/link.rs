@@ -196,8 +196,8 @@ impl Core {
         Ok(())
     }
 
-    /// A view that cannot be restored must not keep the game waiting for ever, nor keep rows that are
-    /// overdue to be replaced.
+    /// A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
+    /// are overdue to be replaced.
     fn mind_refusal(&mut self, error: Error, now: Moment) {
         let does_harm = self.calls.are_held() || self.view.refresh.is_hopeless();
         let must_go = does_harm && !self.view.is_set_aside;

@@ -263,10 +263,10 @@ impl View {
 
     /// Whether the view shows what a call that has been answered did at this position.
     pub(super) fn reach(&mut self, position: Position) -> bool {
-        if self.is_live() || self.is_set_aside {
+        if self.is_live() {
             // A node sends what a call changed before its reply, so the view had nothing to change.
             self.position = self.position.max(position);
-        } else if (self.is_stale || position > self.position)
+        } else if (self.is_stale || self.is_set_aside || position > self.position)
             && !probe::planted("reply-before-view")
         {
             probe::reached("client: reply held for the view");
@@ -391,7 +391,7 @@ impl View {
         self.refusals = Refusals::default();
     }
 
-    /// Empties the cache, so that no verdict need wait, and goes on asking for the view.
+    /// Empties the cache and tells the game, which may then watch less. Verdicts wait until the view is back.
     pub(super) fn set_aside(&mut self, error: Error, outbox: &mut Outbox) {
         let mut position = self.position;
         if let State::Restoring {

@@ -207,8 +207,8 @@ namespace Reprise
         }
 
         /// <summary>
-        /// A view that cannot be restored must not keep the game waiting for ever, nor keep rows that are
-        /// overdue to be replaced.
+        /// A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
+        /// are overdue to be replaced.
         /// </summary>
         private void Subscribed(long request, Result<Swap> result)
         {

@@ -258,8 +258,8 @@ namespace Reprise
         public bool Reach(long position)
         {
             // A node sends what a call changed before its reply, so a live view has it all.
-            if (IsLive || IsSetAside) Position = Math.Max(Position, position);
-            return IsLive || IsSetAside || (!isStale && position <= Position);
+            if (IsLive) Position = Math.Max(Position, position);
+            return IsLive || (!isStale && !IsSetAside && position <= Position);
         }
 
         public void Subscribed(long request, Result<Swap> result, double now)
@@ -343,7 +343,7 @@ namespace Reprise
             GoLive();
         }
 
-        /// <summary>Empties the cache, so that no verdict need wait, and goes on asking for the view.</summary>
+        /// <summary>Empties the cache and tells the game, which may then watch less. Verdicts wait until the view is back.</summary>
         public void SetAside(RepriseException error)
         {
             cache.Schema = restoration?.Schema ?? cache.Schema;

@@ -248,8 +248,8 @@ export class Session {
   }
 
   /**
-   * A view that cannot be restored must not keep the game waiting for ever, nor keep rows that are
-   * overdue to be replaced.
+   * A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
+   * are overdue to be replaced.
    */
   #mindRefusal(error: RepriseError, now: number): void {
     const { refusedSince, refusedHereSince, isSetAside } = this.view;

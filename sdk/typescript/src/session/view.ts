@@ -275,9 +275,8 @@ export class View {
   /** Whether the view shows what a call that has been answered did at this position. */
   reach(position: number): boolean {
     // A node sends what a call changed before its reply, so the view had nothing to change.
-    const isCurrent = this.isLive || this.isSetAside;
-    if (isCurrent) this.position = Math.max(this.position, position);
-    return isCurrent || (!this.#isStale && position <= this.position);
+    if (this.isLive) this.position = Math.max(this.position, position);
+    return this.isLive || (!this.#isStale && !this.isSetAside && position <= this.position);
   }
 
   subscribed(request: number, result: Swap | RepriseError, now: number): void {
@@ -364,7 +363,7 @@ export class View {
     this.lost.emit(error);
   }
 
-  /** Empties the cache, so that no verdict need wait, and goes on asking for the view. */
+  /** Empties the cache and tells the game, which may then watch less. Verdicts wait until the view is back. */
   setAside(error: RepriseError): void {
     this.isSetAside = true;
     this.#arrive(this.#empty(), true);

@@ -1,6 +1,5 @@
 //! What a game waits for while its client is between nodes, and for how long.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -8,21 +7,25 @@ use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
 use reprise_types::{Data, ErrorCode};
 
+use super::player::Player;
 use super::races::{piece, ran};
 use super::scripted_node::{PLAYER, ScriptedNode};
-use crate::rig::wait_until;
+use crate::rig::{find, wait_until};
 
-/// Refuses each restoration as a node without room does, until it hears anything else.
+/// Answers as a node without room does.
+fn refuse(node: &mut ScriptedNode, asked: &Subscribe) {
+    let (request, result) = (asked.request, Err(ErrorCode::Overloaded.because("full")));
+    node.say(&ServerMessage::Subscribed { request, result });
+}
+
+/// Refuses each restoration, until it hears anything else.
 fn refuse_while(
     node: &mut ScriptedNode,
     is_refused: impl Fn(&Subscribe) -> bool,
 ) -> Option<ClientMessage> {
     for _ in 0..1000 {
         match node.try_hear()? {
-            ClientMessage::Subscribe(asked) if is_refused(&asked) => {
-                let (request, result) = (asked.request, Err(ErrorCode::Overloaded.because("full")));
-                node.say(&ServerMessage::Subscribed { request, result });
-            }
+            ClientMessage::Subscribe(asked) if is_refused(&asked) => refuse(node, &asked),
             other => return Some(other),
         }
     }
@@ -97,45 +100,73 @@ fn a_view_that_no_node_has_room_for_can_be_changed() {
     });
 }
 
+/// Refuses the view until the game has had a report that begins so. Each call runs, and adds one to the tally.
+fn refuse_until_told(node: &mut ScriptedNode, player: &mut Player, report: &str) {
+    wait_until("the game to be told", || {
+        match node.hear() {
+            ClientMessage::Subscribe(asked) => refuse(node, &asked),
+            ClientMessage::Call { sequence, .. } => {
+                node.reply(sequence.0, ran(15 + sequence.0, 1 + sequence.0));
+            }
+            _ => {}
+        }
+        player.ask("pieces");
+        !player.reported(report).is_empty()
+    });
+}
+
+/// The tally is 1, and a call makes it 2 on a node that has no room for the view.
+fn hold_a_reply_until_the_view_is_emptied(node: &mut ScriptedNode, player: &mut Player) {
+    node.update(11, node.delta(&[(0, Put(&(PLAYER, 1_u64).to_packed()))]));
+    player.wait_for(1, "moved");
+    player.ask("bump 1");
+    node.hear_call();
+    node.welcome(15);
+
+    refuse_until_told(node, player, "lost");
+    assert_eq!(player.reported("lost"), ["overloaded"]);
+}
+
+fn load_tally(node: &mut ScriptedNode, asked: &Subscribe, tally: u64) {
+    assert_eq!(asked.resume_from, None);
+    let row = (PLAYER, tally).to_packed();
+    node.swap(asked, 20, false, node.delta(&[(0, Put(&row))]));
+}
+
 #[test]
-fn a_view_that_holds_a_reply_back_is_emptied_until_a_node_has_room_for_it() {
-    ScriptedNode::tell(&[("tally", "tally")], |node, player| {
-        node.update(11, node.delta(&[(0, Put(&(PLAYER, 1_u64).to_packed()))]));
-        player.wait_for(1, "moved");
-        player.ask("bump 1");
-        node.hear_call();
-        node.welcome(15);
-        node.reply(1, ran(12, 2));
+fn a_reply_waits_until_a_node_has_room_for_the_view_or_its_time_is_up() {
+    ScriptedNode::tell_at_once(&[("tally", "tally")], |node, player| {
+        hold_a_reply_until_the_view_is_emptied(node, player);
 
-        let has_room = AtomicBool::new(false);
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                while let Some(heard) = refuse_while(node, |_| !has_room.load(Relaxed)) {
-                    match heard {
-                        ClientMessage::Subscribe(asked) => {
-                            assert_eq!(asked.resume_from, None);
-                            let tally = (PLAYER, 3_u64).to_packed();
-                            return node.swap(&asked, 20, false, node.delta(&[(0, Put(&tally))]));
-                        }
-                        ClientMessage::Call { sequence, .. } if sequence.0 == 2 => {
-                            node.reply(2, ran(17, 3));
-                        }
-                        _ => {}
-                    }
-                }
-            });
-            assert_eq!(player.wait_for(1, "settled"), ["committed 2 0"]);
-            assert_eq!(player.wait_for(1, "lost"), ["overloaded"]);
-            player.ask("bump 1");
-            assert_eq!(player.wait_for(2, "settled")[1], "committed 3 0");
-            has_room.store(true, Relaxed);
+        player.ask("bump 1 2000");
+        refuse_until_told(node, player, "settled");
+        assert_eq!(player.reported("settled"), ["unknown unavailable"]);
+
+        let asked = find("the view to be asked for", || match node.hear() {
+            ClientMessage::Subscribe(asked) => Some(asked),
+            _ => None,
         });
-
-        player.ask("bump 1");
-        while !matches!(node.hear(), ClientMessage::Call { sequence, .. } if sequence.0 == 3) {}
-        node.reply(3, ran(21, 4));
-        assert_eq!(player.wait_for(3, "settled")[2], "committed 4 3");
+        load_tally(node, &asked, 3);
+        assert_eq!(player.wait_for(2, "settled")[1], "committed 2 3");
         assert_eq!(player.reported("lost").len(), 1);
+    });
+}
+
+#[test]
+fn a_game_that_is_told_of_no_room_may_watch_less_to_get_its_reply() {
+    let view = [("tally", "tally"), ("zone:1", "piece")];
+    ScriptedNode::tell_at_once(&view, |node, player| {
+        hold_a_reply_until_the_view_is_emptied(node, player);
+
+        player.tell("view tally");
+        let Some(ClientMessage::Subscribe(asked)) = refuse_while(node, |it| it.add.len() == 2)
+        else {
+            panic!("it did not ask for less");
+        };
+        load_tally(node, &asked, 2);
+
+        assert_eq!(player.answer(), "ok");
+        assert_eq!(player.wait_for(1, "settled"), ["committed 2 2"]);
     });
 }
 
