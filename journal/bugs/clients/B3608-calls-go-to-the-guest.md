@@ -12,3 +12,4 @@ Ending the pause at a call was weighed. It would have refused Bob's first purcha
 **Test.** `a player who signs in is asked for soon…` in `sdk/typescript/tests/hooks.test.js`. It was seen to fail.
 
 **Cost.** Such a page asks for up to twenty unused guests a second while it renders, unless it keeps its function.
+No tighter bound was added. Only asking twice tells a sign-in from another guest, so any longer pause is that much longer for which a player's calls are the guest's.

@@ -399,8 +399,8 @@ export declare class Client {
 	eventsOf(name: string): Events;
 	/** A reducer by name. Bindings also say what they expect it to take and return. */
 	reducer<Arguments = Fields, Value = unknown>(name: string, expected?: string): Reducer<Arguments, Value>;
-	/** For `useWorld`: keeps back later calls, until what this returns is called. */
-	holdCalls(): () => void;
+	/** For `useWorld`: keeps back later calls, until what this returns is called. Given a reason, that refuses them. */
+	holdCalls(): (refusal?: string) => void;
 	/** For bindings: a table's rows, the type that each of its columns must have, and its key. */
 	protected bind(name: string, columns: Record<string, string>, key?: string[]): RowSet;
 	/** A node has welcomed the client again. */

@@ -10,8 +10,18 @@ type Refresh = Options["refreshToken"];
 const CHECK_PAUSE_MS = 100;
 /** How long to wait before asking again, if a function has failed. */
 const RETRY_MS = 1000;
+/** While no one is signed in, that wait doubles up to this. */
+const MAX_RETRY_MS = 4000;
 /** How long a page waits for its function as it loads or leaves, or while that fails. */
 const PATIENCE_MS = 3000;
+
+/** The calls that were made while one function was the newest. */
+interface Hold {
+  release(refusal?: string): void;
+  /** The function whose answer says whose they are: that one, or if it was passed over, the next to be asked. */
+  asked?: number | undefined;
+  hasFailed?: boolean;
+}
 
 export class SignIn {
   readonly #onOtherPlayer: (isMinted: boolean) => void;
@@ -21,13 +31,13 @@ export class SignIn {
   #checked = 0;
   /** The latest that is known to speak for the connected player. */
   #confirmed = 0;
-  /** For each later one, what lets go of the calls that have been made since it came. */
-  readonly #holds = new Map<number, () => void>();
+  /** For each function whose calls are not yet known to be that player's. */
+  readonly #holds = new Map<number, Hold>();
   #client: Pick<Client, "holdCalls"> | undefined;
   /** Who has been signed in by a function. A guest has not. */
   #player: string | undefined;
   /** Whether that function makes a new player each time, as one that asks for a guest does. */
-  readonly #isMinted: boolean;
+  #isMinted: boolean;
   /** The answer of a function that was asked as the page loaded, until it comes. */
   #first: Promise<string> | undefined;
   #isPausing = false;
@@ -75,8 +85,8 @@ export class SignIn {
     if (token) {
       // A function that makes a new player each time has signed no one in.
       const again = await soon((async () => refresh?.())());
-      const isMinted = again && playerOf(again) !== playerOf(token);
-      return isMinted ? undefined : this.#accept(token, number);
+      this.#isMinted = !!again && playerOf(again) !== playerOf(token);
+      return this.#isMinted ? undefined : this.#accept(token, number);
     }
     const recheck = () => this.check(true);
     if (token === undefined) void answer.then(recheck, () => setTimeout(recheck, RETRY_MS));
@@ -124,6 +134,7 @@ export class SignIn {
     const { refresh, number } = this.#newest;
     if (!this.#isWatching || this.#isPausing || (this.#checked === number && !isRetry)) return;
     this.#checked = number;
+    for (const hold of this.#holds.values()) hold.asked ??= number;
     this.#isPausing = true;
     setTimeout(() => {
       this.#isPausing = false;
@@ -132,7 +143,9 @@ export class SignIn {
     const ask = async () => playerOf((await refresh?.()) ?? "");
     try {
       const player = await ask();
+      if (player === this.#player) this.#release((hold) => hold.asked === number);
       if (!this.#isWatching) return;
+      if (player === this.#player) this.#isMinted = false;
       if (player === (this.#player ?? "")) return this.#confirm(number);
       const isMinted = (await ask()) !== player;
       if (!this.#isWatching) return;
@@ -141,10 +154,12 @@ export class SignIn {
       this.#onOtherPlayer(isMinted);
     } catch {
       // Its issuer may be out of reach, or the player may have signed out.
-      if (this.#holds.has(number))
+      for (const hold of this.#holds.values()) hold.hasFailed ||= hold.asked === number;
+      if (this.#holds.has(number) && number > this.#confirmed)
         this.#doubt ??= setTimeout(() => this.#onDoubt(true), PATIENCE_MS);
       // A guest's function may fail until they sign in, and no call waits for it.
-      this.#retryMs = isRetry && !this.#player ? 2 * this.#retryMs : RETRY_MS;
+      this.#retryMs =
+        isRetry && !this.#player ? Math.min(2 * this.#retryMs, MAX_RETRY_MS) : RETRY_MS;
       setTimeout(() => number === this.#newest.number && this.check(true), this.#retryMs);
     }
   }
@@ -154,7 +169,8 @@ export class SignIn {
     const { number } = this.#newest;
     const isSignedIn = this.#player && !this.#isMinted;
     if (this.#isWatching && isSignedIn && this.#client && number > this.#confirmed) {
-      this.#holds.set(number, this.#client.holdCalls());
+      const asked = this.#checked === number ? number : undefined;
+      this.#holds.set(number, { release: this.#client.holdCalls(), asked });
     }
   }
 
@@ -163,8 +179,19 @@ export class SignIn {
     clearTimeout(this.#doubt);
     [this.#confirmed, this.#doubt] = [number, undefined];
     this.#onDoubt(false);
-    for (const [since, release] of this.#holds) {
-      if (since <= number && this.#holds.delete(since)) release();
+    this.#release((hold, since) => since <= number && (hold.asked ?? number) === number);
+
+    // An earlier function that has named no one may have been another player's, or that of a sign-out.
+    const refusal = "it is not known who was signed in when the call was made";
+    this.#release((hold, since) => since < number && !!hold.hasFailed, refusal);
+    if ([...this.#holds.keys()].some((since) => since < number)) {
+      setTimeout(() => this.#release((_, since) => since < number, refusal), PATIENCE_MS);
+    }
+  }
+
+  #release(isDue: (hold: Hold, since: number) => boolean, refusal?: string): void {
+    for (const [since, hold] of this.#holds) {
+      if (isDue(hold, since) && this.#holds.delete(since)) hold.release(refusal);
     }
   }
 }

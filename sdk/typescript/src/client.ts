@@ -222,11 +222,11 @@ export class Client {
     return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
   }
 
-  /** For `useWorld`: keeps back later calls, until what this returns is called. */
-  holdCalls(): () => void {
+  /** For `useWorld`: keeps back later calls, until what this returns is called. Given a reason, that refuses them. */
+  holdCalls(): (refusal?: string) => void {
     const release = this.#session.calls.hold();
-    return () => {
-      release();
+    return (refusal) => {
+      release(refusal);
       this.#session.wake();
     };
   }

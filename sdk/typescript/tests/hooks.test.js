@@ -182,6 +182,44 @@ test("a page that leaves before that answer still sends the call, unless it is a
   }
 });
 
+test("a call is refused if its function names no one before the former player is back", async () => {
+  for (const other of [() => new Promise(() => {}), () => assert.fail("login required")]) {
+    const render = mount();
+    const world = await render({ refreshToken: () => jwt("ann") });
+    await render({ refreshToken: other });
+    world.call();
+    const back = { refreshToken: () => jwt("ann") };
+    await render(back);
+    world.call();
+
+    let sent = 0;
+    while (sent === 0) {
+      await act(() => sleep(20));
+      sent = world.sendCalls();
+    }
+
+    assert.deepEqual([world.outcomes, sent], [["refused"], 1]);
+    assert.equal(await render(back), world);
+  }
+});
+
+/** The page goes back to Ann, whose function answers before the one under which the call was made. */
+async function annIsBack(render) {
+  let isAsked = false;
+  const refreshToken = () => {
+    isAsked = true;
+    return jwt("ann");
+  };
+  const world = await render({ refreshToken });
+  while (!isAsked) await act(() => sleep(5));
+  assert.equal(world.sendCalls(), 0);
+}
+
+test("a call waits for its own function, although a later one has answered", async () => {
+  assert.deepEqual((await callDuringSignIn("bob", annIsBack)).outcomes, ["refused"]);
+  assert.equal((await callDuringSignIn("ann", annIsBack)).sendCalls(), 1);
+});
+
 test("a page that loads signed in is no guest, although the world admits guests", async () => {
   const refreshToken = () => jwt("ann");
 
@@ -250,6 +288,29 @@ test("a page that loads with such a function keeps its guest", async () => {
   const again = () => render({ world: "open", refreshToken: () => jwt(`guest ${signed}`) });
 
   assert.equal(await again(), await again());
+});
+
+test("so it keeps its anonymous account, where guests are refused", async () => {
+  const render = mount();
+  const again = () => render({ refreshToken: () => jwt(`anonymous ${signed}`) });
+
+  assert.equal(await again(), await again());
+});
+
+test("a guest's function that has failed for long is still asked every few seconds", async ({
+  mock,
+}) => {
+  const [render, later, waits] = [mount(), setTimeout, []];
+  mock.method(globalThis, "setTimeout", (callback, milliseconds = 0) => {
+    waits.push(milliseconds);
+    return later(callback, milliseconds / 100);
+  });
+  let asked = 0;
+  const options = { world: "open", refreshToken: () => (++asked < 8 ? assert.fail() : jwt("ann")) };
+
+  while (!(await render(options))?.token.endsWith("ann")) await act(() => sleep(20));
+
+  assert.equal(Math.max(...waits), 4000);
 });
 
 test("a guest's function that fails is asked ever less often", async ({ mock }) => {

@@ -37,6 +37,12 @@ interface Held {
   position: number;
 }
 
+/** It stands for the calls between these two sequence numbers, and keeps back later ones too. */
+interface Barrier {
+  after: number;
+  until: number;
+}
+
 export class Calls {
   /** In the order of their sequence numbers. */
   readonly #unsettled = new Map<number, Call>();
@@ -53,13 +59,26 @@ export class Calls {
   /** No call's deadline is earlier. */
   #firstDeadline = Infinity;
   /** No call after any of these may be sent. The oldest comes first. */
-  readonly #barriers = new Set<{ after: number }>();
+  readonly #barriers = new Set<Barrier>();
+  #latestBarrier: Barrier | undefined;
 
-  /** Keeps back the calls that are made from now on, until what this returns is called. */
-  hold(): () => void {
-    const barrier = { after: this.#newest };
+  /**
+   * Keeps back the calls that are made from now on, until what this returns is called.
+   * Given a reason, that refuses those which were made before the next hold began.
+   */
+  hold(): (refusal?: string) => void {
+    const barrier = { after: this.#newest, until: Infinity };
+    if (this.#latestBarrier) this.#latestBarrier.until = barrier.after;
+    this.#latestBarrier = barrier;
     this.#barriers.add(barrier);
-    return () => void this.#barriers.delete(barrier);
+    return (refusal) => {
+      if (!this.#barriers.delete(barrier) || refusal === undefined) return;
+      const error = new RepriseError("unauthenticated", refusal);
+      for (const [sequence, call] of [...this.#unsettled]) {
+        if (barrier.after < sequence && sequence <= barrier.until)
+          this.#giveUp(sequence, call, error);
+      }
+    };
   }
 
   add(invocation: Invocation): void {
