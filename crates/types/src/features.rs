@@ -182,6 +182,8 @@ features! {
     reviews_inner_declarations: 7,
     /// An upgrade needs consent to drop a table's counter, or to stop its timers repeating.
     guards_counters_and_periods: 7,
+    /// An upgrade fails if it would give the timers that are waiting a period of zero, for lack of a default.
+    added_periods_need_defaults: 7,
     /// An earlier SDK's guess that a migration function keeps a column is no consent to drop that column.
     distrusts_guessed_reads: 7,
     /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.

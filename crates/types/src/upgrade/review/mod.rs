@@ -17,7 +17,7 @@ use super::plan::{
     column_ancestors, find_function, has_function, is_stored, is_within, table_ancestors,
 };
 use super::{Declarations, Heritage};
-use crate::{Features, Field, Reducer, Revision, Schema, Table, Trigger, Type};
+use crate::{Features, Field, Reducer, Revision, Schema, Table, TableKind, Trigger, Type};
 
 /// How many of the differences between a function's argument and a table are put into words.
 const DIFFERENCES_SHOWN: usize = 8;
@@ -73,6 +73,26 @@ pub fn review(
     Ok(review.unused)
 }
 
+/// Zero will not do for a period: the timers that are waiting would repeat as fast as they can.
+fn check_added_period(old: &Table, new: &Table, heritage: &Heritage) -> Result<(), String> {
+    let TableKind::Timers {
+        every: Some(place), ..
+    } = new.kind
+    else {
+        return Ok(());
+    };
+    let Field { name, ty } = &new.columns[usize::from(place)];
+    let is_added = column_ancestors(old, new, heritage)[usize::from(place)].is_none();
+    let has_default = heritage.defaults.iter().any(|(column, _)| column == name);
+    if is_added && *ty == Type::Duration && !has_default {
+        return Err(format!(
+            "the timers that are waiting would get 0 for `{name}`, and fire every millisecond; give it a \
+             default, or make it optional so that they fire once"
+        ));
+    }
+    Ok(())
+}
+
 struct Review<'a> {
     live: Version<'a>,
     next: Version<'a>,
@@ -99,6 +119,11 @@ impl Review<'_> {
             }
         }
         let function = self.unless_repeated(function, new)?;
+        if let (Some(old), None) = (old, function)
+            && self.features.added_periods_need_defaults
+        {
+            check_added_period(old, new, heritage.unwrap_or(&Heritage::default()))?;
+        }
         let Some(heritage) = heritage else {
             return Ok(());
         };

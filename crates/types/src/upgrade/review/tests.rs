@@ -537,6 +537,28 @@ fn a_period_is_moved_to_another_column_only_with_consent() {
 }
 
 #[test]
+fn a_period_is_added_only_if_the_waiting_timers_are_told_what_it_is() {
+    let change = |change: fn(&mut Table)| {
+        clockwork(|it| {
+            change(&mut it.tables[0]);
+            it.reducers[0].parameters[0].ty = Type::Struct(it.tables[0].columns.clone());
+        })
+    };
+    let once = change(|it| {
+        it.kind = timers(None);
+        it.columns.pop();
+    });
+    let repeating = change(|_| {});
+    let optional = change(|it| it.columns[2].ty = Type::Option(Box::new(Type::Duration)));
+
+    assert_refused(once.then(repeating.clone()), &["0 for `gap`", "default"]);
+    assert_listed(once.then(repeating.clone().default_of("gap")), &[]);
+    assert_listed(once.then(optional), &[]);
+    assert_listed(repeating.then(repeating.clone()), &[]);
+    assert!(review(once.version(), repeating.version(), &[], Revision(6)).is_ok());
+}
+
+#[test]
 fn a_plan_has_a_step_for_each_way_in_which_schemas_differ() {
     let changes: [fn(&mut Schema); 4] = [
         |it| it.tables[0].kind = TableKind::Rows,
