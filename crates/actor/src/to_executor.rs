@@ -40,6 +40,9 @@ pub enum ExecutorEvent {
 pub enum ToExecutor {
     /// Tells the ticket's gateway that everything before this event has been executed.
     Sync(Ticket),
+    /// A read that follows a sync, for the state that answered that. Any other says that it is outdated,
+    /// since it may be replaying from further back.
+    AfterSync(StateGeneration, Ticket, Box<ToExecutor>),
     /// Asks whether the game would let in a player who wants to read without a session.
     Admit(Admit),
     /// Runs a query once.

@@ -124,10 +124,11 @@ pub struct Advance {
 
 /// The result of something that a gateway asked for.
 pub enum Done {
-    Synced,
+    /// Which state is up to date.
+    Synced(StateGeneration),
     Admitted(Result<(), Error>),
     Compiled(Result<Arc<Module>, Error>),
-    /// The query was planned under a schema that has gone.
+    /// The query was planned under a schema that has gone, or the read was meant for another state.
     Outdated,
     Queried(Result<Rows, Error>),
     Watching(Result<Watching, Error>),

@@ -347,9 +347,9 @@ impl Api<'_> {
             return self.fail(pending.requester, error);
         }
         match (done, &pending.wait) {
-            (Done::Synced, &Wait::Sync(world)) => {
+            (Done::Synced(state), &Wait::Sync(world)) => {
                 pending.synced = Some(world);
-                pending.synced_state = self.host.route(world).catalog_version().generation;
+                pending.synced_state = state;
                 // A repeat's answer must not be taken for that of a later sync.
                 let (_, is_repeated) = pending.sync_asked;
                 let ticket = if is_repeated {
@@ -367,7 +367,11 @@ impl Api<'_> {
                 pending.on_admitted();
                 self.proceed(ticket, pending);
             }
-            (Done::Outdated, _) => self.proceed(ticket, pending),
+            (Done::Outdated, _) => {
+                // A state that has yet to reach its module has sent no catalog to make itself known.
+                pending.synced = None;
+                self.proceed(ticket, pending);
+            }
             (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
                 self.fail(pending.requester, error)
             }
@@ -407,7 +411,7 @@ impl Api<'_> {
             (Done::Unfillable, _) => self.on_unfillable(&pending),
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
             (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
-            (Done::Synced | Done::Watching(_) | Done::Spoilt(..), _) => {
+            (Done::Synced(_) | Done::Watching(_) | Done::Spoilt(..), _) => {
                 unreachable!("no request waits for that")
             }
         }

@@ -193,7 +193,7 @@ impl Api<'_> {
         let must_wake = status.is_some_and(|it| it.is_asleep && serves(it, &pending.kind));
         let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
         let is_synced =
-            pending.synced == Some(world) && pending.synced_state == state && is_running;
+            pending.synced == Some(world) && pending.synced_state >= state && is_running;
 
         let step = match &pending.kind {
             _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),
@@ -222,9 +222,13 @@ impl Api<'_> {
             RequestKind::Schema => Ok(Step::Respond(describe::schema(
                 self.catalog(world, pending)?.schema(),
             ))),
-            &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
-            RequestKind::FailedTimers { table, after } => Ok(self.ask(
+            &RequestKind::Logs { after } => {
+                Ok(self.read(world, ticket, pending, ToExecutor::Logs { ticket, after }))
+            }
+            RequestKind::FailedTimers { table, after } => Ok(self.read(
                 world,
+                ticket,
+                pending,
                 ToExecutor::FailedTimers(ticket, table.clone(), *after),
             )),
             RequestKind::DisposeOfTimers { order, .. } => {
@@ -289,7 +293,7 @@ impl Api<'_> {
             player: pending.awaited.recipient().principal(),
             time: self.process.calendar.worlds_time(self.now),
         };
-        Ok(self.ask(world, ToExecutor::Admit(admit)))
+        Ok(self.read(world, ticket, pending, ToExecutor::Admit(admit)))
     }
 
     /// What the game's `connect` is to be told of the caller, if anything.
@@ -475,7 +479,21 @@ impl Api<'_> {
         Step::Wait(Wait::Sync(world))
     }
 
-    pub(crate) fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
+    /// Asks the state that the request has synced with, if it has.
+    pub(crate) fn read(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        mut read: ToExecutor,
+    ) -> Step {
+        if pending.synced == Some(world) {
+            read = ToExecutor::AfterSync(pending.synced_state, ticket, Box::new(read));
+        }
+        self.ask(world, read)
+    }
+
+    fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
         self.tell_executor(world, request);
         Step::Wait(Wait::Result)
     }

@@ -262,7 +262,7 @@ impl Gateway {
             ToGateway::Done(ticket, Done::Spoilt(place, error)) => {
                 self.on_spoilt(world, ticket, place, error);
             }
-            ToGateway::Done(ticket, Done::Synced) if self.leases.on_synced(ticket) => {}
+            ToGateway::Done(ticket, Done::Synced(_)) if self.leases.on_synced(ticket) => {}
             ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
                 Some(slot) => self.on_located(slot),
                 None => self.with_api(|api| api.on_request_done(ticket, done)),

@@ -80,7 +80,7 @@ impl Gateway {
         let is_withdrawn = Some(speaker) <= self.trust.withdrawn;
         match *news {
             ToGateway::Listed(_) | ToGateway::Advanced(_) if is_withdrawn => return false,
-            ToGateway::Done(ticket, Done::Synced) if is_withdrawn => {
+            ToGateway::Done(ticket, Done::Synced(_)) if is_withdrawn => {
                 self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
                 return false;
             }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, CatalogVersion, ConnectionId, DirectorySnapshot, Done, Effect, GatewayEvent, GatewayId,
-    Now, ReplicatorEvent, Request, RequestKind, Role, StateGeneration, Status, Ticket, ToGateway,
-    ToReplicator, Tuning, UnauditedDirectory,
+    Actor, CatalogVersion, ConnectionId, DirectorySnapshot, Done, Effect, ExecutorEvent,
+    GatewayEvent, GatewayId, Now, ReplicatorEvent, Request, RequestKind, Role, StateGeneration,
+    Status, Ticket, ToExecutor, ToGateway, ToReplicator, Tuning, UnauditedDirectory,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_node::Gateway;
@@ -17,7 +17,9 @@ use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::{Action, Batch, Claim, Input, Keyed, Origin};
 use reprise_types::protocol::{ClientMessage, Freshness, MINOR, VERSION};
-use reprise_types::{BootId, Epoch, Identity, Moment, NodeId, RequestId, Timestamp, WorldId, wire};
+use reprise_types::{
+    BootId, Epoch, Identity, Moment, NodeId, Position, RequestId, Timestamp, WorldId, wire,
+};
 use reprise_world::{Output, World};
 
 #[test]
@@ -62,62 +64,105 @@ fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
     let effects = turn(news(ToGateway::Status(awake)), at(1));
     assert!(effects.iter().any(|it| matches!(it, Effect::Executor(..))));
 
-    let late = ToGateway::Done(sync.unwrap(), Done::Synced);
+    let late = ToGateway::Done(sync.unwrap(), Done::Synced(StateGeneration(1)));
     assert!(turn(news(late), at(1)).is_empty());
 }
 
-#[test]
-fn a_read_syncs_again_if_the_state_that_synced_has_been_replaced() {
+/// Returns what takes a turn of a gateway whose copy of the world has its first state.
+fn serving() -> impl FnMut(GatewayEvent) -> Vec<Effect> {
     let now = Now {
         steady: Moment(0),
         wall: Timestamp::default(),
     };
     let process = rig::process(Tuning::default(), now);
     let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
-    let mut turn = |event| {
+    let mut turn = move |event| {
         let mut effects = Vec::new();
         gateway.handle(event, now, &mut effects);
         gateway.poll(now, &mut effects);
         effects
     };
-    let news = |news| GatewayEvent::Local(WorldId(1), news);
-    let state = |generation| {
-        let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
-        let version = CatalogVersion {
-            generation: StateGeneration(generation),
-            ..Default::default()
-        };
-        news(ToGateway::Catalog(version, catalog.into()))
-    };
-    let is_asked = |effects: Vec<_>| effects.iter().any(|it| matches!(it, Effect::Executor(..)));
     let listed = ToGateway::Listed(directory());
     turn(GatewayEvent::Local(WorldId::DIRECTORY, listed));
-    turn(state(1));
-    turn(news(ToGateway::Status(Status {
+    turn(catalog_of(1));
+    let status = Status {
         is_asleep: false,
         has_state: true,
         ..asleep()
-    })));
-    let sync = sync_among(turn(query(Freshness::Latest))).unwrap();
-    assert!(is_asked(turn(news(ToGateway::Done(sync, Done::Synced)))));
+    };
+    turn(GatewayEvent::Local(WorldId(1), ToGateway::Status(status)));
+    turn
+}
 
-    turn(state(2));
-    let effects = turn(news(ToGateway::Done(sync, Done::Outdated)));
+fn catalog_of(state: u32) -> GatewayEvent {
+    let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
+    let version = CatalogVersion {
+        generation: StateGeneration(state),
+        ..Default::default()
+    };
+    GatewayEvent::Local(WorldId(1), ToGateway::Catalog(version, catalog.into()))
+}
+
+fn done(ticket: Ticket, done: Done) -> GatewayEvent {
+    GatewayEvent::Local(WorldId(1), ToGateway::Done(ticket, done))
+}
+
+fn synced(ticket: Ticket, state: u32) -> GatewayEvent {
+    done(ticket, Done::Synced(StateGeneration(state)))
+}
+
+#[test]
+fn a_read_syncs_again_if_the_state_that_synced_has_been_replaced() {
+    let mut turn = serving();
+    let is_asked = |effects: Vec<_>| effects.iter().any(|it| matches!(it, Effect::Executor(..)));
+    let sync = sync_among(turn(query(Freshness::Latest))).unwrap();
+    assert!(is_asked(turn(synced(sync, 1))));
+
+    turn(catalog_of(2));
+    let effects = turn(done(sync, Done::Outdated));
     let sync = sync_among(effects).expect("the new state may be behind");
-    assert!(is_asked(turn(news(ToGateway::Done(sync, Done::Synced)))));
+    assert!(is_asked(turn(synced(sync, 2))));
+}
+
+#[test]
+fn so_does_one_that_is_no_query_although_the_new_state_has_no_module_yet() {
+    let state_asked = |effects: Vec<_>| {
+        effects.into_iter().find_map(|it| match it {
+            Effect::Executor(_, ExecutorEvent::Local(ToExecutor::AfterSync(state, ..))) => {
+                Some(state.0)
+            }
+            _ => None,
+        })
+    };
+    let after = Position(0);
+    for kind in [
+        RequestKind::Logs { after },
+        RequestKind::FailedTimers { table: None, after },
+    ] {
+        let mut turn = serving();
+        let sync = sync_among(turn(request(kind))).unwrap();
+        assert_eq!(state_asked(turn(synced(sync, 1))), Some(1));
+
+        let sync = sync_among(turn(done(sync, Done::Outdated))).unwrap();
+        assert_eq!(state_asked(turn(synced(sync, 2))), Some(2));
+    }
 }
 
 fn query(freshness: Freshness) -> GatewayEvent {
+    request(RequestKind::Sql {
+        sql: "SELECT * FROM world".into(),
+        arguments: Vec::new(),
+        freshness,
+    })
+}
+
+fn request(kind: RequestKind) -> GatewayEvent {
     let request = Box::new(Request {
         world: "vale".into(),
         nonce: None,
         token: Some("admin".into()),
         address: None,
-        kind: RequestKind::Sql {
-            sql: "SELECT * FROM world".into(),
-            arguments: Vec::new(),
-            freshness,
-        },
+        kind,
     });
     let id = RequestId(1);
     GatewayEvent::Request { id, request }

@@ -65,6 +65,19 @@ fn the_answer_to_a_query_waits_behind_the_changes_before_it() {
 }
 
 #[test]
+fn a_read_that_follows_a_sync_is_answered_only_by_the_state_that_synced() {
+    let mut rig = Rig::watching(1000);
+    let synced = rig.generation;
+    let read = || ToExecutor::AfterSync(synced, ticket(), Box::new(ToExecutor::Outside(ticket())));
+    rig.ask(read());
+    assert_eq!(rig.catch_up(), [Heard::Outside]);
+
+    rig.begin_state();
+    rig.ask(read());
+    assert_eq!(rig.catch_up(), [Heard::Outdated]);
+}
+
+#[test]
 fn a_view_actor_that_has_panicked_passes_on_nothing_more_of_that_state() {
     for inline_rows in INLINE_ROWS {
         let mut rig = Rig::watching(inline_rows);
@@ -229,6 +242,8 @@ fn shout() -> Action {
 
 #[derive(Debug, PartialEq)]
 enum Heard {
+    Outdated,
+    Outside,
     Watching,
     Resumed,
     KeptWithEvents(Vec<usize>),
@@ -528,7 +543,9 @@ impl Rig {
             }
             ToGateway::Done(_, Done::Queried(rows)) => Heard::Rows(rows.unwrap().position),
             ToGateway::Done(_, Done::Spoilt(place, _)) => Heard::Spoilt(place),
-            ToGateway::Done(_, Done::Synced) => Heard::Synced,
+            ToGateway::Done(_, Done::Synced(_)) => Heard::Synced,
+            ToGateway::Done(_, Done::Outdated) => Heard::Outdated,
+            ToGateway::Done(_, Done::Outside(..)) => Heard::Outside,
             _ => panic!("nothing else was asked for"),
         });
     }

@@ -34,7 +34,7 @@ impl Api<'_> {
             return self.any_voter(Some(world)).map(Step::Redirect);
         }
         let OutsideRequest::Order(order) = request else {
-            return Ok(self.ask(world, ToExecutor::Outside(ticket)));
+            return Ok(self.read(world, ticket, pending, ToExecutor::Outside(ticket)));
         };
         let bad = |problem| ErrorCode::BadArguments.because(problem);
         let order = match order {

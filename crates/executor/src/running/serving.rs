@@ -27,7 +27,11 @@ impl Running {
                 Some(self.lend(promise, effects))
             }
             ToExecutor::Template(promise) => Some(promise.keep(self.template())),
-            ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced)),
+            ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced(self.generation()))),
+            ToExecutor::AfterSync(state, _, read) if state == self.generation() => {
+                return self.serve(*read, now, effects);
+            }
+            ToExecutor::AfterSync(_, ticket, _) => Some(self.answer(ticket, Done::Outdated)),
             ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {
                 let lines = self
