@@ -314,6 +314,7 @@ impl Api<'_> {
         let copies = directory::copies_of(self.directory.tables(), world).into_iter();
         let departure = directory::departure(self.directory.tables(), world);
         let description = json!({
+            "id": row.id,
             "nonce": WorldNonce(row.nonce).to_string(),
             "departed": departure.map(|it| self.directory.name(it.node, &self.process.config)),
             "copies": copies.filter_map(describe).collect::<Json>(),

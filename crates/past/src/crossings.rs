@@ -56,6 +56,12 @@ impl Past {
         Ok(peers)
     }
 
+    /// Whether any message, HTTP call or webhook is recorded to have crossed. This runs no call.
+    pub fn has_dealt_with_others(&self) -> Result<bool> {
+        let first = self.recording.origins()?.first().map(|it| it.index);
+        self.has_crossings(first.unwrap_or_default())
+    }
+
     /// Shows `visit` each input after a position, with the states before and after it, while that returns true.
     /// It is shown none if none can have crossed.
     fn visit_inputs(

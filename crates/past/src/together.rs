@@ -84,6 +84,12 @@ impl Standing {
             && !other.has_heard_beyond(self.nonce, self.position)
     }
 
+    /// Whether it has heard from any of those histories beyond where that stands.
+    pub fn is_ahead_of(&self, cut: &Cut) -> bool {
+        let mut stands = self.heard.keys().filter_map(|it| cut.get_key_value(it));
+        stands.any(|(&nonce, &position)| self.has_heard_beyond(nonce, position))
+    }
+
     /// Whether it depends on more of a history than that position has. To have given up on it is not to depend on it.
     pub fn has_heard_beyond(&self, nonce: u64, position: Position) -> bool {
         (self.heard.get(&nonce)).is_some_and(|&it| it > position && it != GIVEN_UP)

@@ -532,21 +532,37 @@ pub enum Restoration {
     Outside(Vec<Bytes>),
     /// Carries over the accounts of some of the sessions that the opening will name. From revision 7.
     Accounts(Vec<(SessionId, Bytes)>),
-    /// Names the worlds whose place the new one takes, the latest last. From revision 7.
+    /// Names the worlds that the new one comes from, the latest last. From revision 7.
     Ancestors(Vec<Ancestor>),
     /// Carries over the migration functions that have left the module, and that clients must hear of. From revision 7.
     Conversions(Vec<crate::Reducer>),
 }
 
-/// A world whose place another has taken, by a restore or a rewind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A world from which another was made, by a restore or a rewind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ancestor {
     /// Which world.
     pub nonce: u64,
-    /// Where its successor left its history.
+    /// Its name, under which the archive has it.
+    pub name: String,
+    /// Where the other left its history.
     pub position: Position,
-    /// The time to which every world was taken back with it, if they were.
-    pub all_at: Option<Timestamp>,
+    /// What that meant for it.
+    pub succession: Succession,
+}
+
+/// Whether a restored world took its ancestor's place, and why at that position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Succession {
+    /// It took no one's place, and so undid nothing.
+    Copy,
+    /// It has all that the recording could give.
+    Latest,
+    /// It went back to a point that was chosen for it, and not for every world.
+    Chosen,
+    /// Every world was taken back to this time.
+    AllAt(Timestamp),
 }
 
 /// Rows from outside the game, such as its static data.

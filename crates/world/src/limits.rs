@@ -221,5 +221,5 @@ pub(crate) const FINAL_RECEIPTS_HEADER_BYTES: usize = 32;
 /// The mark of an unfinished restore, which does not count towards the limit on settings.
 pub(crate) const MAX_RESTORE_MARK_BYTES: usize = 256;
 
-/// The earlier worlds that a restored one remembers having taken the place of.
+/// The earlier worlds that a restored one remembers coming from.
 pub(crate) const MAX_ANCESTORS: usize = 256;

@@ -11,4 +11,4 @@ If that is beyond `--max-rollback`, the command fails. With `--accept-loss` they
 
 **Test.** `restore_sequels::a_world_that_is_a_message_ahead_of_one_that_was_restored_first_goes_back_to_agree`.
 
-**Cost.** A world that was given up by `--except` must be named there in later restores too. A message that is on its way to the world which was restored first can end as `Unknown`.
+**Cost.** A world that was given up by `--except` must be named there in later restores too. A message that was on its way to the world which was restored first ended as `Unknown`, until [B3806](B3806-second-step-loses-a-coin.md) was fixed.

@@ -105,7 +105,7 @@ impl Api<'_> {
             let catalog = (pending.world).and_then(|it| self.host.route(it).catalog().cloned());
             let ancestors = catalog.iter().flat_map(|it| it.ancestors());
             described["ancestors"] = ancestors
-                .map(|it| json!({"nonce": it.nonce.to_string(), "position": it.position, "all_at": it.all_at}))
+                .map(|it| json!({"world": it.name, "nonce": it.nonce.to_string(), "position": it.position, "succession": it.succession}))
                 .collect();
             return Ok(Step::Respond(described));
         };

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use reprise_archive::Archive;
-use reprise_past::{Cut, Point, Unrecorded, last_time};
-use reprise_types::{FoundingId, Position, Timestamp};
+use reprise_past::{Cut, Point, Standing, Unrecorded, last_time};
+use reprise_types::{FoundingId, Timestamp};
 
 use super::jobs::side_by_side;
 use super::plan::{LEAST_USUAL_LAG, Plan, Planned, Planner, Scope};
@@ -30,21 +30,22 @@ impl Planner<'_> {
     ) -> Result<()> {
         self.agree(&mut plan.together, absent)?;
         let (mut unread, mut ended) = (deleted, Vec::new());
-        let forebears = self.forebears(plan, &mut unread)?;
+        // None comes back beside a world that has taken its place.
+        let forebears = plan.worlds().flat_map(|it| &it.forebears);
+        let replaced = BTreeSet::from_iter(
+            forebears
+                .map(|it| &it.nonce)
+                .chain(self.departures.0.keys()),
+        );
+        unread.retain(|it| !replaced.contains(&it.life.life().nonce));
         let later = self.later_peers(plan, &unread)?;
         loop {
             ended.extend(self.replay_recent(plan, &later, &mut unread)?);
-            let stands = (plan.together.iter().chain(&plan.alone))
+            let stands = plan
+                .worlds()
                 .map(|it| (it.standing.nonce, it.standing.position));
             let cut = Cut::from_iter(absent.clone().into_iter().chain(stands));
-            let is_ahead = |world: &mut Planned| {
-                let mut stands = world
-                    .standing
-                    .heard
-                    .keys()
-                    .filter_map(|it| cut.get_key_value(it));
-                stands.any(|(&nonce, &position)| world.standing.has_heard_beyond(nonce, position))
-            };
+            let is_ahead = |world: &mut Planned| world.standing.is_ahead_of(&cut);
             let mut worlds = Vec::from_iter(ended.extract_if(.., is_ahead));
             if worlds.is_empty() {
                 let known = (ended.iter().chain(&plan.together))
@@ -52,8 +53,10 @@ impl Planner<'_> {
                 let earlier = side_by_side(known, self.jobs, |it| self.earlier_matches(it))?;
                 let mut earlier =
                     self.replay_recent(plan, &later, &mut earlier.into_iter().flatten().collect())?;
-                earlier.extend(self.replay_forebears(plan, &forebears)?);
                 plan.superseded = earlier.extract_if(.., is_ahead).map(|it| it.name).collect();
+                let forebears = self.recent_forebears(plan)?.into_iter();
+                let ahead = forebears.filter(|it| it.1.is_ahead_of(&cut));
+                plan.superseded.extend(ahead.map(|it| it.0));
                 return Ok(());
             }
             worlds
@@ -66,75 +69,21 @@ impl Planner<'_> {
         }
     }
 
-    /// The deleted lives whose places open worlds of the plan have taken, each with its name and where that left it.
-    /// None of them may come back beside its successor, so they are taken out of `deleted`.
-    fn forebears(
-        &self,
-        plan: &Plan,
-        deleted: &mut Vec<Deleted<'_>>,
-    ) -> Result<Vec<(String, Archive, Position)>> {
-        let worlds = Vec::from_iter(
-            (plan.together.iter().chain(&plan.alone)).filter(|it| !it.ancestors.is_empty()),
-        );
-        let departures =
-            |it: &Planned| Cut::from_iter(it.ancestors.iter().map(|it| (it.nonce, it.position)));
-        let namesakes = side_by_side(
-            worlds
-                .iter()
-                .filter(|it| it.reaches_outside && self.scope == Scope::All),
-            self.jobs,
-            |world| {
-                let (cut, lives) = (departures(world), self.source.lives(&world.name)?);
-                let presents = lives
-                    .chunk_by(|one, other| one.life().nonce == other.life().nonce)
-                    .filter_map(<[_]>::last);
-                let forebear = |it: &Archive| {
-                    Some((world.name.clone(), it.clone(), *cut.get(&it.life().nonce)?))
-                };
-                Ok(Vec::from_iter(presents.filter_map(forebear)))
-            },
-        )?;
-        // A closed one under another name is a copy.
-        let open = worlds.iter().filter(|it| it.settings.testers.is_none());
-        let cut = Cut::from_iter(open.flat_map(|it| departures(it)));
-        let renamed = deleted.extract_if(.., |it| cut.contains_key(&it.life.life().nonce));
-        let renamed = renamed.map(|it| {
-            (
-                it.name.to_owned(),
-                it.life.clone(),
-                cut[&it.life.life().nonce],
-            )
-        });
-        Ok(namesakes.into_iter().flatten().chain(renamed).collect())
-    }
-
-    /// A restored world depends on all that its forebear had heard, though its state does not say so.
-    fn replay_forebears(
-        &self,
-        plan: &Plan,
-        forebears: &[(String, Archive, Position)],
-    ) -> Result<Vec<Planned>> {
-        let since = self.recent_by_cluster(plan, forebears)?;
-        let replayed = side_by_side(forebears, self.jobs, |(name, life, position)| {
-            let Some(deletion) = life.deletion()? else {
-                return Ok(None);
-            };
-            if !is_recent(life, deletion.time, &since)? {
-                return Ok(None);
-            }
-            // A rewind's may have ended before its archive had that position.
-            let then = self
-                .to(Point::Position(*position))
-                .replay_life(name, life.clone());
-            let then = then.inspect_err(|it| {
-                eprintln!(
-                    "note: an earlier life of `{name}` cannot be compared with its peers: {it:#}"
-                )
-            });
-            Ok(then.ok().map(|mut world| {
-                world.drop_state();
-                *world
-            }))
+    /// The names and the last states of the plan's forebears that were deleted late enough to know what it lacks.
+    fn recent_forebears(&self, plan: &Plan) -> Result<Vec<(String, Standing)>> {
+        let traders = plan
+            .worlds()
+            .filter(|it| it.reaches_outside && self.scope != Scope::One);
+        let forebears =
+            side_by_side(traders, self.jobs, |it| self.lives_of_forebears(it))?.concat();
+        let since = self.recent_by_cluster(plan, &forebears)?;
+        let replayed = side_by_side(forebears, self.jobs, |(forebear, life)| {
+            Ok(match life.deletion()? {
+                Some(deletion) if is_recent(&life, deletion.time, &since)? => {
+                    (self.replay_forebear(&forebear, &life)).map(|it| (forebear.name, it))
+                }
+                _ => None,
+            })
         })?;
         Ok(replayed.into_iter().flatten().collect())
     }
@@ -152,7 +101,7 @@ impl Planner<'_> {
         let (name, mut earlier) = (&world.name, Vec::new());
         let is_own = |nonce| {
             nonce == world.life.nonce
-                || world.ancestors.iter().any(|it| it.nonce == nonce)
+                || world.forebears.iter().any(|it| it.nonce == nonce)
                 || world.nonces.contains(&nonce)
         };
         for life in self.source.lives(name)? {
@@ -259,8 +208,7 @@ fn is_recent(life: &Archive, deleted_at: Timestamp, since: &Since) -> Result<boo
 impl Plan {
     /// The worlds that may have dealt with one of those.
     fn possible_peers<T>(&self, deleted: &[T]) -> Vec<&Planned> {
-        let worlds = self.together.iter().chain(&self.alone);
-        worlds
+        self.worlds()
             .filter(|it| it.reaches_outside && !deleted.is_empty())
             .collect()
     }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use reprise_archive::ArchiveError;
 use reprise_past::{Point, State, Unrecorded};
 use reprise_types::Position;
+use reprise_types::input::Succession;
 use serde_json::Value as Json;
 
 use super::transfer::{self, Successor, vacant};
@@ -74,8 +75,8 @@ impl Fork {
         let outbox = outbox::held(&state);
         let new = Successor {
             target: new,
-            replaces: None,
-            all_at: None,
+            from: None,
+            succession: Succession::Copy,
             settings,
         };
         let opened_at = transfer::restore_alone(&mut state, &[], &new, output)?;

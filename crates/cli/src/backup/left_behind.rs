@@ -1,108 +1,58 @@
 //! The worlds that an earlier restore left in a lost cluster. The archive has no mark of their end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use reprise_archive::Archive;
 use reprise_past::Cut;
-use reprise_types::input::Ancestor;
+use reprise_types::input::Succession;
 use reprise_types::{FoundingId, Position, Timestamp};
 
+use super::departures::{Departure, Departures};
 use super::jobs::side_by_side;
 use super::peers::Records;
 use super::plan::{Planned, Planner};
-use crate::past::lives::is_unopened;
-
-/// Where restores have left histories, by the nonces of those. Of several from one history, the latest counts.
-#[derive(Clone, Default)]
-pub(super) struct Departures(pub BTreeMap<u64, Departure>);
-
-#[derive(Clone)]
-pub(super) struct Departure {
-    pub position: Position,
-    /// The name of the world that comes from there.
-    pub name: String,
-    /// Whether that world does so directly.
-    pub is_direct: bool,
-    /// The nonce of the one that does.
-    successor: u64,
-    /// The time to which that restore took every world back, if it did.
-    all_at: Option<Timestamp>,
-}
-
-impl Departures {
-    pub(super) fn add(&mut self, name: &str, nonce: u64, ancestors: &[Ancestor]) {
-        for (place, it) in ancestors.iter().enumerate() {
-            let next = ancestors.get(place + 1);
-            if self
-                .0
-                .get(&it.nonce)
-                .is_none_or(|other| other.position < it.position)
-            {
-                let departure = Departure {
-                    position: it.position,
-                    name: name.to_owned(),
-                    is_direct: next.is_none(),
-                    successor: next.map_or(nonce, |it| it.nonce),
-                    all_at: it.all_at,
-                };
-                self.0.insert(it.nonce, departure);
-            }
-        }
-    }
-}
 
 impl Planner<'_> {
-    /// The worlds that began after the time to which an earlier restore took every world back. Also where the
-    /// histories end that the rest have heard too much of, since they are those worlds' or a restore has left them.
-    pub(super) fn left_behind(
+    /// Where earlier restores have left the histories that are not restored now.
+    pub(super) fn departures_around(
         &self,
         worlds: &[Planned],
         stranded: &BTreeSet<String>,
         absent: &Cut,
-    ) -> Result<(BTreeSet<String>, Cut)> {
+    ) -> Result<Departures> {
         // A restore that was never finished has left no one behind yet, and the plan takes the others back to agree.
         let mut open = BTreeSet::from_iter(worlds.iter().map(|it| it.standing.nonce));
         open.extend(absent.keys());
         let mut departures = self.departures.clone();
-        worlds
-            .iter()
-            .for_each(|it| departures.add(&it.name, it.life.nonce, &it.ancestors));
-
-        // A peer may have been restored, and deleted since.
-        let mut unknown = BTreeSet::new();
-        for world in worlds.iter().filter(|it| stranded.contains(&it.name)) {
-            let is_known = |nonce: &u64| open.contains(nonce) || departures.0.contains_key(nonce);
-            unknown.extend(world.peers()?.into_iter().filter(|it| !is_known(&it.0)));
+        for world in worlds {
+            departures.add(&world.name, world.life.nonce, &world.forebears);
         }
-        for (nonce, name) in unknown {
-            for life in self
-                .source
-                .lives(&name)?
-                .iter()
-                .filter(|it| it.life().nonce != nonce)
-            {
-                if !is_unopened(life)?
-                    && let Some(world) = self.source.open_life(life.clone())?.opened()?
-                {
-                    departures.add(&name, life.life().nonce, world.ancestors());
-                }
-            }
-        }
+        let worlds = Vec::from_iter(worlds);
+        self.add_former_heirs(&mut departures, &worlds, |it| open.contains(&it), stranded)?;
         departures.0.retain(|nonce, _| !open.contains(nonce));
+        Ok(departures)
+    }
 
+    /// The worlds that began after the time to which an earlier restore took every world back. Also where the
+    /// histories end that the rest have heard too much of, since they are those worlds' or a restore has left them.
+    /// A point that was chosen for some worlds takes no other back.
+    pub(super) fn left_behind(
+        &self,
+        worlds: &[Planned],
+        departures: &Departures,
+    ) -> Result<(BTreeSet<String>, Cut)> {
         let is_wanted = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
-        let undoings = self.undoings(&departures)?;
+        let undoings = self.undoings(departures)?;
         let judged = side_by_side(worlds, self.jobs, |it| {
-            Ok(
-                match !is_wanted(it) && self.began_too_late(it, &undoings)? {
-                    true => (
-                        Some(it.name.clone()),
-                        vec![(it.standing.nonce, Position(0))],
-                    ),
-                    false => (None, self.outlived(it, &departures)?),
-                },
-            )
+            if !is_wanted(it) && self.began_too_late(it, &undoings)? {
+                let end = (it.standing.nonce, Position(0));
+                return Ok((Some(it.name.clone()), vec![end]));
+            }
+            let outlived = self.outlived(it, departures)?.into_iter();
+            let binding = outlived.filter(|it| it.from.succession != Succession::Chosen);
+            let ends = binding.map(|it| (it.from.nonce, it.from.position));
+            Ok((None, ends.collect()))
         })?;
         let (names, ends): (Vec<_>, Vec<_>) = judged.into_iter().unzip();
         Ok((
@@ -116,16 +66,18 @@ impl Planner<'_> {
         &self,
         departures: &Departures,
     ) -> Result<BTreeSet<(Timestamp, Option<FoundingId>)>> {
-        let wholesale = (departures.0.values()).filter_map(|it| Some((it, it.all_at?)));
+        let wholesale = (departures.0.values()).filter_map(|it| match it.from.succession {
+            Succession::AllAt(time) => Some((it, time)),
+            _ => None,
+        });
         let found = side_by_side(wholesale, self.jobs, |(departure, time)| {
-            let mut earlier = self.source.lives(&departure.name)?;
-            let successor = earlier
-                .iter()
-                .find(|it| it.life().nonce == departure.successor);
+            let (name, nonce) = &departure.successor;
+            let mut earlier = self.source.lives(name)?;
+            let successor = earlier.iter().find(|it| it.life().nonce == *nonce);
             let birth = successor.map(Archive::birth).transpose()?.flatten();
             earlier.retain(|life| match &birth {
                 Some(birth) => (birth.namesakes.iter().flatten()).any(|it| it.0 == life.life()),
-                None => departure.is_direct && life.life().nonce != departure.successor,
+                None => departure.is_direct && life.life().nonce != *nonce,
             });
             let (own, mut undoings) = (birth.map(|it| it.cluster), Vec::new());
             for life in earlier {
@@ -150,19 +102,17 @@ impl Planner<'_> {
         Ok(false)
     }
 
-    /// The departures that a world has heard beyond. It has been played on beside any in its own cluster, so those do
-    /// not count.
-    fn outlived(&self, world: &Planned, departures: &Departures) -> Result<Vec<(u64, Position)>> {
-        let (heard, mut outlived) = (world.standing.heard.keys(), Vec::new());
-        for (&nonce, departure) in heard.filter_map(|it| departures.0.get_key_value(it)) {
-            if !world.standing.has_heard_beyond(nonce, departure.position) {
-                continue;
+    /// The departures into other clusters that a world has heard beyond.
+    pub(super) fn outlived<'a>(
+        &self,
+        world: &'a Planned,
+        departures: &'a Departures,
+    ) -> Result<Vec<&'a Departure>> {
+        let mut outlived = Vec::new();
+        for departure in departures.outlived_by(&world.standing) {
+            if self.is_elsewhere(departure, self.cluster_of(world)?)? {
+                outlived.push(departure);
             }
-            let is_elsewhere = match self.life_with(&departure.name, departure.successor)? {
-                Some(life) => life.birth()?.map(|it| it.cluster) != self.cluster_of(world)?,
-                None => departure.is_direct,
-            };
-            outlived.extend(is_elsewhere.then_some((nonce, departure.position)));
         }
         Ok(outlived)
     }
@@ -170,11 +120,11 @@ impl Planner<'_> {
     /// The target cluster, if worlds have exchanged messages there since a restore of every world to the same
     /// time. This run then only goes on from that one.
     pub(super) fn resumed_cluster(&self, records: &Records) -> Result<Option<FoundingId>> {
-        let is_earlier_run = |it: &&Departure| it.all_at.is_some() && it.all_at == self.at.time();
+        let is_earlier_run = |it: &&Departure| matches!(it.from.succession, Succession::AllAt(time) if Some(time) == self.at.time());
         for departure in self.departures.0.values().filter(is_earlier_run) {
             if departure.is_direct
-                && records.has_peers(&departure.name)
-                && let Some(life) = self.life_with(&departure.name, departure.successor)?
+                && records.has_peers(&departure.heir)
+                && let Some(life) = self.successor_in(departure)?
             {
                 return Ok(life.birth()?.map(|it| it.cluster));
             }
@@ -182,31 +132,14 @@ impl Planner<'_> {
         Ok(None)
     }
 
-    pub(super) fn life_with(&self, name: &str, nonce: u64) -> Result<Option<Archive>> {
-        Ok(self
-            .source
-            .lives(name)?
-            .into_iter()
-            .rfind(|it| it.life().nonce == nonce))
-    }
-
     /// The worlds whose cluster is known to have been lost, since another has taken over one of its worlds.
     pub(super) fn stranded(&self, worlds: &[Planned]) -> Result<BTreeSet<String>> {
-        let successors = worlds.iter().filter(|it| !it.ancestors.is_empty());
+        let successors = worlds.iter().filter(|it| !it.forebears.is_empty());
         let lost = side_by_side(successors, self.jobs, |world| {
             let (own, mut lost) = (self.cluster_of(world)?, Vec::new());
-            for life in self.source.lives(&world.name)? {
-                if world
-                    .ancestors
-                    .iter()
-                    .any(|it| it.nonce == life.life().nonce)
-                {
-                    lost.extend(
-                        life.birth()?
-                            .map(|it| it.cluster)
-                            .filter(|&it| Some(it) != own),
-                    );
-                }
+            for (_, life) in self.lives_of_forebears(world)? {
+                let cluster = life.birth()?.map(|it| it.cluster);
+                lost.extend(cluster.filter(|&it| Some(it) != own));
             }
             Ok(lost)
         })?;
@@ -222,9 +155,5 @@ impl Planner<'_> {
             },
         )?;
         Ok(names.into_iter().flatten().collect())
-    }
-
-    pub(super) fn cluster_of(&self, world: &Planned) -> Result<Option<FoundingId>> {
-        Ok(self.life_of(world)?.birth()?.map(|it| it.cluster))
     }
 }

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod deleted;
+mod departures;
 mod fork;
 pub(crate) mod jobs;
 mod left_behind;
@@ -14,6 +15,7 @@ mod report;
 mod restore;
 mod rewind;
 pub(crate) mod settings;
+mod steps;
 mod transfer;
 
 pub(crate) use self::fork::Fork;

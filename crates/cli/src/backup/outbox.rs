@@ -1,15 +1,18 @@
 //! What a restore does about the messages between worlds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use reprise_past::{Past, Point, State};
 use reprise_types::WorldId;
-use reprise_types::outside::Address;
+use reprise_types::outside::{self, Address};
+use reprise_world::World;
 use serde_json::{Value as Json, json};
 
+use super::departures::forebears;
 use super::jobs::side_by_side;
-use crate::api::{Request, Target};
+use super::peers::ancestors_in;
+use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::table;
 
 /// By name, each new world's address and the nonces of the histories whose messages it is to get.
@@ -36,6 +39,57 @@ impl<'a> Addresses<'a> {
                 .for_each(|&old| state.world.rebind(old, address));
         }
     }
+}
+
+/// Binds a state's waiting messages to the live worlds that have taken the places of their receivers.
+/// Those that are `restored` with it are not asked.
+pub(super) fn follow_heirs(
+    state: &mut State,
+    cluster: &Cluster,
+    restored: &BTreeSet<&str>,
+) -> Result<()> {
+    let receivers = receivers(&state.world).into_iter();
+    for receiver in receivers.filter(|it| !restored.contains(&*it.name)) {
+        let name = &receiver.name;
+        let heir = match heir_of(&receiver, cluster) {
+            Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => None,
+            heir => {
+                heir.with_context(|| format!("cannot ask `{name}`, for which messages wait"))?
+            }
+        };
+        if let Some(heir) = heir {
+            state.world.rebind(receiver.nonce, &heir);
+        }
+    }
+    Ok(())
+}
+
+/// The histories that a world's waiting messages are bound to.
+pub(super) fn receivers(world: &World) -> Vec<Address> {
+    let outbox = &world.outside().outbox;
+    let messages = (outbox.queues().flat_map(|it| outbox.after(it.0, 0)))
+        .filter(|it| matches!(it.request.target, outside::Target::World { .. }));
+    let bound = messages.filter_map(|it| it.bound_to.as_ref());
+    let distinct = BTreeMap::from_iter(bound.map(|it| (it.nonce, it)));
+    distinct.into_values().cloned().collect()
+}
+
+/// The world that has the name now, if it has taken that one's place.
+fn heir_of(old: &Address, cluster: &Cluster) -> Result<Option<Address>, Refusal> {
+    let named = Target::named(old.name.clone(), cluster.clone());
+    let listed = named.send(Request::get("copies"))?;
+    let live = named.pinned_by(&listed);
+    let other = live.nonce.filter(|it| it.0 != old.nonce);
+    let Some((id, nonce)) = listed["id"].as_u64().zip(other) else {
+        return Ok(None);
+    };
+    let ancestors = ancestors_in(&live.send(Request::get("outside"))?);
+    let is_heir = forebears(&ancestors).iter().any(|it| it.nonce == old.nonce);
+    Ok(is_heir.then_some(Address {
+        name: live.world,
+        id: WorldId(id),
+        nonce: nonce.0,
+    }))
 }
 
 pub(super) fn address_of(new: &Target) -> Result<Address> {

@@ -7,34 +7,39 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
-use reprise_past::{Cut, Point, Standing, Unrecorded, last_time};
+use reprise_past::{Point, Standing, Unrecorded, last_time};
 use reprise_types::Timestamp;
 
 use super::jobs::side_by_side;
 use super::peers::Records;
-use super::plan::{Planned, Planner, Scope};
+use super::plan::{Plan, Planned, Planner, Scope};
+use super::steps::later_lives;
 use crate::past::live::guarded;
-use crate::past::lives::{Lineage, is_unopened};
+use crate::past::lives::is_unopened;
 
 const UNKNOWN: &str = "cannot tell whether other worlds keep the effects of messages that this would undo; \
                        to restore all the same, add --accept-loss";
 
 impl Planner<'_> {
     /// Fails if any world but those `named` would disagree with one of these.
-    pub(super) fn check_outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<()> {
-        let outsiders = match self.scope {
-            Scope::All => self.live_outsiders(worlds, named),
-            _ => self.outsiders(worlds, named),
+    pub(super) fn check_outsiders(&self, plan: &Plan, named: &[String]) -> Result<()> {
+        let worlds = Vec::from_iter(plan.worlds());
+        let records = match self.scope == Scope::All && worlds.iter().any(|it| it.reaches_outside) {
+            true => Records::of(self.cluster).context(UNKNOWN)?,
+            false => Records::default(),
         };
-        let mut outsiders = outsiders.context(UNKNOWN)?;
-        outsiders.retain(|it| !named.contains(it));
+        let outsiders = match self.scope {
+            Scope::All => self.outsiders_of_all(plan, named, &records),
+            _ => self.outsiders(&worlds, named),
+        };
+        let outsiders = outsiders.context(UNKNOWN)?;
         ensure!(
             outsiders.is_empty(),
             "this would undo only one side of some messages to or from {}, so what they carried would be lost or \
              doubled. Restore those worlds too, with --with and a time, or add --accept-loss",
             Vec::from_iter(outsiders).join(", ")
         );
-        Ok(())
+        self.check_not_repeated(&worlds, &records.departures().without_heirs(named))
     }
 
     fn outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<BTreeSet<String>> {
@@ -43,12 +48,13 @@ impl Planner<'_> {
         let (mut passing, mut heard) = (Vec::new(), Vec::new());
         for (world, (names, nonces, is_settled)) in worlds.iter().zip(recorded) {
             passing.extend(nonces);
-            let peers = world
-                .peers()?
-                .into_iter()
-                .filter(|it| !named.contains(&it.1));
-            heard.extend(peers.map(|it| (world, it, is_settled)));
-            outsiders.extend(names);
+            let peers = world.peers()?.into_iter();
+            heard.extend(
+                peers
+                    .filter(|it| !named.contains(&it.1))
+                    .map(|it| (world, it.0)),
+            );
+            outsiders.extend(names.into_iter().filter(|it| !named.contains(it)));
             unsettled.extend((!is_settled).then_some(world));
         }
         if unsettled.is_empty() && passing.is_empty() && heard.is_empty() {
@@ -58,19 +64,23 @@ impl Planner<'_> {
         let records = Records::of(self.cluster)?;
         let mut silent = BTreeSet::new();
         // A peer may live on in a restored world, with less of its past or with more than is undone here.
-        let departures = records.departures().0;
-        let outlived = heard
-            .into_iter()
-            .filter_map(|(world, (nonce, name), is_settled)| {
-                // In a cluster that has not been lost, one under another name may be only a copy.
-                let departure =
-                    (departures.get(&nonce)).filter(|it| !is_settled || it.name == name);
-                departure.filter(|it| world.standing.has_heard_beyond(nonce, it.position))
-            });
-        let heirs = passing.iter().filter_map(|it| departures.get(it));
-        outsiders.extend(outlived.chain(heirs).map(|it| it.name.clone()));
+        let mut departures = records.departures();
+        let live = records.nonces();
+        self.add_former_heirs(
+            &mut departures,
+            &unsettled,
+            |it| live.contains(&it),
+            &BTreeSet::new(),
+        )?;
+        let departures = departures.without_heirs(named);
+        let outlived = heard.into_iter().filter_map(|(world, nonce)| {
+            let departure = departures.0.get(&nonce);
+            departure.filter(|it| world.standing.has_heard_beyond(nonce, it.from.position))
+        });
+        let heirs = passing.iter().filter_map(|it| departures.0.get(it));
+        outsiders.extend(outlived.chain(heirs).map(|it| it.heir.clone()));
         outsiders.extend(ahead_of(&unsettled, &records));
-        outsiders.extend(self.restored_outsiders(&unsettled, &named.iter().collect(), &records)?);
+        outsiders.extend(self.heirs_at_odds(&unsettled, &departures)?);
         for world in unsettled {
             let unsure = records
                 .unsure_of(world.standing.nonce)
@@ -78,8 +88,9 @@ impl Planner<'_> {
             silent.extend(unsure.filter(|it| named.iter().all(|name| name != it)));
             outsiders.extend(self.lost_outsiders(world, named, &records)?);
         }
+        outsiders.retain(|it| !named.contains(it));
         ensure!(
-            silent.is_empty() || outsiders.iter().any(|it| !named.contains(it)),
+            silent.is_empty() || !outsiders.is_empty(),
             "{} did not answer, or had too many peers to list",
             Vec::from_iter(silent).join(", ")
         );
@@ -87,19 +98,36 @@ impl Planner<'_> {
     }
 
     /// The same for `--all`, whose plan covers every world of the archive that is not live.
-    fn live_outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<BTreeSet<String>> {
-        let worlds = Vec::from_iter(worlds.iter().copied().filter(|it| it.reaches_outside));
-        if worlds.is_empty() {
-            return Ok(BTreeSet::new());
+    fn outsiders_of_all(
+        &self,
+        plan: &Plan,
+        named: &[String],
+        records: &Records,
+    ) -> Result<BTreeSet<String>> {
+        let worlds = Vec::from_iter(plan.worlds().filter(|it| it.reaches_outside));
+        let named = BTreeSet::from_iter(named);
+        let mut outsiders = BTreeSet::new();
+        if !records.names().all(|it| named.contains(it)) {
+            outsiders = self.live_outsiders(&worlds, &named, records)?;
+            outsiders.retain(|it| !named.contains(it));
         }
-        let (records, named) = (Records::of(self.cluster)?, BTreeSet::from_iter(named));
-        if records.names().all(|it| named.contains(it)) {
-            return Ok(BTreeSet::new());
-        }
-        let mut outsiders = ahead_of(&worlds, &records);
+        let outlived = side_by_side(&worlds, self.jobs, |it| self.outlived(it, &plan.departures))?;
+        outsiders.extend(outlived.concat().into_iter().map(|it| it.heir.clone()));
+
+        outsiders.extend(self.heirs_at_odds(&worlds, &plan.earlier_steps)?);
+        Ok(outsiders)
+    }
+
+    fn live_outsiders(
+        &self,
+        worlds: &[&Planned],
+        named: &BTreeSet<&String>,
+        records: &Records,
+    ) -> Result<BTreeSet<String>> {
+        let mut outsiders = ahead_of(worlds, records);
 
         // One that is left out may have passed something on.
-        let later = side_by_side(&worlds, self.jobs, |it| Ok(self.peers_after(it)))?;
+        let later = side_by_side(worlds, self.jobs, |it| Ok(self.peers_after(it)))?;
         let mut left_out = BTreeSet::from_iter(
             later
                 .into_iter()
@@ -112,52 +140,7 @@ impl Planner<'_> {
 
         let positions = worlds.iter().map(|it| (&*it.name, it.standing.position));
         outsiders.extend(records.peers_of_successors(&positions.collect()));
-        outsiders.extend(self.restored_outsiders(&worlds, &named, &records)?);
         Ok(outsiders)
-    }
-
-    /// A restored world does not say what it had heard before, so that is read from the life that it left.
-    fn restored_outsiders(
-        &self,
-        worlds: &[&Planned],
-        named: &BTreeSet<&String>,
-        records: &Records,
-    ) -> Result<Vec<String>> {
-        if self.source.is_folder() || !worlds.iter().any(|it| it.reaches_outside) {
-            return Ok(Vec::new());
-        }
-        let clusters =
-            BTreeSet::from_iter(side_by_side(worlds, self.jobs, |it| self.cluster_of(it))?);
-        let cut = Cut::from_iter(
-            worlds
-                .iter()
-                .map(|it| (it.standing.nonce, it.standing.position)),
-        );
-        let restored = records
-            .departures()
-            .0
-            .into_iter()
-            .filter(|it| !named.contains(&it.1.name));
-        let found = side_by_side(restored, self.jobs, |(nonce, departure)| {
-            let Some(life) = self.life_with(&departure.name, nonce)? else {
-                return Ok(None);
-            };
-            if !clusters.contains(&life.birth()?.map(|it| it.cluster)) {
-                return Ok(None);
-            }
-            let then = Standing::of(
-                &self
-                    .source
-                    .open_life(life)?
-                    .state_at(Point::Position(departure.position))?
-                    .world,
-            );
-            let mut stands = then.heard.keys().filter_map(|it| cut.get_key_value(it));
-            Ok(stands
-                .any(|(&nonce, &it)| then.has_heard_beyond(nonce, it))
-                .then_some(departure.name))
-        })?;
-        Ok(found.into_iter().flatten().collect())
     }
 
     /// It is `None` if they cannot be read. What follows the point may be the very input that no one can run.
@@ -192,14 +175,9 @@ impl Planner<'_> {
         let lives = self.source.lives(&world.name)?;
         let own = lives.iter().find(|it| it.life() == world.life);
         is_settled &= own.map_or(Ok(false), Archive::is_complete)?;
-        if lives.len() > 1 && names.iter().all(|it| named.contains(it)) {
-            let lineage = Lineage::of(&world.name, &lives)?;
-            let presents = lineage.worlds.iter().map(|it| it.present());
-            for later in presents
-                .skip_while(|it| it.life().nonce != world.life.nonce)
-                .skip(1)
-            {
-                let end = self.end_of(later).ok();
+        if names.iter().all(|it| named.contains(it)) {
+            for later in later_lives(world, &lives)? {
+                let end = self.end_of(&later).ok();
                 // Its peers may have gone back when that life began.
                 is_settled = false;
                 names.extend(end.into_iter().flat_map(|it| it.1));

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use reprise_types::Position;
 use reprise_types::input::Ancestor;
-use reprise_types::{Position, Timestamp};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
+use super::departures::Departures;
 use super::jobs::side_by_side;
-use super::left_behind::Departures;
 use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{list, plain};
 use crate::past::lives::LEAST_SUCCESSOR_POSITION;
@@ -87,31 +87,24 @@ impl Records {
 
     /// Whether the world of that name has answered, and has that history.
     pub(super) fn has(&self, name: &str, nonce: u64) -> bool {
-        self.0
-            .get(name)
-            .is_some_and(|it| plain(&it["nonce"]).parse() == Ok(nonce))
+        self.0.get(name).and_then(nonce_in) == Some(nonce)
     }
 
     /// The histories that the live worlds come from, but for those that are live themselves.
     pub(super) fn departures(&self) -> Departures {
-        let nonce = |it: &Json| plain(&it["nonce"]).parse().ok();
-        let read = |it: &Json| {
-            Some(Ancestor {
-                nonce: nonce(it)?,
-                position: Position(it["position"].as_u64()?),
-                all_at: it["all_at"].as_i64().map(Timestamp),
-            })
-        };
         let mut departures = Departures::default();
         for (name, record) in &self.0 {
-            let ancestors = Vec::from_iter(list(&record["ancestors"]).iter().filter_map(read));
-            departures.add(name, nonce(record).unwrap_or_default(), &ancestors);
+            let nonce = nonce_in(record).unwrap_or_default();
+            departures.add(name, nonce, &ancestors_in(record));
         }
-        self.0
-            .values()
-            .filter_map(nonce)
-            .for_each(|it| _ = departures.0.remove(&it));
+        for live in self.nonces() {
+            departures.0.remove(&live);
+        }
         departures
+    }
+
+    pub(super) fn nonces(&self) -> BTreeSet<u64> {
+        self.0.values().filter_map(nonce_in).collect()
     }
 
     /// The worlds that have heard from one with any of these names.
@@ -182,6 +175,23 @@ impl Records {
             .filter(move |it| is_unsure(it.1))
             .map(|it| it.0.as_str())
     }
+}
+
+fn nonce_in(record: &Json) -> Option<u64> {
+    plain(&record["nonce"]).parse().ok()
+}
+
+/// Those in an answer of the route `outside`.
+pub(super) fn ancestors_in(record: &Json) -> Vec<Ancestor> {
+    let read = |it: &Json| {
+        Some(Ancestor {
+            nonce: nonce_in(it)?,
+            name: plain(&it["world"]),
+            position: Position(it["position"].as_u64()?),
+            succession: serde_json::from_value(it["succession"].clone()).ok()?,
+        })
+    };
+    list(&record["ancestors"]).iter().filter_map(read).collect()
 }
 
 /// Keeps only what is compared, since a fleet's answers are all held at once.

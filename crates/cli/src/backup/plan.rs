@@ -13,15 +13,15 @@ use reprise_archive::{Archive, Timeline};
 use reprise_past::{
     Cut, Member, Past, Point, Standing, State, Unrecorded, last_time, make_consistent,
 };
-use reprise_types::input::Ancestor;
+use reprise_types::input::{Ancestor, Succession};
 use reprise_types::settings::WorldSettings;
 use reprise_types::{FoundingId, Position, Timestamp};
 use serde::Serialize;
 
 use super::attempt::Attempt;
 use super::deleted::Deleted;
+use super::departures::{Departures, forebears};
 use super::jobs::side_by_side;
-use super::left_behind::Departures;
 use super::rewind::rewound_id;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
@@ -92,6 +92,10 @@ pub(super) struct Plan {
     pub failed: BTreeMap<String, anyhow::Error>,
     /// The ended worlds that know more than the others do, and cannot come back since others have taken their places.
     pub superseded: Vec<String>,
+    /// Where earlier restores have left the histories that are not in this plan, if it is for every world.
+    pub departures: Departures,
+    /// Those of them that no world of this plan comes from.
+    pub earlier_steps: Departures,
 }
 
 /// One world that is to be restored.
@@ -113,9 +117,10 @@ pub(super) struct Planned {
     pub reaches_outside: bool,
     /// The run that made the life that it comes from, if that run never finished.
     parent: Option<Attempt>,
-    pub ancestors: Vec<Ancestor>,
-    /// The time to which every world is taken back, if they are.
-    pub all_at: Option<Timestamp>,
+    /// The worlds whose place it has taken.
+    pub forebears: Vec<Ancestor>,
+    /// How the new world takes its place, unless that is a copy.
+    pub succession: Succession,
     /// Whether its recording ends before the time that was asked for, and nothing shows that it was idle since.
     pub ends_early: bool,
     pub is_deleted: bool,
@@ -242,7 +247,10 @@ impl Planner<'_> {
         let mut undone = Cut::new();
         if self.scope == Scope::All {
             let stranded = self.stranded(worlds)?;
-            let (left_behind, ends) = self.left_behind(worlds, &stranded, absent)?;
+            plan.departures = self.departures_around(worlds, &stranded, absent)?;
+            let names = Vec::from_iter(worlds.iter().map(|it| it.name.clone()));
+            plan.earlier_steps = plan.departures.clone().without_heirs(&names);
+            let (left_behind, ends) = self.left_behind(worlds, &plan.departures)?;
             undone = ends;
             worlds.retain(|it| !left_behind.contains(&it.name));
             (plan.left_out).extend(left_behind.into_iter().map(|it| (it, Outcome::LeftBehind)));
@@ -366,8 +374,16 @@ impl Planner<'_> {
         self.replay_life(name, life).map(Found::World)
     }
 
+    pub(super) fn succession(&self) -> Succession {
+        match self.at.time() {
+            Some(time) if self.scope == Scope::All => Succession::AllAt(time),
+            _ if self.at == Point::End => Succession::Latest,
+            _ => Succession::Chosen,
+        }
+    }
+
     /// The same planner for another point.
-    pub(super) fn to(&self, at: Point) -> Self {
+    fn to(&self, at: Point) -> Self {
         Self {
             at,
             spares: self.spares.clone(),
@@ -448,7 +464,7 @@ impl Planner<'_> {
     fn was_restored_to_the_point(&self, life: &Archive) -> Result<bool> {
         let world = self.source.open_life(life.clone())?.opened()?;
         let mut ancestors = world.iter().flat_map(|it| it.ancestors());
-        Ok(ancestors.any(|it| it.all_at == self.at.time()))
+        Ok(ancestors.any(|it| it.succession == self.succession()))
     }
 
     /// A rewind deletes a world before it makes the new one, and its spare only afterwards.
@@ -541,8 +557,8 @@ impl Planner<'_> {
             reaches_outside: state.world.can_reach_outside(),
             parent,
             ends_early,
-            ancestors: state.world.ancestors().to_vec(),
-            all_at: self.at.time().filter(|_| self.scope == Scope::All),
+            forebears: forebears(state.world.ancestors()).to_vec(),
+            succession: self.succession(),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),
             takes_messages: outside.accepted().next().is_some(),
@@ -552,6 +568,10 @@ impl Planner<'_> {
 }
 
 impl Plan {
+    pub(super) fn worlds(&self) -> impl Iterator<Item = &Planned> {
+        self.together.iter().chain(&self.alone)
+    }
+
     /// None of the worlds that are tied to each other is restored unless all are.
     pub(super) fn fail_together(&mut self, error: &anyhow::Error) {
         let failures = self.together.drain(..);

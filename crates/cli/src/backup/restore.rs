@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
 use reprise_past::Point;
+use reprise_types::input::Succession;
 use reprise_types::{Identity, Position, WorldNonce};
 use serde_json::Value as Json;
 
@@ -102,9 +103,9 @@ impl Restore {
         }
         let earlier = wanted.iter().find_map(|(name, it)| Some((name, (*it)?)));
         let at = earlier.map_or(Ok(self.at), |(name, it)| it.resumed_at(self.at, name))?;
-        let records = match outcomes.is_empty() || wanted.is_empty() {
-            true => Records::default(),
-            false => Records::of(&self.target.cluster)?,
+        let records = match self.all && !self.dry_run && !wanted.is_empty() {
+            true => Records::of(&self.target.cluster)?,
+            false => Records::default(),
         };
         let mut planner = Planner {
             source: &self.source,
@@ -128,9 +129,8 @@ impl Restore {
                 "the archive has only one side of the last messages of an earlier world named {}; add --accept-loss",
                 plan.superseded.join(", ")
             );
-            let worlds = Vec::from_iter(plan.alone.iter().chain(&plan.together));
             output.during("comparing with the other worlds", || {
-                planner.check_outsiders(&worlds, &planned)
+                planner.check_outsiders(&plan, &planned)
             })?;
         }
         outcomes.append(&mut plan.left_out);
@@ -197,7 +197,7 @@ impl Restore {
         Ok(())
     }
 
-    /// Whether the new worlds take no other's place, since they are closed or stand beside their originals.
+    /// Whether the new worlds need not agree with others, since they are closed or stand beside their originals.
     fn makes_copies(&self) -> Result<bool> {
         let old = &self.target.world;
         let is_renamed = self.name.as_ref().is_some_and(|it| it != old);
@@ -349,12 +349,21 @@ impl Restore {
             old.settings = settings::under_another_name(old.settings.clone());
         }
         let settings = old.settings.clone();
-        let replaces = old.past.recording.nonce().map(|it| it.0);
+        let from = old
+            .past
+            .recording
+            .nonce()
+            .map(|it| (old.name.clone(), it.0));
+        // Under its own name even a closed one has that world's place, since the peers' messages go by name.
+        let succession = match target.world != old.name && self.makes_copies()? {
+            true => Succession::Copy,
+            false => old.succession,
+        };
         Ok(Successor {
             target,
             settings,
-            replaces,
-            all_at: old.all_at,
+            from,
+            succession,
         })
     }
 

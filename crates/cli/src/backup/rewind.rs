@@ -19,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reprise_os::fs::{OpenOptionsExt, sync_folder};
 use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::input::Restoration;
+use reprise_types::input::{Restoration, Succession};
 use reprise_types::limits::{LEAST_CAP_BYTES, UNCAPPED_QUOTA_BYTES};
 use reprise_types::settings::WorldSettings;
 use reprise_types::{Bytes, Digest, Position, WorldId, wire};
@@ -230,7 +230,8 @@ impl Rewind {
             .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
             .world;
 
-        world.bequeath(self.target.nonce.map(|it| it.0), None);
+        let from = self.target.nonce.map(|it| (&*self.target.world, it.0));
+        world.bequeath(from, Succession::Chosen);
         let steps = world
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;

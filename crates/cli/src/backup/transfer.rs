@@ -1,18 +1,18 @@
 //! Sending a state to the cluster, as the first few inputs of a new world.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::thread::{self, ScopedJoinHandle};
 
 use anyhow::{Context, Result, ensure};
 use reprise_past::{Point, State};
-use reprise_types::input::Restoration;
+use reprise_types::input::{Restoration, Succession};
 use reprise_types::settings::WorldSettings;
-use reprise_types::{Timestamp, wire};
+use reprise_types::wire;
 use serde_json::Value as Json;
 
 use super::attempt::Attempt;
 use super::jobs::side_by_side;
-use super::outbox::{Addresses, address_of};
+use super::outbox::{self, Addresses, address_of};
 use super::plan::Planned;
 use super::rewind::is_temporary;
 use super::{report, settings};
@@ -32,10 +32,9 @@ pub(super) const QUIETLY: Output = Output { json: true };
 pub(super) struct Successor {
     pub target: Target,
     pub settings: WorldSettings,
-    /// The old one's nonce, unless this is a fork.
-    pub replaces: Option<u64>,
-    /// The time to which every world is taken back, if they are.
-    pub all_at: Option<Timestamp>,
+    /// The old one's name and nonce, unless this is a fork.
+    pub from: Option<(String, u64)>,
+    pub succession: Succession,
 }
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
@@ -78,7 +77,7 @@ pub(super) fn restore_alone(
         }
     }
     Attempt::unmark(state);
-    state.world.bequeath(new.replaces, new.all_at);
+    new.inherit(state, &BTreeSet::from([&*created.world]))?;
     let opened_at = fill(state, &created, &new.settings, output)?;
     settings::give_terms(&new.settings, &created)?;
     Ok(opened_at)
@@ -120,6 +119,7 @@ pub(super) fn restore_together(
         others.join(", ")
     );
     let addresses = Addresses::of(pairs().map(|(old, new)| (new, &old.nonces[..])), jobs)?;
+    let names = BTreeSet::from_iter(created.iter().map(|it| &*it.world));
 
     let bar = output.bar("restoring worlds together", worlds.len() as u64);
     let rows = side_by_side(
@@ -129,7 +129,7 @@ pub(super) fn restore_together(
             let mut state = old.state()?;
             addresses.rebind(&mut state);
             Attempt::new(old, at, digest).mark(&mut state);
-            state.world.bequeath(new.replaces, new.all_at);
+            new.inherit(&mut state, &names)?;
             let opened_at =
                 (old.earlier.is_none()).then(|| fill(&state, created, &new.settings, QUIETLY));
             bar.inc(1);
@@ -158,6 +158,16 @@ fn step_count(bytes: u64) -> u64 {
 impl Successor {
     pub(super) fn access(&self) -> Access {
         Access::with(self.settings.testers.as_deref())
+    }
+
+    /// Notes in the state where it comes from, and has its waiting messages follow the peers that were restored first.
+    fn inherit(&self, state: &mut State, restored: &BTreeSet<&str>) -> Result<()> {
+        let from = self.from.as_ref().map(|it| (&*it.0, it.1));
+        state.world.bequeath(from, self.succession);
+        match self.succession {
+            Succession::Copy => Ok(()),
+            _ => outbox::follow_heirs(state, &self.target.cluster, restored),
+        }
     }
 
     /// Makes an empty world with room for so many bytes of rows.

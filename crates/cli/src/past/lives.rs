@@ -55,9 +55,13 @@ pub(crate) fn unknown_world(bucket: &Arc<dyn Bucket>, name: &str) -> String {
 
 /// The last life of the world that has this nonce, which is empty if it has yet to be archived.
 pub(crate) fn latest_of(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Result<Archive> {
-    let mut lives = Archive::lives(bucket, name)?.into_iter();
-    let latest = lives.rfind(|it| it.life().nonce == nonce);
+    let latest = present_of(&Archive::lives(bucket, name)?, nonce).cloned();
     Ok(latest.unwrap_or_else(|| Archive::new(bucket.clone(), name, Timeline::first(nonce))))
+}
+
+/// The same among a name's lives, if any has that nonce.
+pub(crate) fn present_of(lives: &[Archive], nonce: u64) -> Option<&Archive> {
+    lives.iter().rfind(|it| it.life().nonce == nonce)
 }
 
 /// Whether it has had no module, as when its restore has not been finished.

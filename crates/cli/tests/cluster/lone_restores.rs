@@ -6,7 +6,7 @@ use crate::restore_plans::{
 };
 use crate::rig::{Stage, assert_says, wait_until};
 
-fn assert_refused_for(peer: &str, stage: &Stage, restore: &str) {
+pub(crate) fn assert_refused_for(peer: &str, stage: &Stage, restore: &str) {
     assert_says(
         attempt(stage, restore).unwrap_err(),
         &format!("messages to or from {peer},"),
@@ -192,9 +192,7 @@ fn a_world_that_has_come_and_gone_counts_if_it_is_restored_before_its_peer_or_af
     }
 }
 
-/// B3403. An ancestor does not say whether a world under another name took its place, or is a copy.
 #[test]
-#[should_panic = "a message is doubled"]
 fn a_world_is_compared_with_a_peer_that_has_gone_back_under_another_name() {
     let (stage, _folder, archive) = trading_pair();
     let before = now();
@@ -206,7 +204,5 @@ fn a_world_is_compared_with_a_peer_that_has_gone_back_under_another_name() {
         "restore --world west --as weald --at {before} --accept-loss {archive}"
     ));
 
-    let restored = attempt(&stage, &format!("restore --world east {archive}"));
-
-    assert!(restored.is_err(), "a message is doubled");
+    assert_refused_for("weald", &stage, &format!("restore --world east {archive}"));
 }

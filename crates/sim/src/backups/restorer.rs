@@ -6,6 +6,7 @@ use std::time::Duration;
 use reprise_node::{GatewayEvent, GatewayId, Request};
 use reprise_past::Point;
 use reprise_types::input::Restoration;
+use reprise_types::input::Succession;
 use reprise_types::probe::reached;
 use reprise_types::{Error, Moment, RequestId};
 use serde_json::Value as Json;
@@ -95,7 +96,7 @@ impl Simulation {
             .archive_of(&self.checker.histories[realm])?;
         let nonce = archive.life().nonce;
         let mut world = self.past(archive).state_at(Point::End).ok()?.world;
-        world.bequeath(Some(nonce), Some(world.time()));
+        world.bequeath(Some((NAME, nonce)), Succession::AllAt(world.time()));
         let step_bytes = world.tables().logical_bytes() / self.dice.within(1..=MOST_STEPS) + 1;
         let steps = world.restoration(step_bytes as usize)?.collect();
         let plan = Steps::new(NAME, &world, steps);

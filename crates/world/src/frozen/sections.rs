@@ -62,7 +62,7 @@ sections! {
     "carrying" => is_carrying: bool,
     /// The accounts that it has brought.
     "carried-accounts" => carried_accounts: Arc<crate::inputs::CarriedAccounts>,
-    /// The worlds whose place this one has taken.
+    /// The worlds that this one comes from.
     "ancestors" => ancestors: Vec<reprise_types::input::Ancestor>,
 
     /// What is added to a position to make a session's id.

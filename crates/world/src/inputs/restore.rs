@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError};
-use reprise_types::input::{Ancestor, Restoration};
-use reprise_types::limits::MAX_ACCOUNT_BYTES;
+use reprise_types::input::{Ancestor, Restoration, Succession};
+use reprise_types::limits::{MAX_ACCOUNT_BYTES, MAX_NAME_BYTES};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, Timestamp, probe,
 };
@@ -72,20 +72,21 @@ impl World {
         )
     }
 
-    /// The worlds whose place this one has taken, the latest last.
+    /// The worlds that this one comes from, the latest last.
     pub fn ancestors(&self) -> &[Ancestor] {
         &self.ancestors
     }
 
-    /// Prepares a replayed state for a world that takes the place of the one with this nonce. With `None` it is
-    /// for a copy, which takes no one's. `all_at` is as in [`Ancestor`].
-    pub fn bequeath(&mut self, nonce: Option<u64>, all_at: Option<reprise_types::Timestamp>) {
+    /// Prepares a replayed state for a world that is restored from the one with this name and nonce. With `None` it
+    /// is for a fork, which has no ancestors.
+    pub fn bequeath(&mut self, from: Option<(&str, u64)>, succession: Succession) {
         let position = self.position();
-        match nonce {
-            Some(nonce) => self.ancestors.push(Ancestor {
+        match from {
+            Some((name, nonce)) => self.ancestors.push(Ancestor {
                 nonce,
+                name: name.to_owned(),
                 position,
-                all_at,
+                succession,
             }),
             None => self.ancestors.clear(),
         }
@@ -191,9 +192,7 @@ impl World {
                 discarded,
             } => self.game.restore_failed_timers(form, timers, *discarded),
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
-            Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
-                self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
-            }),
+            Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
             Restoration::Outside(pieces) => {
                 self.game
@@ -250,6 +249,15 @@ impl World {
         };
         self.is_carrying = true;
         (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes, retains)
+    }
+
+    fn carry_ancestors(&mut self, all: &[Ancestor]) -> Result<(), String> {
+        self.game.check_restoring()?;
+        if all.iter().any(|it| it.name.len() > MAX_NAME_BYTES) {
+            return Err("an ancestor's name is longer than any world's".into());
+        }
+        self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
+        Ok(())
     }
 
     fn carry_accounts(&mut self, accounts: &[(SessionId, Bytes)]) -> Result<(), String> {
