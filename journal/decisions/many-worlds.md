@@ -26,7 +26,8 @@ The pace of repair was measured together with the first row.
 
 - Trimming was blamed for creation slowing from 305 a second to 130. Without the count of a template's matches, and before any change here, it stayed between 260 and 360 all the way.
 - `fleet`'s worst delay, 2 to 3.5 s after a kill, was blamed on new copies. **None is made then.** That is when the lost node's seats are given up, and the benchmark took that for the end of the repair.
-  So a `repair_s` of about 3, and its `repair_reply_p99_ms`, measured no repair. It now waits for three voters.
+  So a `repair_s` of about 3, and its `repair_reply_p99_ms`, measured no repair. The benchmark still stops its clock when the killed node votes in no world.
+  A killed process now keeps its seats, so [that covers the grace and the real repair](../runs/what-the-third-fixes-cost.md).
   In half a fleet the nodes took 11 to 12 cores throughout those seconds, with no burst, so the delay is still unexplained.
   With a grace of 5 s, a real repair ended at 9.4 s with one move for each node and 10.0 with four. With one it added about a core, in executors, and the p99 went from 55 ms to 118.
   The run with four was overloaded before the kill. Pacing by load was not built, since nothing yet shows that it would help.

@@ -53,7 +53,7 @@ fn a_player_who_floods_a_looping_reducer_is_throttled_and_named_and_no_one_else_
 
     vandal.run::<()>("dither", &false);
     crowd.make_progress();
-    crowd.disperse().assert_kept(&stage);
+    crowd.disperse_unharmed().assert_kept(&stage);
 }
 
 #[test]
@@ -152,5 +152,5 @@ fn a_client_that_does_not_read_is_disconnected_and_the_others_carry_on() {
         (stage.copy(0, stage.world())["refused"]["too_slow"] != 0).then_some(())
     });
     crowd.make_progress();
-    crowd.disperse().assert_kept(&stage);
+    crowd.disperse_unharmed().assert_kept(&stage);
 }

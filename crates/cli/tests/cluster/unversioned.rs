@@ -11,7 +11,7 @@ use crate::signatures::{count, next, reply, upgrade};
 
 /// The payroll, and a guest who has been there and gone.
 pub(crate) fn visited() -> (Stage, Welcome) {
-    let stage = Stage::alone("payroll-1");
+    let stage = Stage::with("payroll-1");
     let revision = || stage.copy(0, stage.world())["revision"].as_u64();
     wait_until("the world to be revised", || revision() > Some(1));
     let (_, welcome) = Socket::with_session(&stage, 0);

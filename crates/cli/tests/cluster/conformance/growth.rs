@@ -79,7 +79,7 @@ fn a_client_reads_a_widened_column_until_it_is_sent_a_number_that_it_cannot_hold
 
 #[test]
 fn a_call_that_left_before_the_news_of_growth_is_translated() {
-    let stage = Stage::alone("gamut");
+    let stage = Stage::with("gamut");
     let mut socket = Socket::welcomed(&stage, 0);
     // A socket answers pings only while it is read. This one does not say that it has adopted the news.
     std::thread::scope(|scope| {
@@ -88,7 +88,7 @@ fn a_call_that_left_before_the_news_of_growth_is_translated() {
             matches!(it, ServerMessage::Upgraded(_)).then_some(())
         });
     });
-    stage.wait_to_serve(0);
+    stage.settle();
 
     socket.send(wire::encode(&ClientMessage::Call {
         sequence: Sequence(1),
@@ -168,9 +168,9 @@ fn a_publish_asks_first_only_if_it_may_close_clients() {
 
 #[test]
 fn a_new_connection_may_name_the_form_that_its_call_was_packed_for() {
-    let stage = Stage::alone("gamut");
+    let stage = Stage::with("gamut");
     grow(&stage);
-    stage.wait_to_serve(0);
+    stage.settle();
     // Reading the schema compiles the module, and a socket would miss its pings meanwhile.
     let schema = &*SCHEMA;
     let mut socket = Socket::welcomed(&stage, 0);

@@ -25,7 +25,14 @@ const PROGRESS: u64 = 25;
 
 pub(crate) struct Crowd {
     members: Vec<Member>,
-    is_over: Arc<AtomicBool>,
+    flags: Arc<Flags>,
+}
+
+#[derive(Default)]
+struct Flags {
+    is_over: AtomicBool,
+    /// Whether a call was refused because its world had more work than time.
+    was_shed: AtomicBool,
 }
 
 struct Member {
@@ -49,15 +56,15 @@ impl Crowd {
 
     /// A member for each of these worlds and nodes, whether or not the node holds the world.
     pub(crate) fn gather_at(stage: &Stage, worlds: &[&'static str], nodes: &[usize]) -> Self {
-        let is_over = Arc::new(AtomicBool::new(false));
+        let flags = Arc::<Flags>::default();
         let mut members = Vec::new();
         for world in worlds {
             for &node in nodes {
                 let player = Player::connect(&stage.guest_at(node), world);
-                members.push(Member::start(world, player, is_over.clone()));
+                members.push(Member::start(world, player, flags.clone()));
             }
         }
-        let crowd = Self { members, is_over };
+        let crowd = Self { members, flags };
         crowd.make_progress();
         crowd
     }
@@ -79,18 +86,27 @@ impl Crowd {
 
     /// Waits for the calls that are under way, and leaves.
     pub(crate) fn disperse(self) -> Tallies {
-        self.is_over.store(true, SeqCst);
+        self.flags.is_over.store(true, SeqCst);
         Tallies(self.members.into_iter().map(Member::leave).collect())
+    }
+
+    /// As [`Self::disperse`], for bystanders, none of whose calls may have been shed.
+    #[track_caller]
+    pub(crate) fn disperse_unharmed(self) -> Tallies {
+        let flags = self.flags.clone();
+        let tallies = self.disperse();
+        assert!(!flags.was_shed.load(SeqCst), "a bystander's call was shed");
+        tallies
     }
 }
 
 impl Member {
-    fn start(world: &'static str, player: Player, is_over: Arc<AtomicBool>) -> Self {
+    fn start(world: &'static str, player: Player, flags: Arc<Flags>) -> Self {
         let name = player.identity.to_string();
         player.watch(&[&format!("SELECT * FROM tally WHERE name = '{name}'")]);
         let acknowledged = Arc::new(AtomicU64::new(0));
         let client = player.client.clone();
-        let work = RUNTIME.spawn(bump(client, name.clone(), acknowledged.clone(), is_over));
+        let work = RUNTIME.spawn(bump(client, name.clone(), acknowledged.clone(), flags));
         Self {
             world,
             name,
@@ -108,10 +124,10 @@ impl Member {
     }
 }
 
-async fn bump(client: Client, name: String, count: Arc<AtomicU64>, is_over: Arc<AtomicBool>) {
+async fn bump(client: Client, name: String, count: Arc<AtomicU64>, flags: Arc<Flags>) {
     let mut calls = VecDeque::new();
     loop {
-        while calls.len() < CALLS_IN_FLIGHT && !is_over.load(SeqCst) {
+        while calls.len() < CALLS_IN_FLIGHT && !flags.is_over.load(SeqCst) {
             calls.push_back(client.call("bump", &(name.clone(),)));
         }
         let Some(call) = calls.pop_front() else {
@@ -123,6 +139,7 @@ async fn bump(client: Client, name: String, count: Arc<AtomicU64>, is_over: Arc<
             && error.code == ErrorCode::Overloaded
             && error.message.contains("more work than time")
         {
+            flags.was_shed.store(true, SeqCst);
             tokio::time::sleep(Duration::from_millis(10)).await;
             continue;
         }

@@ -68,7 +68,7 @@ fn two_worlds_that_differ_only_in_hidden_rows_give_a_player_the_same_answers_and
 
 #[test]
 fn resuming_another_players_view_from_the_past_shows_nothing_of_it() {
-    let stage = Stage::alone("mischief");
+    let stage = Stage::with("mischief");
     let bob = Player::bound_to(&stage, 0);
     let queries = ["letter", "whisper"]
         .map(|table| format!("SELECT * FROM {table} WHERE recipient = '{}'", bob.identity));

@@ -90,6 +90,15 @@ impl Studio {
     }
 }
 
+/// A secret, and a file that lists it.
+fn shared_secret() -> (Key, tempfile::NamedTempFile) {
+    let secret = EncodingKey::from_secret(&[7; 32]).unwrap();
+    let key = Key::with("key", Algorithm::HS256, secret);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, json!({"keys": [key.listed()]}).to_string()).unwrap();
+    (key, file)
+}
+
 fn sign_in(stage: &Stage, node: usize, token: &str) -> Player {
     Player::connect(&stage.guest_at(node).token(token), stage.world())
 }
@@ -358,13 +367,7 @@ fn a_node_whose_calendar_is_wrong_issues_and_judges_passes_by_the_others() {
 
 #[test]
 fn a_shared_secret_in_a_file_will_do_and_guests_may_play_beside_it_and_a_pass_expires() {
-    let key = Key::with(
-        "key",
-        Algorithm::HS256,
-        EncodingKey::from_secret(&[7; 32]).unwrap(),
-    );
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, json!({"keys": [key.listed()]}).to_string()).unwrap();
+    let (key, file) = shared_secret();
     let keys = format!("--issuer-keys={}", file.path().display());
     let arguments = [
         "--issuer=studio",
@@ -508,13 +511,7 @@ fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_account
 
 #[test]
 fn a_confined_reader_without_the_issuers_secret_names_a_voter() {
-    let key = Key::with(
-        "key",
-        Algorithm::HS256,
-        EncodingKey::from_secret(&[7; 32]).unwrap(),
-    );
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, json!({"keys": [key.listed()]}).to_string()).unwrap();
+    let (key, file) = shared_secret();
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let issuer = format!("http://{}", silent.local_addr().unwrap());
     let keys = format!("--issuer-keys={}", file.path().display());

@@ -55,7 +55,7 @@ fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow(
     ask(&stage, &token, "POST worlds/t-1/publish", &fit)
         .success()
         .unwrap();
-    crowd.disperse().assert_kept(&stage);
+    crowd.disperse_unharmed().assert_kept(&stage);
 }
 
 /// It goes by the processor time that a node has used, which a busy machine does not stretch.
