@@ -8,6 +8,6 @@
 
 **The fix.** `COALESCE` follows the rule of arithmetic: in a value for a float that has no division, such a parameter is a float. With a division it is still whole, and so it is for an integer column, as in `gold = gold * $1`.
 
-**The test.** `nor_is_one_that_has_a_whole_default`, in `query/tests/stories/constants.rs`. It was not tried again through asyncpg.
+**The test.** `nor_is_one_narrowed_in_any_other_value_for_a_float`, in `query/tests/stories/constants.rs`. An outside check through asyncpg found that this case held, and that B4001 and B4002 were left.
 
 **What it cost.** Nothing.

@@ -149,7 +149,7 @@ fn unrounded(integer: &Bound, float: &Bound) -> Option<Term> {
         _ if !float.is_fractional() => return None,
         Bound::Term(term) => term.clone(),
         Bound::Decimal(_, ratio) => ratio.clone().into_integer()?,
-        Bound::Literal(_) | Bound::Narrow(..) => return None,
+        Bound::Literal(_) | Bound::Narrow(..) | Bound::Unsure(_) => return None,
     };
     let is_wide = is_integer(&integer.field.ty)
         && without_option(&integer.field.ty).number_bytes() == Some(8);

@@ -12,7 +12,10 @@ impl Binder<'_> {
     /// A constant means what it does in an ordinary query when it is compared with `other`, and else what it looks like.
     pub(super) fn settle(&self, bound: Bound, other: Option<&Field>) -> Result<Term, Error> {
         let literal = match bound {
-            Bound::Term(term) | Bound::Decimal(term, _) | Bound::Narrow(term, _) => {
+            Bound::Term(term)
+            | Bound::Decimal(term, _)
+            | Bound::Narrow(term, _)
+            | Bound::Unsure(term) => {
                 return Ok(term);
             }
             Bound::Literal(literal) => literal,
@@ -38,10 +41,14 @@ impl Binder<'_> {
         Ok(Term::constant(operation, ty))
     }
 
-    /// The result's types must be known before any argument is, so one that has no type is whole unless it meets a fraction.
+    /// The result's types must be known before any argument is, so one that has no type is whole unless it meets a fraction
+    /// or goes towards a float. It is then as wide as floats come, since the result may be far smaller than it is.
     pub(super) fn operands(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
-        let [for_left, for_right] =
-            [&right, &left].map(|it| fraction_beside(it).unwrap_or(self.bare_number));
+        let bare = match self.is_for_float {
+            true => SqlType::Float8,
+            false => SqlType::Int8,
+        };
+        let [for_left, for_right] = [&right, &left].map(|it| fraction_beside(it).unwrap_or(bare));
         Ok([
             self.operand(left, for_left)?,
             self.operand(right, for_right)?,
@@ -63,8 +70,9 @@ impl Binder<'_> {
     /// Those of `COALESCE`. A number among them is shown and not compared, so it keeps its own digits.
     pub(super) fn alternatives(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
         // As in arithmetic, an argument for a float may have a fraction.
-        let may_be_fraction =
-            |it: &Bound, other| self.bare_number.is_float() && it.is_untyped() && is_number(other);
+        let may_be_fraction = |it: &Bound, other: &Bound| {
+            self.is_for_float && it.is_untyped() && (other.is_untyped() || is_number(other))
+        };
         if !(left.is_fractional()
             || right.is_fractional()
             || may_be_fraction(&left, &right)

@@ -40,6 +40,8 @@ enum Bound {
     Decimal(Term, Ratio),
     /// An `f32` with a default, as a result shows it, and then as a constant is compared with it.
     Narrow(Term, Term),
+    /// A float that a report would take for an integer, since it comes only of those and of parameters with no type.
+    Unsure(Term),
 }
 
 pub(crate) struct Binder<'a> {
@@ -50,9 +52,7 @@ pub(crate) struct Binder<'a> {
     pub(crate) subqueries: Vec<(Select, Query)>,
     /// What the rows are grouped by, once that is known. A group has these values only as a result shows them.
     pub(crate) keys: Vec<Vec<Step>>,
-    /// The type of a parameter in arithmetic that has none of its own, and meets no fraction.
-    bare_number: SqlType,
-    /// Whether the formula is to be stored in a float.
+    /// Whether the formula is to be stored in a float. A parameter with no type may then have a fraction.
     is_for_float: bool,
 }
 
@@ -63,7 +63,14 @@ impl Bound {
             Self::Term(term) | Self::Decimal(term, _) | Self::Narrow(term, _) => {
                 is_float(&term.field.ty)
             }
+            Self::Unsure(_) => true,
         }
+    }
+
+    /// Whether a report would take both for integers.
+    fn may_be_whole_with(&self, other: &Self) -> bool {
+        let may_be_whole = |it: &Self| matches!(it, Self::Unsure(_)) || !it.is_fractional();
+        may_be_whole(self) && may_be_whole(other)
     }
 
     fn is_untyped(&self) -> bool {
@@ -75,7 +82,7 @@ impl Bound {
             Self::Literal(literal) => Ratio::of_constant(literal),
             Self::Term(term) => Ratio::of_integer(term),
             Self::Decimal(_, ratio) => Some(ratio.clone()),
-            Self::Narrow(..) => None,
+            Self::Narrow(..) | Self::Unsure(_) => None,
         }
     }
 
@@ -114,7 +121,6 @@ impl<'a> Binder<'a> {
             is_outer: Default::default(),
             subqueries: Vec::new(),
             keys: Vec::new(),
-            bare_number: SqlType::Int8,
             is_for_float: false,
         }
     }
@@ -126,19 +132,9 @@ impl<'a> Binder<'a> {
 
     /// The value that a report would show, to be stored in a column of this type.
     pub(crate) fn term_for(&mut self, formula: &[Piece], column: &Type) -> Result<Term, Error> {
-        // Only a division tells 2 from 2.0. Without one, an argument for a float may have a fraction.
-        let divides = |it: &Piece| {
-            matches!(
-                it,
-                Piece::Operator(Arithmetic::Divide | Arithmetic::Remainder)
-            )
-        };
-        if is_float(column) && !formula.iter().any(divides) {
-            self.bare_number = SqlType::of(column);
-        }
         self.is_for_float = is_float(column);
         let bound = self.bound(formula);
-        (self.bare_number, self.is_for_float) = (SqlType::Int8, false);
+        self.is_for_float = false;
         match bound? {
             Bound::Decimal(term, ratio) if is_integer(column) => {
                 Ok(ratio.into_integer().unwrap_or(term))
@@ -148,10 +144,10 @@ impl<'a> Binder<'a> {
     }
 
     fn bound(&mut self, formula: &[Piece]) -> Result<Bound, Error> {
-        let (mut stack, mut assumes_whole) = (Vec::new(), false);
+        let mut stack = Vec::new();
         for piece in formula {
             let mut pop = || stack.pop().expect("operands come before their operator");
-            let (mut ratio, mut narrow) = (None, None);
+            let (mut ratio, mut narrow, mut may_be_whole) = (None, None, false);
             let term = match piece {
                 Piece::Literal(literal) => {
                     stack.push(Bound::Literal(literal.clone()));
@@ -173,13 +169,11 @@ impl<'a> Binder<'a> {
                     let (right, left) = (pop(), pop());
                     check_dates(&left, *operator, &right)?;
                     ratio = (left.ratios(&right)).and_then(|it| it.0.arithmetic(*operator, it.1));
-                    let is_untyped = left.is_untyped() || right.is_untyped();
+                    may_be_whole = left.may_be_whole_with(&right);
                     let term = arithmetic(*operator, self.operands(left, right)?)?;
-                    if self.is_for_float && is_integer(&term.field.ty) {
-                        assumes_whole |= is_untyped;
-                        if assumes_whole && *operator == Arithmetic::Divide {
-                            return Err(unclear_division());
-                        }
+                    // Only a division tells 2 from 2.0.
+                    if may_be_whole && is_float(&term.field.ty) && *operator == Arithmetic::Divide {
+                        return Err(unclear_division());
                     }
                     term
                 }
@@ -188,12 +182,14 @@ impl<'a> Binder<'a> {
                     ratio = (left.ratios(&right))
                         .and_then(|it| it.0.combine(Operation::Coalesce, it.1));
                     narrow = self.narrow_alternatives(&left, &right);
+                    may_be_whole = left.may_be_whole_with(&right);
                     coalesce(self.alternatives(left, right)?)
                 }
             };
             self.scope.spend(term.field.footprint())?;
             stack.push(match (ratio, narrow) {
                 _ if self.keys.contains(&term.steps) => Bound::Term(term),
+                _ if may_be_whole && is_float(&term.field.ty) => Bound::Unsure(term),
                 (Some(ratio), _) => Bound::Decimal(term, ratio),
                 (_, Some(narrow)) => Bound::Narrow(term, narrow),
                 _ => Bound::Term(term),
@@ -316,7 +312,7 @@ fn check_dates(left: &Bound, operator: Arithmetic, right: &Bound) -> Result<(), 
 /// A driver that declares no types sends 50 and 50.0 alike.
 fn unclear_division() -> Error {
     bad_query(
-        "this division would drop its fraction, since a parameter has no type; cast it, as in `$1::float8` or `$1::bigint`",
+        "this division may or may not drop its fraction, since a parameter has no type; cast it, as in `$1::float8` or `$1::bigint`",
     )
 }
 

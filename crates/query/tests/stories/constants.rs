@@ -180,7 +180,12 @@ fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_st
         game.catalog
             .write(&sql, &[Execution { span, arguments }], Identity::OWNER)
     };
-    for unclear in ["rating * ($1 / 100)", "gold / $1", "gold * $1 / 100"] {
+    for unclear in [
+        "rating * ($1 / 100)",
+        "gold / $1",
+        "gold * $1 / 100",
+        "COALESCE($1, 0) / 2",
+    ] {
         let refusal = plan(&format!("rating = {unclear}")).unwrap_err();
         assert!(refusal.message.contains("::float8"), "{refusal}");
     }
@@ -194,16 +199,46 @@ fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_st
     }
 }
 
+/// A driver converts each argument to the type that it is told, and says nothing of what that drops.
 #[test]
-fn nor_is_one_that_has_a_whole_default() {
-    for default in ["0", "gold"] {
-        let sql = format!("UPDATE t SET rating = COALESCE($1, {default})");
-        let (span, text) = (0..sql.len(), "0.25".into());
-        let arguments = vec![Argument { text, ty: None }];
-        (game()
-            .catalog
-            .write(&sql, &[Execution { span, arguments }], Identity::OWNER))
-        .unwrap();
+fn nor_is_one_narrowed_in_any_other_value_for_a_float() {
+    let game = game();
+    for value in [
+        "COALESCE($1, 0)",
+        "COALESCE($1, gold) - gold",
+        "COALESCE($1, $2)",
+        "COALESCE($1, $2, 0.5)",
+        "gold - $1",
+        "($1 - began) * 0.000001",
+        "rating / (1 + $1)",
+        "rating / 2 + $1 * 2",
+        "gold / 2 + $1",
+        "gold * $1 / 100.0",
+        "$1 % 360",
+    ] {
+        for column in ["rating", "weight"] {
+            let sql = format!("UPDATE t SET {column} = {value}");
+            let told = game
+                .catalog
+                .outline(&sql, &[], Identity::OWNER)
+                .unwrap()
+                .parameters;
+            assert_eq!(
+                told,
+                vec![SqlType::Float8; value.matches('$').count()],
+                "{sql}"
+            );
+
+            let argument = |_| Argument {
+                text: "0.25".into(),
+                ty: None,
+            };
+            let (span, arguments) = (0..sql.len(), told.iter().map(argument).collect());
+            (game
+                .catalog
+                .write(&sql, &[Execution { span, arguments }], Identity::OWNER))
+            .unwrap();
+        }
     }
 }
 
