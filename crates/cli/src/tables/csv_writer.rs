@@ -61,9 +61,19 @@ pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<
         (value, _) if is_stamped && is_long(value, ty) => {
             format!("'{value}")
         }
+        (Value::Number(float), Type::F32 | Type::F64) => unlike_thousands(float.to_string()),
         (value, _) => value.to_string(),
     };
     columns.iter().map(|it| marked_inside(&cell(it))).collect()
+}
+
+/// Where a point marks thousands, a spreadsheet reads `0.125` as 125. It leaves `0.1250` alone.
+fn unlike_thousands(mut float: String) -> String {
+    let end = float.find('e').unwrap_or(float.len());
+    if float.find('.').is_some_and(|point| end - point == 4) {
+        float.insert(end, '0');
+    }
+    float
 }
 
 /// The library's writer looks out for only one separator, and a spreadsheet may split at several.

@@ -22,6 +22,9 @@ const UNITS: &str = "e t z a p am pm r kr zł chf 年 月 日";
 /// Three letters of one are enough for a date.
 const MONTHS: &str = "january february march april may june july august september october november december \
                       märz mai juni juli oktober dezember";
+/// Two letters of one are enough.
+const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday \
+                        montag dienstag mittwoch donnerstag freitag samstag sonntag";
 
 /// What becomes of an apostrophe before text such as `007`.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -117,6 +120,7 @@ fn is_converted(text: &str) -> bool {
         word.is_empty()
             || UNITS.split(' ').any(|it| it == word)
             || (word.len() >= 3 && MONTHS.split(' ').any(|it| it.starts_with(word)))
+            || (word.len() >= 2 && WEEKDAYS.split(' ').any(|it| it.starts_with(word)))
     };
     BOOLEANS.split(' ').any(|it| it == text)
         || (text.contains(char::is_numeric)

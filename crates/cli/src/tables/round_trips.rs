@@ -160,6 +160,9 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
         "$5",
         "(5)",
         "SEPT2",
+        "Mon Jan 5",
+        "Sunday, May 2, 2027",
+        "Mo 1.2.27",
         "true",
     ] {
         assert_eq!(cell(&json!(text), "string"), format!("'{text}"));
@@ -170,6 +173,45 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
     assert_eq!(cell(&json!("0012"), "bytes"), "'0012");
     assert_eq!(cell(&json!(0.1 + 0.2), "f64"), "'0.30000000000000004");
     assert_eq!(cell(&json!(0.3), "f64"), "0.3");
+}
+
+#[test]
+#[should_panic = "it is not marked"]
+fn so_is_a_date_in_a_third_language() {
+    assert_eq!(
+        cell(&json!("3 mars"), "string"),
+        "'3 mars",
+        "it is not marked"
+    );
+}
+
+#[test]
+fn no_float_is_written_as_if_its_point_marked_thousands() {
+    let mut random = StdRng::seed_from_u64(4);
+    for _ in 0..2000 {
+        let (digits, exponent) = (
+            random.random_range(-99_999..99_999),
+            [-133, -4, -3, -2, 30].choose(&mut random).unwrap(),
+        );
+        let float: f64 = format!("{digits}e{exponent}").parse().unwrap();
+        let rows = [vec![json!(float)]];
+
+        let file = export(&["f64"], &rows, false);
+
+        let written = file
+            .lines()
+            .nth(1)
+            .unwrap()
+            .split(['e', ','])
+            .next()
+            .unwrap();
+        assert_ne!(
+            written.split_once('.').map(|it| it.1.len()),
+            Some(3),
+            "{file}"
+        );
+        assert_comes_back(&["f64"], &rows);
+    }
 }
 
 #[test]
