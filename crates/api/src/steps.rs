@@ -168,12 +168,17 @@ impl Api<'_> {
     /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have
     /// announced already.
     fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> Result<bool, Error> {
-        // An operator must be able to see to whatever keeps a match from ending, and to publish to all matches.
-        use RequestKind::{Logs, Outside, Publish, Schema, Status};
-        if !matches!(
+        // An operator must be able to see to whatever keeps a match from ending, and to publish or import to all matches.
+        use RequestKind::{
+            DisposeOfTimers, FailedTimers, Failover, Import, Logs, Outside, Publish, Schema,
+            SetQuota, Status,
+        };
+        let is_look = matches!(kind, Status | Schema | Logs { .. } | FailedTimers { .. });
+        let is_upkeep = matches!(
             kind,
-            Status | Outside { .. } | Publish(_) | Schema | Logs { .. }
-        ) {
+            Outside { .. } | DisposeOfTimers { .. } | Failover | SetQuota { .. }
+        );
+        if !(is_look || is_upkeep || matches!(kind, Publish(_) | Import { .. })) {
             directory::check_entry(self.directory.tables(), world)?;
         }
         let is_match = directory::match_of(self.directory.tables(), world).is_some();

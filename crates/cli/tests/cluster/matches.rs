@@ -316,6 +316,27 @@ fn an_overdue_match_does_not_stop_a_publish_to_all_matches() {
 
 #[test]
 #[cfg(unix)]
+fn nor_does_it_stop_an_import() {
+    let (stage, folder) = with_an_overdue_match();
+    let file = folder.path().join("tally.csv");
+    std::fs::write(&file, "name,count\nann,7\n").unwrap();
+
+    let mut import = stage.command();
+    import.args(["import", "tally"]).arg(file);
+    crate::rig::output(import.args(["--world", "arena*"])).unwrap();
+
+    assert_eq!(
+        stage.rows_from(
+            [0, 1, 2],
+            "arena--two",
+            "SELECT count FROM tally WHERE name = 'ann'"
+        ),
+        json!([{"count": 7}])
+    );
+}
+
+#[test]
+#[cfg(unix)]
 fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     let (stage, _folder) = with_an_overdue_match();
 
