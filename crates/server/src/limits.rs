@@ -98,7 +98,6 @@ pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const CLIENT_BACKLOG_BYTES: usize = 256 << 20;
 /// What the system may hold for a client beyond what is on its way. Left alone it takes megabytes
 /// of stale updates, which cannot be merged, before a slow reader is noticed.
-#[cfg(target_os = "linux")]
 pub(crate) const CLIENT_UNSENT_BYTES: u32 = 64 << 10;
 /// What one piece of a frame holds. On a link of 500 kbit/s it takes 66 ms.
 pub(crate) const PIECE_BYTES: usize = 4 << 10;
