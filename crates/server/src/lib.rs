@@ -33,6 +33,7 @@ pub use limits::STACK_BYTES;
 pub use runtime::compiler::{COMPILER_ARGUMENT, compile_for_parent};
 pub use runtime::last_words::name_input_on_abort;
 pub use runtime::supervisor::{Exit, may_start_again};
+pub use runtime::threads::spawn_detached;
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
 pub use storage::bucket::{is_throttling, open_bucket, open_bucket_patiently, open_bucket_with};

@@ -51,10 +51,11 @@ pub(super) fn exchange(
         .timeout_connect(Some(CONNECT_TIMEOUT));
     let (agent, request) = (Agent::from(config.build()), request.body(body.to_vec()));
     let (tell, news) = mpsc::channel();
-    thread::spawn(move || {
+    reprise_server::spawn_detached(thread::Builder::new(), move || {
         let result = (request.map_err(Into::into)).and_then(|it| run(&agent, it, &tell));
         _ = tell.send(News::End(result));
-    });
+    })
+    .map_err(|error| ErrorCode::Unavailable.because(format!("cannot start a thread: {error}")))?;
 
     let (mut head, mut body, mut heard_at) = ((0, None), Vec::new(), Instant::now());
     loop {

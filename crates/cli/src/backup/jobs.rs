@@ -1,8 +1,10 @@
 //! Working on many worlds side by side.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::panic::resume_unwind;
 use std::sync::{Mutex, mpsc};
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 
 use anyhow::Result;
 
@@ -21,7 +23,11 @@ pub(crate) fn side_by_side<T: Send, R: Send>(
     };
     thread::scope(|scope| {
         let builder = || thread::Builder::new().stack_size(reprise_server::STACK_BYTES);
-        (0..jobs).try_for_each(|_| builder().spawn_scoped(scope, job).map(drop))
+        // Dropping a handle would detach its thread, which is not safe while that ends.
+        let threads = Vec::from_iter((0..jobs).map(|_| builder().spawn_scoped(scope, job)));
+        let join = |it: ScopedJoinHandle<()>| it.join().unwrap_or_else(|it| resume_unwind(it));
+        let ends = Vec::from_iter(threads.into_iter().map(|it| it.map(join)));
+        ends.into_iter().collect::<io::Result<()>>()
     })?;
     BTreeMap::from_iter(results.try_iter())
         .into_values()

@@ -164,12 +164,11 @@ pub(crate) fn read_unless(
     is_unwanted: impl Fn() -> bool,
 ) -> io::Result<Vec<u8>> {
     let (mut pipe, (sender, read)) = (child.stdout.take().expect("it is piped"), mpsc::channel());
-    thread::Builder::new()
-        .name("compile".to_owned())
-        .spawn(move || {
-            let mut bytes = Vec::new();
-            sender.send(pipe.read_to_end(&mut bytes).map(|_| bytes))
-        })?;
+    let builder = thread::Builder::new().name("compile".to_owned());
+    crate::spawn_detached(builder, move || {
+        let mut bytes = Vec::new();
+        _ = sender.send(pipe.read_to_end(&mut bytes).map(|_| bytes));
+    })?;
     while !is_unwanted() {
         if let Ok(bytes) = read.recv_timeout(INTERRUPT_TICK) {
             return bytes;

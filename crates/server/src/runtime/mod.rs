@@ -16,5 +16,6 @@ pub(crate) mod shards;
 pub(crate) mod socket;
 pub(crate) mod stopwatch;
 pub(crate) mod supervisor;
+pub(crate) mod threads;
 pub(crate) mod tls;
 pub(crate) mod views;

@@ -150,9 +150,9 @@ impl Pool {
             .name(state.name.to_owned())
             .stack_size(state.stack_bytes);
         drop(state);
-        let spawned = builder.spawn(move || pool.work());
+        let spawned = crate::spawn_detached(builder, move || pool.work());
         spawned
-            .map(|_| true)
+            .map(|()| true)
             .inspect_err(|_| self.0.lock().threads -= 1)
     }
 

@@ -19,7 +19,9 @@ pub(crate) async fn is_mark_about_to_go() -> bool {
     }
     // The process does not wait for a thread as it exits, as it would for a blocking task.
     let (sender, answer) = oneshot::channel();
-    _ = thread::Builder::new().spawn(|| sender.send(is_systemd_stopping()));
+    _ = crate::spawn_detached(thread::Builder::new(), || {
+        _ = sender.send(is_systemd_stopping())
+    });
     matches!(timeout(NOTE_TIMEOUT, answer).await, Ok(Ok(true)))
 }
 

@@ -166,21 +166,20 @@ impl Front {
         let (sender, page) = oneshot::channel();
         let builder = std::thread::Builder::new().name("history".to_owned());
         let failed = |it: &dyn ToString| ErrorCode::Unavailable.because(it.to_string());
-        builder
-            .spawn(move || {
-                let is_ousted = || is_ousted.load(Ordering::Relaxed);
-                let page = run_child(&order, || sender.is_closed() || is_ousted());
-                let page = page.map_err(|it| {
-                    if is_ousted() {
-                        io::Error::other(OUSTED)
-                    } else {
-                        it
-                    }
-                });
-                drop(turn);
-                _ = sender.send(page);
-            })
-            .map_err(|error| failed(&error))?;
+        crate::spawn_detached(builder, move || {
+            let is_ousted = || is_ousted.load(Ordering::Relaxed);
+            let page = run_child(&order, || sender.is_closed() || is_ousted());
+            let page = page.map_err(|it| {
+                if is_ousted() {
+                    io::Error::other(OUSTED)
+                } else {
+                    it
+                }
+            });
+            drop(turn);
+            _ = sender.send(page);
+        })
+        .map_err(|error| failed(&error))?;
         let page = page.await.map_err(|_| failed(&"the replay failed"))?;
         let Output {
             status, mut stdout, ..

@@ -86,7 +86,7 @@ impl Inquiry {
         let thread = std::thread::Builder::new()
             .name("catalog".into())
             .stack_size(CATALOG_STACK_BYTES);
-        _ = thread.spawn(move || drop((answer.send(self.run()), turn)));
+        _ = crate::spawn_detached(thread, move || drop((answer.send(self.run()), turn)));
         answered
             .await
             .map_err(|_| ErrorCode::Unavailable.because("the catalog could not be read"))?
