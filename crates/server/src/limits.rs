@@ -29,6 +29,10 @@ pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
 pub(crate) const LOG_IDLE: Duration = Duration::from_secs(1);
 /// The same, while it is rewriting a damaged segment. Each time it writes 256 KiB.
 pub(crate) const LOG_REWRITE_PAUSE: Duration = Duration::from_millis(20);
+/// How often a node looks whether its calendar's leads have changed, so as to write them to its folder.
+pub(crate) const LEADS_INTERVAL: Duration = Duration::from_millis(500);
+/// A smaller change than this is not written.
+pub(crate) const LEADS_TOLERANCE: Duration = Duration::from_millis(100);
 /// How often a node looks whether another folder has taken the place of its own.
 pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Between the steps of a scrub of the log, which so reads about 1 MiB a second.

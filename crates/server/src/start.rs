@@ -44,7 +44,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let (data, folder) = (folder.held().clone(), Arc::new(folder));
     let generation = Generation::watch(&settings.restore_signs);
     let mark = lock_mark(&settings, &generation)?;
-    let steady_clock_id = mark.as_ref().and_then(MarkFile::steady_clock_id);
+    let steady_clock_id = disk::steady_clock_id(generation.first());
     let (log, recovered) = open_log(&settings, folder.clone(), mark)?;
     let mut config = settings.config.clone();
     config.remembers_founding = settings.founding.exist();
@@ -61,7 +61,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         recovered,
         runtime.clone(),
         folder,
-        crash_record,
+        crash_record.clone(),
         random()?,
         clock::now(),
     );
@@ -95,6 +95,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         }
     });
     tokio.spawn(ballast.keep_filled());
+    tokio.spawn(disk::keep_leads(crash_record, data.clone()));
     tokio.spawn(disk::report_replacement(data, settings.data.clone()));
     tokio.block_on(async {
         let sockets = FileShares::of_process().clients;

@@ -12,6 +12,7 @@ ahead = wrong_clock(2 * 86_400)
 for node in it.nodes:
     it.env = {} if CONTROL and node.name != "c" else ahead
     shutil.rmtree(node.data + "-marks")
+    open(node.data + "/leads", "w").close()
     node.start()
 need(until(lambda: it.notes("ember")), "the world does not go on")
 verdict(until(lambda: "rang 1" in (it.notes("ember") or []), 15), "a timer that was due in a day fired at the restart")

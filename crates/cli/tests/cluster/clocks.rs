@@ -32,6 +32,7 @@ pub(crate) fn write_skew(ahead: &Path, seconds: i64) {
 /// An ended node forgets what time it was, as in a reboot, and so believes its calendar when it starts.
 fn forget_the_time(stage: &Stage, node: usize) {
     std::fs::remove_file(reprise_server::reach_path(stage.mark(node).unwrap())).unwrap();
+    _ = std::fs::remove_file(stage.data(node).join("leads"));
 }
 
 /// Every node dies, and starts again with a skew that it takes for the length of the outage.
@@ -163,6 +164,29 @@ fn a_restart_of_every_process_accepts_no_leap() {
 
     NODES.iter().for_each(|&node| skew(&stage, node, 0));
     await_leap(&stage, 0);
+}
+
+#[test]
+fn nor_does_one_without_the_marks() {
+    let mut stage = ringing_world();
+    let distant = set_twelve_hour_alarm(&stage);
+    wait_until("each node to note the time in its folder", || {
+        let length = |node| std::fs::metadata(stage.data(node).join("leads")).map(|it| it.len());
+        NODES
+            .iter()
+            .all(|&node| length(node).is_ok_and(|it| it > 0))
+    });
+
+    stage.kill_together(&NODES);
+    for node in NODES {
+        skew(&stage, node, DAY);
+        stage.launch(node, &["--no-mark"]).unwrap();
+    }
+    NODES.iter().for_each(|&node| stage.wait_to_serve(node));
+
+    await_leap(&stage, DAY);
+    hear_rings(&stage);
+    assert!(!has_rung(&stage, &distant));
 }
 
 #[test]

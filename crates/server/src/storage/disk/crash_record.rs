@@ -110,11 +110,37 @@ impl CrumbFiles {
         if let Err(error) = record_aborts(data, aborts.is_empty()) {
             tracing::warn!("an abort will not be recorded: {error}");
         }
-        Ok(Self {
+        let files = Self {
             aborts,
             shared: map_shared(mark)?,
             steady_clock_id,
-        })
+        };
+        let lacking = steady_clock_id.filter(|_| files.machine_leads().is_none());
+        if let Some(leads) = lacking.and_then(|id| super::leads::read(data, id)) {
+            files.note_machine_leads(leads);
+        }
+        Ok(files)
+    }
+
+    /// The id of the machine's steady clock, and the leads over it.
+    pub(super) fn machine_leads(&self) -> Option<(u64, Leads)> {
+        let (id, shared) = (self.steady_clock_id?, self.shared());
+        let is_same_clock = id == shared.steady_clock_id.load(Ordering::Acquire);
+        let leads = Leads {
+            baseline: Timestamp(shared.baseline.load(Ordering::Acquire)),
+            accepted: Timestamp(shared.accepted.load(Ordering::Acquire)),
+        };
+        is_same_clock.then_some((id, leads))
+    }
+
+    fn note_machine_leads(&self, leads: Leads) {
+        let Some(id) = self.steady_clock_id else {
+            return;
+        };
+        let shared = self.shared();
+        shared.baseline.store(leads.baseline.0, Ordering::Release);
+        shared.accepted.store(leads.accepted.0, Ordering::Release);
+        shared.steady_clock_id.store(id, Ordering::Release);
     }
 
     fn shared(&self) -> &Shared {
@@ -134,23 +160,11 @@ impl CrashRecord for CrumbFiles {
     }
 
     fn leads(&self) -> Option<Leads> {
-        let shared = self.shared();
-        let is_same_clock = self.steady_clock_id? == shared.steady_clock_id.load(Ordering::Acquire);
-        let leads = Leads {
-            baseline: Timestamp(shared.baseline.load(Ordering::Acquire)),
-            accepted: Timestamp(shared.accepted.load(Ordering::Acquire)),
-        };
-        is_same_clock.then(|| leads.shifted(clock::start_us()))
+        Some(self.machine_leads()?.1.shifted(clock::start_us()))
     }
 
     fn note_leads(&self, leads: Leads) {
-        let Some(id) = self.steady_clock_id else {
-            return;
-        };
-        let (shared, leads) = (self.shared(), leads.shifted(-clock::start_us()));
-        shared.baseline.store(leads.baseline.0, Ordering::Release);
-        shared.accepted.store(leads.accepted.0, Ordering::Release);
-        shared.steady_clock_id.store(id, Ordering::Release);
+        self.note_machine_leads(leads.shifted(-clock::start_us()));
     }
 }
 

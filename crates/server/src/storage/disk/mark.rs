@@ -61,13 +61,6 @@ impl MarkFile {
             kept,
         })
     }
-
-    /// What is the same for two processes only if one steady clock has run through both and the time between.
-    pub(crate) fn steady_clock_id(&self) -> Option<u64> {
-        machine::boot_id()?;
-        let offsets = machine::clock_offsets().unwrap_or_default();
-        Some(xxh3_64(&[&self.seal, offsets.as_bytes()].concat()))
-    }
 }
 
 fn open(folder: &Path, path: &Path) -> io::Result<File> {
