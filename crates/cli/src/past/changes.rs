@@ -2,10 +2,10 @@
 
 use std::io::{self, BufWriter, Write};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use reprise_archive::{Archive, Timeline};
+use reprise_archive::{Archive, ArchiveError, Timeline};
 use reprise_past::{Commit, ForeignPosition, MissingTable, Past};
 use reprise_types::{Escaped, Position};
 
@@ -15,6 +15,8 @@ use super::{Namesakes, Source};
 use crate::api::path_step;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After an outage, other copies may take this long to begin sending what the primary has dropped.
+const GAP_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -55,6 +57,30 @@ fn cursor(text: &str) -> Result<Cursor, &'static str> {
     })
 }
 
+/// What the archive was last found to lack, and since when.
+#[derive(Default)]
+struct Gap(Option<(String, Instant)>);
+
+impl Gap {
+    /// A feed that follows takes a gap for the archive's end, until that has stayed the same for too long.
+    fn allow(&mut self, outcome: Result<()>, follows: bool, now: Instant) -> Result<()> {
+        let error = outcome.as_ref().err().and_then(|it| it.downcast_ref());
+        let Some(ArchiveError::Incomplete(lack)) = error.filter(|_| follows) else {
+            return outcome;
+        };
+        if self.0.is_none() {
+            eprintln!("note: waiting for the archive to be mended, since {lack}");
+        }
+        self.0.take_if(|it| it.0 != *lack);
+        let (_, since) = self.0.get_or_insert((lack.clone(), now));
+        if now - *since < GAP_TIMEOUT {
+            Ok(())
+        } else {
+            outcome
+        }
+    }
+}
+
 impl Changes {
     pub(crate) fn run(self) -> Result<()> {
         let lives = || {
@@ -78,12 +104,13 @@ impl Changes {
         let sql = self
             .sql
             .then(|| SqlWriter::begin(&mut out, &self.world, &self.tables, self.after.is_none()));
-        let mut sql = sql.transpose()?;
+        let (mut sql, mut gap) = (sql.transpose()?, Gap::default());
         loop {
             let caught_up = feed.catch_up(|it| match &mut sql {
                 Some(sql) => Ok(sql.write(&mut out, it)?),
                 None => write_json(&mut out, life, it),
             });
+            let caught_up = gap.allow(caught_up, self.follow, Instant::now());
             // A feed whose table has been dropped ends, but all that it has given is right.
             if caught_up
                 .as_ref()
@@ -163,4 +190,27 @@ fn write_json(out: &mut impl Write, life: Option<Timeline>, commit: Commit<'_>) 
         writeln!(out, "{}", Escaped(&change))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_that_follows_waits_for_as_long_as_a_gap_is_being_filled() {
+        let lacking = |what: &str| Err(ArchiveError::Incomplete(what.to_owned()).into());
+        let (mut gap, start) = (Gap::default(), Instant::now());
+        let mut waits = |what, timeouts| {
+            gap.allow(lacking(what), true, start + GAP_TIMEOUT * timeouts)
+                .is_ok()
+        };
+
+        assert!(waits("1 to 9", 0) && waits("5 to 9", 1));
+        assert!(!waits("5 to 9", 2));
+        assert!(
+            Gap::default()
+                .allow(lacking("1 to 9"), false, start)
+                .is_err()
+        );
+    }
 }

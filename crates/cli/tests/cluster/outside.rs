@@ -1,13 +1,16 @@
 //! Worlds that reach each other and the outside: messages, restores, HTTP calls, webhooks and the change feed.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
 use std::process::Stdio;
 
 use reprise_harness::Shop;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
+use crate::rig::files::files;
 use crate::rig::{NODES, Player, Stage, assert_says, find, finish, json_lines, output, wait_until};
 
 /// Two worlds of `caravan` that are archived. The west has six crates.
@@ -398,6 +401,52 @@ fn a_change_feed_follows_a_failover_and_resumes_from_a_position() {
         output(stage.command().args(feed).args([&after, "--sql"])).unwrap(),
         r#"'delete', '{"id":1}', NULL) ON CONFLICT"#,
     );
+}
+
+#[test]
+fn a_change_feed_that_follows_waits_for_a_gap_to_be_filled() {
+    let (mut stage, folder, archive) = trading_pair();
+    let log = files(&folder.path().join("west"), "").remove(0).join("log");
+    for _ in 0..3 {
+        stage.wait_for_archive();
+        ship(&stage, "east");
+    }
+    stage.wait_for_archive();
+    stage.kill_together(&NODES);
+    let feed = [
+        "changes",
+        "--world=west",
+        "--tables=cargo",
+        "--after=0",
+        &archive,
+    ];
+    let whole = output(stage.command().args(feed)).unwrap();
+    let (mut segments, away) = (files(&log, ""), TempDir::new().unwrap());
+    segments.pop();
+    segments.retain(|it| !it.to_str().unwrap().ends_with("_0"));
+    let hidden = |it: &Path| away.path().join(it.file_name().unwrap());
+    (segments.iter()).for_each(|it| fs::rename(it, hidden(it)).unwrap());
+    assert_says(
+        output(stage.command().args(feed)).unwrap_err(),
+        "no file has entries",
+    );
+
+    let mut command = stage.command();
+    command.args(feed).arg("--follow");
+    let mut follower = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut notes = BufReader::new(follower.stderr.take().unwrap()).lines();
+    assert_says(notes.next().unwrap().unwrap(), "no file has entries");
+    (segments.iter()).for_each(|it| fs::rename(hidden(it), it).unwrap());
+
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let lines = Vec::from_iter(lines.take(whole.lines().count()).map(Result::unwrap));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert_eq!(lines, Vec::from_iter(whole.lines()));
 }
 
 #[test]
