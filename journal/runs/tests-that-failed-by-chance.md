@@ -35,6 +35,11 @@ They were on 32 cores, at a load of 150 to 750, with the nodes' files in memory.
 | `rewinds::a_rewind_whose_spare_fills_…`, reported earlier | By arithmetic, its nodes were within 2 MiB of full before the spare | It fills them once the spare is there |
 | `rewinds::a_trial_that_was_refused_…`, reported | A copy waited for memory before the trial was capped | Either refusal sets its scene |
 
+## Races that were found by reading
+
+- Tests took an archive away by moving its folder and putting a file there, and a node could make the folder again in between. Pausing the nodes did not rule that out, since a pause returns once any one thread has stopped. Every such test now exchanges the two names in one step.
+- While `delayed_request` held a rewind's deletion, it passed nothing else, so the command's questions whether the node was alive went unanswered. Other requests now pass, and the command waits its full minute.
+
 ## Not mended
 
 - **`restored_settings::an_archive_that_is_emptied_…` failed once, and that looks like the product.** The archive was emptied just after an election. Both replicas rang their alarm, the new primary never did, and for two minutes the archive had six entries and no snapshot. Two races would each explain it, and neither is proven. An archive that is emptied between `Heartbeat::exists` and the write gets a heartbeat that hides the loss. And a survey that began before a doubt clears that doubt.

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 mod upsets;
 
-use crate::rig::files::{files, flip_a_bit};
+use crate::rig::files::{block, files, flip_a_bit, unblock};
 use crate::rig::{Crowd, NODES, Stage, find, output, run, wait_until};
 
 /// Its archive takes the first snapshot and no other, so the log since then is needed too.
@@ -317,8 +317,7 @@ fn a_primary_does_not_let_go_of_its_state_on_the_strength_of_a_snapshot_that_is_
     // While the archive is away, the lender only saves its state.
     let (world, away) = (archive.path().join("amber"), archive.path().join("away"));
     stage.pause(LENDER).unwrap();
-    fs::rename(&world, &away).unwrap();
-    fs::write(&world, "").unwrap();
+    block(&world, &away);
     stage.resume(LENDER).unwrap();
     stage.restart(BEHIND).unwrap();
     wait_to_say(&stage, FAILURE);
@@ -329,8 +328,7 @@ fn a_primary_does_not_let_go_of_its_state_on_the_strength_of_a_snapshot_that_is_
     });
     stage.pause(LENDER).unwrap();
     lose_packs(&stage, LENDER);
-    fs::remove_file(&world).unwrap();
-    fs::rename(&away, &world).unwrap();
+    unblock(&world, &away);
     stage.resume(LENDER).unwrap();
     wait_to_say(&stage, GIVING_WAY);
     let failures = says(&stage, LENDER, FAILURE);

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::backups::with_folder;
 use crate::damage::{flip_a_bit_in, write_marker};
-use crate::rig::files::{files, proven_snapshots};
+use crate::rig::files::{block, files, proven_snapshots, unblock};
 use crate::rig::{NODES, Operator, Stage, others, wait_until};
 
 /// One whose world takes a snapshot only after [`post_a_lot`].
@@ -48,8 +48,7 @@ fn entries_from_before_a_hole_are_archived_although_no_copy_fills_its_hole() {
     let (folder, operator, mut stage) = calm_cluster();
     let (world, away) = (folder.path().join("mischief"), folder.path().join("away"));
     stage.kill_together(&NODES);
-    fs::rename(&world, &away).unwrap();
-    fs::write(&world, "").unwrap();
+    block(&world, &away);
     stage.restart_all(&NODES);
 
     let markers = NODES.map(|node| write_marker(&stage, node));
@@ -65,8 +64,7 @@ fn entries_from_before_a_hole_are_archived_although_no_copy_fills_its_hole() {
     for node in NODES {
         flip_a_bit_in(&stage, node, &markers[node]);
     }
-    fs::remove_file(&world).unwrap();
-    fs::rename(&away, &world).unwrap();
+    unblock(&world, &away);
     stage.restart_all(&NODES);
 
     wait_until("the archive to lead past every hole", || {

@@ -8,7 +8,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::backups::{backups, play_until_snapshots, with_folder};
-use crate::rig::files::files;
+use crate::rig::files::{block, files, unblock};
 use crate::rig::{Crowd, NODES, Operator, S3, Stage, assert_says, output, wait_until};
 
 const VOTERS: [usize; 3] = [3, 4, 5];
@@ -208,11 +208,7 @@ fn move_during_an_outage(archive: &Path, stage: &mut Stage, then: fn(&mut Stage)
         status["archive"]["position"] == status["position"]
     });
     let (world, away) = (archive.join("ember"), archive.join("away"));
-    fs::rename(&world, &away).unwrap();
-    wait_until("a file to be in the store's way", || {
-        _ = fs::remove_dir_all(&world);
-        fs::write(&world, "").is_ok()
-    });
+    block(&world, &away);
     let post = || {
         let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
         let answer = stage.insist(VOTERS, |node| {
@@ -242,11 +238,7 @@ fn move_during_an_outage(archive: &Path, stage: &mut Stage, then: fn(&mut Stage)
         stage.voters("ember").iter().all(|it| NODES.contains(it))
     });
     then(stage);
-    fs::remove_file(&world).unwrap();
-    wait_until("the files to be back", || {
-        _ = fs::remove_dir_all(&world);
-        fs::rename(&away, &world).is_ok()
-    });
+    unblock(&world, &away);
     wanted
 }
 

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::restore_plans::flag;
 use crate::restore_sequels::life_in;
-use crate::rig::files::{files, flip_a_bit};
+use crate::rig::files::{block, files, flip_a_bit, unblock};
 use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, find, wait_until};
 
 pub(crate) const NO_SPARE_DISK: &str = "--archive-spare-disk-bytes=18446744073709551615";
@@ -121,14 +121,6 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
     tallies.assert_kept(&stage);
 }
 
-/// Moves a folder of the archive away, and leaves a file in its place.
-pub(crate) fn block_archive(stage: &Stage, folder: &Path, away: &Path) {
-    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
-    fs::rename(folder, away).unwrap();
-    fs::write(folder, "").unwrap();
-    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
-}
-
 /// A cluster whose archive is away, and a position that has left every node's log since.
 fn with_spooled_write() -> (TempDir, Stage, u64) {
     let folder = TempDir::new().unwrap();
@@ -141,11 +133,7 @@ fn with_spooled_write() -> (TempDir, Stage, u64) {
     let mut stage = Stage::start("mischief", &["amber"], &flags);
     restart_with_any_disk_to_spare(&mut stage);
     stage.wait_for_archive();
-    block_archive(
-        &stage,
-        &folder.path().join("amber"),
-        &folder.path().join(".away"),
-    );
+    block(&folder.path().join("amber"), &folder.path().join(".away"));
     stage.add_scores(0..100);
     stage.settle();
     let position = stage.copy(0, "amber")["position"].as_u64().unwrap();
@@ -183,10 +171,7 @@ fn an_outage_that_outlasts_the_backlog_and_a_restart_leaves_no_gap() {
     restart_with_any_disk_to_spare(&mut stage);
     (0..10).for_each(|_| stage.add_scores(0..100));
 
-    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
-    fs::remove_file(folder.path().join("amber")).unwrap();
-    fs::rename(folder.path().join(".away"), folder.path().join("amber")).unwrap();
-    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+    unblock(&folder.path().join("amber"), &folder.path().join(".away"));
 
     stage.wait_for_archive();
     wait_until("the spools to be sent", || {
@@ -241,11 +226,7 @@ fn entries_that_are_archived_already_do_not_fill_the_backlog() {
     wait_until("the node to find them archived", || {
         stage.copy(0, "amber")["archive"]["position"].as_u64() >= position
     });
-    block_archive(
-        &stage,
-        &folder.path().join("amber"),
-        &folder.path().join("away"),
-    );
+    block(&folder.path().join("amber"), &folder.path().join("away"));
     let (old_base, old_saves) = (base(), saves());
 
     (0..24).for_each(|_| stage.add_scores(0..100));

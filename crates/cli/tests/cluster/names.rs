@@ -10,6 +10,7 @@ use reprise_builder::bundled_module;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
+use crate::rig::files::{block, unblock};
 use crate::rig::{
     NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, repository,
     send_raw, wait_until,
@@ -293,11 +294,7 @@ fn a_world_is_not_deleted_while_its_archive_fails() {
     let (folder, archive, stage) = archiving("50ms");
     let [place, away] = ["archive", "away"].map(|it| folder.path().join(it));
     stage.wait_for_archive();
-    fs::rename(&place, &away).unwrap();
-    wait_until("a file to take the archive's place", || {
-        drop(fs::remove_dir_all(&place));
-        fs::write(&place, "").is_ok()
-    });
+    block(&place, &away);
     open_account(&stage, 1);
 
     let refusal = output(&mut command(&stage, "world delete bank --yes")).unwrap_err();
@@ -305,11 +302,7 @@ fn a_world_is_not_deleted_while_its_archive_fails() {
     assert_says(&refusal, "--force");
     open_account(&stage, 2);
 
-    // A node that finds neither the file nor the folder would begin the archive again.
-    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
-    fs::remove_file(&place).unwrap();
-    fs::rename(&away, &place).unwrap();
-    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+    unblock(&place, &away);
     stage.order("world delete bank --yes");
     stage.order(&format!("restore -w bank {archive}"));
     assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}, {"id": 2}]));

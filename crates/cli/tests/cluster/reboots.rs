@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::forgetting::{WORLDS, assert_no_service};
-use crate::rig::{Crowd, NODES, Stage, assert_says, others, output, wait_until};
+use crate::rig::{Crowd, NODES, Stage, Tallies, assert_says, others, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -276,14 +276,20 @@ fn any_two_nodes_serve_after_all_three_were_stopped_in_turn() {
     }
 }
 
-#[test]
-fn a_note_outlasts_a_restart_of_its_keeper() {
-    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+/// A is killed, a crowd plays, and then B and C are asked to stop.
+fn stopped_beside_a_dead_node(flags: &[&str]) -> (Stage, Tallies) {
+    let mut stage = Stage::start("mischief", &WORLDS, flags);
     wait_until_whole(&stage);
     stage.kill(A).unwrap();
     let acknowledged = Crowd::gather(&stage).disperse();
     stage.terminate(B).unwrap();
     stage.terminate(C).unwrap();
+    (stage, acknowledged)
+}
+
+#[test]
+fn a_note_outlasts_a_restart_of_its_keeper() {
+    let (mut stage, acknowledged) = stopped_beside_a_dead_node(&[]);
 
     stage.restart_all(&[B, C]);
 
@@ -317,12 +323,7 @@ fn a_world_that_is_made_during_a_reboot_beside_a_dead_machine_starts() {
 
 #[test]
 fn a_claim_to_a_note_outlasts_a_restart_too() {
-    let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    wait_until_whole(&stage);
-    stage.kill(A).unwrap();
-    let acknowledged = Crowd::gather(&stage).disperse();
-    stage.terminate(B).unwrap();
-    stage.terminate(C).unwrap();
+    let (mut stage, acknowledged) = stopped_beside_a_dead_node(&[]);
     stage.restart(B).unwrap();
     stage.kill(B).unwrap();
 
@@ -333,12 +334,7 @@ fn a_claim_to_a_note_outlasts_a_restart_too() {
 
 #[test]
 fn before_revision_7_two_nodes_restart_beside_a_dead_one_without_a_note() {
-    let mut stage = Stage::start("mischief", &WORLDS, &["--max-revision=6"]);
-    wait_until_whole(&stage);
-    stage.kill(A).unwrap();
-    let acknowledged = Crowd::gather(&stage).disperse();
-    stage.terminate(B).unwrap();
-    stage.terminate(C).unwrap();
+    let (mut stage, acknowledged) = stopped_beside_a_dead_node(&["--max-revision=6"]);
 
     stage.restart_all(&[B, C]);
 

@@ -70,7 +70,7 @@ fn so_it_does_if_the_clocks_were_behind_the_worlds_time_however_long_that_archiv
         life_in(&cut, &old, "east").last_vouched().unwrap()
     };
     wait_until("a heartbeat", || copy_heartbeats().is_some());
-    crate::backups::block_archive(&old, &folder.path().join("east"), &cut.path().join("east"));
+    crate::rig::files::block(&folder.path().join("east"), &cut.path().join("east"));
     ship(&old, "east");
     wait_for_outbox(&old);
     let west = life_in(&cut, &old, "west");

@@ -127,16 +127,14 @@ fn a_log_that_shows_no_majority_is_put_back_whole_however_long_it_is() {
     let (world, away) = (archive.path().join("amber"), archive.path().join("away"));
     stage.pause(LENDER).unwrap();
     lose_packs(&stage, LENDER);
-    fs::rename(&world, &away).unwrap();
-    fs::write(&world, "").unwrap();
+    block(&world, &away);
     stage.resume(LENDER).unwrap();
     stage.launch(BEHIND, &OUTDATED).unwrap();
     declare_the_third_lost(&stage);
     write(&stage, notes);
     notes += 1;
     stage.pause(LENDER).unwrap();
-    fs::remove_file(&world).unwrap();
-    fs::rename(&away, &world).unwrap();
+    unblock(&world, &away);
     stage.resume(LENDER).unwrap();
     wait_until("both logs to be trimmed", || {
         (notes..notes + 100).for_each(|it| write(&stage, it));

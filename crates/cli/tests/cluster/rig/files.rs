@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 /// The files whose names start so and that are not empty, in order of name.
 pub(crate) fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
@@ -33,4 +35,20 @@ pub(crate) fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
 
 pub(crate) fn flip_a_bit(path: &Path) {
     edit(path, |bytes| bytes[length(path) / 2] ^= 1);
+}
+
+/// Moves a folder of the archive away, and leaves a file in its place. It is one step, since a node that found neither
+/// would make the folder again.
+pub(crate) fn block(folder: &Path, away: &Path) {
+    fs::write(away, "").unwrap();
+    exchange(folder, away);
+}
+
+pub(crate) fn unblock(folder: &Path, away: &Path) {
+    exchange(folder, away);
+    fs::remove_file(away).unwrap();
+}
+
+fn exchange(one: &Path, other: &Path) {
+    renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE).unwrap();
 }

@@ -20,7 +20,7 @@ use std::process::Command;
 use std::time::Duration;
 
 pub(crate) use browser::browse;
-pub(crate) use crowd::Crowd;
+pub(crate) use crowd::{Crowd, Tallies};
 pub(crate) use narrow_link::NarrowLink;
 pub(crate) use newcomer::Newcomer;
 pub(crate) use operator::Operator;

@@ -54,11 +54,12 @@ fn read_request(stream: &TcpStream) -> Option<(String, Vec<u8>)> {
 }
 
 /// Runs a command to its end. The first request that has `words` waits until `meanwhile` has returned.
+/// Others pass, since the command gives up on a node that does not say that it is alive.
 pub(crate) fn delayed_request(
     command: &mut Command,
     url: &str,
     words: &str,
-    meanwhile: impl FnOnce(),
+    meanwhile: impl FnOnce() + Send,
 ) -> Result<String, String> {
     let (listener, mut meanwhile) = (divert(command), Some(meanwhile));
     let said = thread::scope(|scope| {
@@ -72,10 +73,13 @@ pub(crate) fn delayed_request(
             let Some((first_line, request)) = read_request(&near) else {
                 continue;
             };
-            if let Some(meanwhile) = meanwhile.take_if(|_| first_line.contains(words)) {
-                meanwhile();
+            match meanwhile.take_if(|_| first_line.contains(words)) {
+                None => pass_on(url, &request, near),
+                Some(meanwhile) => drop(scope.spawn(move || {
+                    meanwhile();
+                    pass_on(url, &request, near);
+                })),
             }
-            pass_on(url, &request, near);
         }
         run.join().unwrap()
     });
