@@ -101,6 +101,11 @@ pub fn readdress(node: NodeId, peer: String) -> Invocation {
     Rule::Readdress.call(&(node, peer))
 }
 
+/// Notes that a node has [moved](crate::has_moved).
+pub fn note_move(node: NodeId) -> Invocation {
+    Rule::NoteMove.call(&node)
+}
+
 /// Notes what a node's copies take beyond their worlds' weights.
 pub fn note_overhead(node: NodeId, bytes: u64) -> Invocation {
     Rule::NoteOverhead.call(&(node, bytes))

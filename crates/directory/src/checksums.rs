@@ -9,8 +9,8 @@ use reprise_store::{Corruption, Direction, KeyRange, Tables};
 use reprise_types::{Data, IndexId, Reader, TableId, WorldId};
 
 use super::schema::{
-    BURDENS, CLOSED_WORLDS, COPIES, DELETIONS, DEPARTURES, MATCHES, NODES, OVERHEADS, PLACEMENTS,
-    PREDECESSORS, QUOTAS, RETIREES, TEMPLATES, TOKENS, WORLDS,
+    BURDENS, CLOSED_WORLDS, COPIES, DELETIONS, DEPARTURES, MATCHES, MOVED_NODES, NODES, OVERHEADS,
+    PLACEMENTS, PREDECESSORS, QUOTAS, RETIREES, TEMPLATES, TOKENS, WORLDS,
 };
 use super::{key, own_row, shared_row};
 
@@ -26,7 +26,15 @@ const OF_WORLDS: &[TableId] = &[
     MATCHES,
 ];
 /// The tables that do not grow with the worlds, and are read whole.
-const SMALL: &[TableId] = &[NODES, BURDENS, TOKENS, QUOTAS, RETIREES, OVERHEADS];
+const SMALL: &[TableId] = &[
+    NODES,
+    BURDENS,
+    TOKENS,
+    QUOTAS,
+    RETIREES,
+    OVERHEADS,
+    MOVED_NODES,
+];
 
 /// Follows the views of one copy of the directory, in any order.
 #[derive(Default)]

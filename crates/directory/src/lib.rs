@@ -48,8 +48,8 @@ pub use self::rows::*;
 pub use self::rules::run;
 pub use self::schema::schema;
 use self::schema::{
-    BURDENS, BY_NAME, BY_NODE, COPIES, DEPARTURES, NODES, PLACEMENTS, PREDECESSORS, RETIREES,
-    WORLDS,
+    BURDENS, BY_NAME, BY_NODE, COPIES, DEPARTURES, MOVED_NODES, NODES, PLACEMENTS, PREDECESSORS,
+    RETIREES, WORLDS,
 };
 pub use self::settings::settings;
 pub use self::tokens::{
@@ -146,6 +146,11 @@ pub fn retirements(tables: &Tables) -> u64 {
 /// The retired nodes that may still be running at their addresses, in order of id.
 pub fn retirees(tables: &Tables) -> impl Iterator<Item = Retiree> {
     tables.rows(RETIREES).map(unpack)
+}
+
+/// Whether a founder has left the peer address that the others were given for it.
+pub fn has_moved(tables: &Tables, node: NodeId) -> bool {
+    tables.get(MOVED_NODES, &key(&node.0)).is_some()
 }
 
 /// Where every world votes, in order of id, and so the directory first.

@@ -34,6 +34,7 @@ pub(super) const TEMPLATES: TableId = TableId(14);
 pub(super) const MATCHES: TableId = TableId(15);
 pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
 pub(super) const OVERDUE_MATCHES: TableId = TableId(17);
+pub(super) const MOVED_NODES: TableId = TableId(18);
 /// Of final receipts.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
@@ -79,10 +80,11 @@ pub(super) enum Rule {
     AdoptMatch,
     DeleteWorldWith,
     SetOverdue,
+    NoteMove,
 }
 
 impl Rule {
-    const ALL: [Self; 33] = [
+    const ALL: [Self; 34] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -116,6 +118,7 @@ impl Rule {
         Self::AdoptMatch,
         Self::DeleteWorldWith,
         Self::SetOverdue,
+        Self::NoteMove,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -158,11 +161,9 @@ impl Rule {
         let after = |rule: Self, more| [rule.describe().parameters, vec![more]].concat();
         let receipts = field::<reprise_types::Blob>("receipts");
         let is_forced = field::<bool>("is_forced");
+        let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
         match self {
-            Self::Found => {
-                let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
-                ("found", vec![founders])
-            }
+            Self::Found => ("found", vec![founders]),
             Self::Join => ("join", fields::<Newcomer>()),
             Self::Sight => ("sight", vec![node, field::<Sighting>("sighting")]),
             Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
@@ -198,6 +199,7 @@ impl Rule {
             }
             Self::RetireAndCall => ("retire_and_call", vec![node]),
             Self::Readdress => ("readdress", vec![node, field::<String>("peer")]),
+            Self::NoteMove => ("note_move", vec![node]),
             Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
             Self::CreateWorldFor => {
                 let mut parameters = Self::CreateWorld.describe().parameters;
@@ -261,6 +263,10 @@ pub fn schema() -> Arc<Schema> {
                 Table {
                     columns: vec![field::<u64>("world")],
                     ..table::<()>("overdue_match", vec![unique("world", &[0])])
+                },
+                Table {
+                    columns: vec![field::<u64>("node")],
+                    ..table::<()>("moved_node", vec![unique("node", &[0])])
                 },
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),

@@ -242,11 +242,15 @@ features! {
     matches_tell_of_no_room: 7,
     /// A reader of every world gets its copies back when its drain is called off.
     resumed_readers_get_copies: 7,
+    /// The directory notes that a founder has changed its peer address, which a new disk would make it forget.
+    directory_notes_moves: 7,
 
     // The archive.
 
     /// The archive records each world's cluster, settings and end, and each node's heartbeat.
     archives_facts: 7,
+    /// A copy that has lost its vote logs what it still owes the archive.
+    logs_archive_debts: 7,
     /// A world that takes the place of a match becomes that match.
     restores_matches: 7,
     /// A restored world knows the worlds whose place it has taken.

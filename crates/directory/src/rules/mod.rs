@@ -100,6 +100,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::BeginEra => eras::begin(store, unpack(arguments)),
         Rule::NoteOverhead => overheads::note(store, unpack(arguments))?,
         Rule::Readdress => nodes::readdress(store, unpack(arguments))?,
+        Rule::NoteMove => nodes::note_move(store, unpack(arguments))?,
         Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,
         Rule::RetireAndCall => nodes::retire_and_call(store, unpack(arguments))?,
     }

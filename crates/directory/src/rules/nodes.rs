@@ -6,7 +6,7 @@ use reprise_types::{Data, Features, NodeId, Revision, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies, worlds};
 use crate::limits::MAX_ADDRESS_BYTES;
-use crate::schema::{BURDENS, NODES, RETIREES};
+use crate::schema::{BURDENS, MOVED_NODES, NODES, RETIREES};
 use crate::{Duty, MAX_FOUNDERS, Newcomer, NodeLife, NodeRow, Retiree, Sighting, key};
 
 pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> Ruled {
@@ -113,6 +113,13 @@ pub(super) fn readdress(store: &mut Store, (node, peer): (NodeId, String)) -> Ru
     Ok(())
 }
 
+pub(super) fn note_move(store: &mut Store, node: NodeId) -> Ruled {
+    if crate::node(store.tables(), node).is_some() && !crate::has_moved(store.tables(), node) {
+        store.insert(MOVED_NODES, &node.to_packed())?;
+    }
+    Ok(())
+}
+
 pub(super) fn drain(
     store: &mut Store,
     (node, is_draining): (NodeId, bool),
@@ -169,6 +176,7 @@ pub(super) fn retire(store: &mut Store, node: NodeId) -> Ruled {
     remove_read_copies(store, node)?;
     store.delete(NODES, &key(&node.0));
     store.delete(BURDENS, &key(&node.0));
+    store.delete(MOVED_NODES, &key(&node.0));
     crate::overheads::note(store, (node, 0))?;
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use reprise_actor::{Done, Effect, Now, Report};
 use reprise_directory as directory;
+use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
 use crate::host::Host;
@@ -50,6 +51,14 @@ impl UnheardFounders {
     }
 }
 
+/// Whether others may have an old address for this node. A founder with a new disk knows that only from the directory.
+fn has_moved(host: &Host) -> bool {
+    let config = &host.process.config;
+    config.peer_address.is_some()
+        || directory::has_moved(host.directory.tables(), config.node)
+            && !planted("new-disk-forgets-a-move")
+}
+
 /// Where else to dial a peer. Two nodes that have both moved cannot tell which of each other's addresses is the newest.
 fn alternatives(
     node: NodeId,
@@ -63,9 +72,7 @@ fn alternatives(
         .into_iter()
         .chain(told)
         .chain(contact.map(|it| it.peer.clone()));
-    peers
-        .filter(|_| config.peer_address.is_some())
-        .map(move |it| (node, it))
+    peers.filter(|_| has_moved(host)).map(move |it| (node, it))
 }
 
 impl Replicator {
@@ -123,7 +130,7 @@ impl Replicator {
         // ends when the directory first moves, since a founder may then be retired unawares. It also
         // ends for a founder with a new address, which the others have not been given.
         let has_moved =
-            config.peer_address.is_some() || config.founders.iter().any(|it| !voters.names(it.id));
+            has_moved(&self.host) || config.founders.iter().any(|it| !voters.names(it.id));
         let is_left = |node| {
             !has_moved
                 && !self.unheard_founders.contains(node)
@@ -176,8 +183,7 @@ impl Replicator {
         let is_away = |it| it != config.node && !self.host.peers.is_up(it);
         self.lacks_addresses
             || self.is_lost_from_view()
-            || config.peer_address.is_some()
-                && self.directory_copy().configuration().nodes().any(is_away)
+            || has_moved(&self.host) && self.directory_copy().configuration().nodes().any(is_away)
     }
 
     /// A retired node may know of no one who is left, so the directory's voters call one after another.

@@ -234,6 +234,13 @@ impl ControllerState {
         for row in directory::nodes(directory.tables()) {
             let sighting = self.sight(&row, host, now);
             news.extend((sighting != row.sighting).then(|| calls::sight(row.id, sighting)));
+            if self.peer_addresses.contains_key(&row.id)
+                && row.id.0 <= directory::MAX_FOUNDERS
+                && Features::at(directory.revision()).directory_notes_moves
+                && !directory::has_moved(directory.tables(), row.id)
+            {
+                news.push(calls::note_move(row.id));
+            }
             if let Some(peer) = self.peer_addresses.remove(&row.id)
                 && peer != row.peer
                 && Features::at(directory.revision()).nodes_change_addresses
