@@ -31,6 +31,20 @@ impl Spool {
         Self { folder, prefix }
     }
 
+    /// The world of each segment in the folder.
+    pub fn worlds(folder: &dyn Folder) -> Result<Vec<WorldId>> {
+        let names = folder
+            .list_prefixed(Self::PREFIX)
+            .map_err(at(Self::PREFIX))?;
+        let parse = |name: &String| name[Self::PREFIX.len()..].split_once('-')?.0.parse().ok();
+        Ok(names.iter().filter_map(parse).map(WorldId).collect())
+    }
+
+    /// Whether it has no segment.
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.names()?.is_empty())
+    }
+
     /// Makes a segment of that life durable.
     pub fn keep(&self, life: Timeline, stretch: &Stretch) -> Result<()> {
         let name = self.name(stretch.last());
@@ -52,7 +66,7 @@ impl Spool {
                 .read(name)
                 .filter(|it| it.0.nonce == archive.life().nonce);
             if let Some((life, stretch)) = found
-                && !offer(&archive.in_life(life), &stretch)?
+                && !archive.in_life(life).offer(&stretch)?
             {
                 // The rest follow from this one, though the archive may have nothing to compare them with.
                 return self.remove(&names[place..]);
@@ -103,25 +117,27 @@ impl Spool {
     }
 }
 
-/// Returns whether the life has the segment's entries now. It does not take them if it may have another history, as
-/// when this disk has been put back from an image.
-fn offer(life: &Archive, stretch: &Stretch) -> Result<bool> {
-    if life
-        .sequels()?
-        .iter()
-        .any(|it| it.life().era == life.life().era)
-    {
-        return Ok(false);
+impl Archive {
+    /// Returns whether this life has the segment's entries now. It does not take them if it may have another history,
+    /// as when the sender's disk has been put back from an image.
+    pub fn offer(&self, stretch: &Stretch) -> Result<bool> {
+        if self
+            .sequels()?
+            .iter()
+            .any(|it| it.life().era == self.life().era)
+        {
+            return Ok(false);
+        }
+        let tail = self.tail(stretch.after, stretch.after, stretch.last())?;
+        if tail.shared.iter().any(|it| differ(it, stretch)) {
+            return Ok(false);
+        }
+        if tail.coverage.through < stretch.last() {
+            reached("archive: a segment is sent from a spool");
+            self.append(stretch)?;
+        }
+        Ok(true)
     }
-    let tail = life.tail(stretch.after, stretch.after, stretch.last())?;
-    if tail.shared.iter().any(|it| differ(it, stretch)) {
-        return Ok(false);
-    }
-    if tail.coverage.through < stretch.last() {
-        reached("archive: a segment is sent from a spool");
-        life.append(stretch)?;
-    }
-    Ok(true)
 }
 
 fn differ(one: &Stretch, other: &Stretch) -> bool {

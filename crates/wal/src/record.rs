@@ -150,6 +150,9 @@ pub enum RecordBody {
     Asleep(Asleep),
     /// Replaces the note that is kept for a peer. This concerns every world.
     Kept(Box<KeptNote>),
+    /// Replaces what a copy that has lost its vote still owes the archive: the log up to that index, in the era of
+    /// that epoch.
+    Owed(Option<EntryId>),
 }
 
 /// A peer's [note](RecordBody::Note), as its keeper has it.
@@ -238,6 +241,8 @@ pub struct WorldLog {
     pub archived: Option<Archived>,
     /// As last recorded.
     pub asleep: Option<Asleep>,
+    /// As last [recorded](RecordBody::Owed).
+    pub owed: Option<EntryId>,
     /// As it was created with.
     pub floor: EntryId,
     /// Its epoch and vote.

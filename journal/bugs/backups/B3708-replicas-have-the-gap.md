@@ -1,11 +1,25 @@
-# B3708, B3703. A deletion and a feed do not wait for the log that only replicas have kept
+# B3708, B3703. A deletion and a feed did not wait for the log that only replicas had kept
 
-**Open.** **Found by** the outside check of [KN-14's fix](KN-14-archive-lags-and-may-have-a-gap.md).
+**Found by** the outside check of [KN-14's fix](KN-14-archive-lags-and-may-have-a-gap.md).
 
-**How it shows.** The archive is away. The primary has no room to spare and drops log, while both replicas spool it. The archive returns. A plain deletion just then leaves a gap for good (B3708), and `changes --follow` exits for a gap that is filled seconds later (B3703).
+**How it showed.** The archive was away. The primary had no room to spare and dropped log, while both replicas spooled it. The archive returned. A plain deletion just then left a gap for good (B3708), and `changes --follow` exited for a gap that was filled seconds later (B3703).
 
-**Cause.** The primary sends at once, and a replica only after some intervals. `is_archived`, in `node/src/copy/ending.rs`, is content once a snapshot bridges the primary's gap, and a replica that is removed clears its spool.
+B3708 then failed to show in four runs, since the replicas had finished by the time that the primary had sent its snapshot. With a store that is quick for the primary and takes a second a file for the replicas, it showed at once on b27bd50b.
 
-**Fix.** None has been tried. A deleted world's copy could stay until it has sent its spool, as one that is moved does.
+**Cause.** The primary is content once a snapshot bridges its gap, and every copy of a deleted world was dropped at once with its log and its spool. The same befell drained voters that were still in debt. The feed took any gap for a lasting one.
 
-**Test.** `operator-1/replicas_have_the_gap.py` in `tests/known-bugs` is expected to fail, and shows B3703. With `delete` it sets the scene of B3708, which showed in three runs of three at 8c3baee4, on a very busy machine. It showed in none of three on later builds and a quieter machine, and no change is known to have mended it.
+**Fix.** A deleted world's copy drops its state and snapshots at once, as before. But it keeps its spool and unsent entries (`backup/remainder.rs`) until it has filled what gaps it can. It sends nothing beyond the archive's end, so a forced deletion ends where it did.
+It tries five times, two seconds apart. A spool that a crash leaves behind is removed at the next start.
+
+A feed that follows waits at a gap, says so, and fails once the gap has stayed the same for two minutes.
+
+**Options that were not built.**
+
+- *The deletion waits for the other copies.* That needs a new message, and the primary does not know of drained copies. One replica that cannot reach the store would also bar every plain deletion.
+- *The whole copy stays, as one that is moved does.* The directory does not say whether a deletion was forced, so one that is meant to free a disk during an outage would free nothing. And the copy would go on in a world that has no row.
+
+**What is left.** The gap is filled just after the deletion is answered, and not before. It stays if every copy that could fill it is stopped in those seconds, or cannot reach the store in five tries. Those copies have then lost the entries, as BAK-13 says.
+
+**Tests.** The scenarios `deleted_while_drained_voters_are_in_debt` and `deleted_while_drained_voters_have_spools`, for the planted bug `deletion-forgives-a-debt`; `outside::a_change_feed_that_follows_waits_for_a_gap_to_be_filled`; and one in `past/changes.rs`.
+
+**Cost,** by reasoning. Each replica of a deleted world lists the archive once. After a deletion that is forced in an outage, the log stays in memory until five requests have failed, and counts against the backlog. A feed that follows takes two minutes to fail at a lasting gap.

@@ -203,6 +203,12 @@ impl LogSender {
         self.doubt();
     }
 
+    /// An earlier process owed the log up to `last`, and may have spooled what is no longer in it.
+    pub(super) fn inherit(&mut self, last: LogIndex, copy: &Holdings<'_>) {
+        self.cleared.0 = self.cleared.0.max(last.min(copy.commit));
+        self.leave_to_spool(copy.log.base().index);
+    }
+
     pub(super) fn doubt(&mut self) {
         self.doubts += 1;
     }

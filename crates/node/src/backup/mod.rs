@@ -10,7 +10,8 @@
 //! in it, as after every disk has been put back from an image, begins the next.
 //!
 //! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
-//! an archive that has been emptied pass for one that has just been turned on.
+//! an archive that has been emptied pass for one that has just been turned on. So does what it still owes
+//! as it loses its vote.
 
 mod alarm;
 mod facts;
@@ -19,6 +20,7 @@ mod fixture;
 mod gather;
 mod log;
 mod look;
+mod remainder;
 mod salvage;
 mod snapshots;
 mod spooler;
@@ -30,6 +32,7 @@ use reprise_replication::Log;
 use reprise_replication::rules::era;
 use reprise_snapshot::{Snapshot, SnapshotError};
 use reprise_types::input::Batch;
+use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::settings::WorldSettings;
 use reprise_types::{Epoch, Features, LogIndex, Position, Timestamp, WorldId};
@@ -38,6 +41,8 @@ use reprise_wal::{Archived, Entry, RecordBody};
 use self::alarm::Alarm;
 use self::facts::FactRecorder;
 use self::log::{LogSender, Mark, News};
+pub(crate) use self::remainder::Remainder;
+use self::remainder::Unsent;
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
 pub(crate) use self::spooler::spool_of;
@@ -56,6 +61,10 @@ pub(crate) struct Archiver {
     archive: Option<Archive>,
     /// What the copy's log last recorded of it.
     known: Option<Archived>,
+    /// Whether the copy's log says that it is in debt.
+    has_logged_debt: bool,
+    /// The debt that an earlier process logged, until the directory has said which archive it is owed to.
+    inherited_debt: Option<EntryId>,
     log: LogSender,
     salvage: Salvage,
     spooler: Spooler,
@@ -98,9 +107,12 @@ struct Brief<'a> {
 }
 
 impl Archiver {
-    pub(crate) fn new(known: Option<Archived>) -> Self {
+    pub(crate) fn new(known: Option<Archived>, debt: Option<EntryId>) -> Self {
         Self {
+            is_on_duty: debt.is_some(),
             known,
+            has_logged_debt: debt.is_some(),
+            inherited_debt: debt,
             ..Self::default()
         }
     }
@@ -126,13 +138,12 @@ impl Archiver {
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
-        let is_in_debt =
-            self.is_on_duty && (self.settled(copy) < self.log.owed() || self.log.has_spooled());
-        if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
+        if !is_wanted || !(context.votes() || self.is_in_debt(copy)) {
             if self.is_on_duty {
                 *self = Self {
                     facts: std::mem::take(&mut self.facts),
-                    ..Self::new(self.known)
+                    has_logged_debt: self.has_logged_debt,
+                    ..Self::new(self.known, None)
                 };
             }
             return copy.dispensable;
@@ -148,6 +159,10 @@ impl Archiver {
         self.review_facts(copy, context);
 
         self.log.note(copy, context.votes());
+        if let Some(debt) = self.inherited_debt.take_if(|_| self.archive.is_some()) {
+            reached("node: a restarted copy still owes the archive");
+            self.log.inherit(debt.index, copy);
+        }
         // An idle world may not have looked for days, and after a deletion the archive is all that there is.
         if !std::mem::replace(&mut self.is_urgent, copy.is_urgent) && copy.is_urgent {
             self.log.want_survey();
@@ -180,6 +195,51 @@ impl Archiver {
             true => copy.dispensable,
             false => copy.dispensable.min(self.settled(copy)),
         }
+    }
+
+    /// Whether it has entries that it has yet to see archived.
+    fn is_in_debt(&self, copy: &Holdings<'_>) -> bool {
+        match self.inherited_debt {
+            Some(debt) => era(debt.epoch) >= era(copy.epoch),
+            None => {
+                self.is_on_duty
+                    && (self.settled(copy) < self.log.owed() || self.log.has_spooled())
+                    && self.is_current(copy)
+            }
+        }
+    }
+
+    /// What the copy's log should now say of its debt, if that has changed. A voter owes all that it has.
+    pub(crate) fn debt_record(
+        &mut self,
+        epoch: Epoch,
+        context: &Context<'_>,
+    ) -> Option<RecordBody> {
+        let is_owing = self.is_on_duty && !context.votes() && !planted("restart-forgives-a-debt");
+        let can_log = || Features::at(context.host.agreed_directory.revision()).logs_archive_debts;
+        if is_owing == self.has_logged_debt || is_owing && !can_log() {
+            return None;
+        }
+        self.has_logged_debt = is_owing;
+        let index = self.log.owed();
+        Some(RecordBody::Owed(
+            is_owing.then_some(EntryId { epoch, index }),
+        ))
+    }
+
+    /// For a copy whose world has been deleted: what the archive may still lack, of this log and of the spool.
+    pub(crate) fn remainder(&mut self, take_log: impl FnOnce() -> Log) -> Option<Remainder> {
+        let (after, last) = (self.log.settled(), self.log.owed());
+        let may_have_spooled = self.log.has_spooled() || !self.log.is_checked();
+        let is_owed = (after < last || may_have_spooled) && !planted("deletion-forgives-a-debt");
+        let archive = self.archive.clone().filter(|_| is_owed)?;
+        Some(Remainder::new(Unsent {
+            archive,
+            log: take_log(),
+            after,
+            last,
+            _share: std::mem::take(&mut self.share),
+        }))
     }
 
     /// The last entry up to which the archive needs nothing more of this copy.

@@ -2,7 +2,7 @@
 //!
 //! A copy that is no longer wanted sends its clients elsewhere at once, but follows the log until
 //! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
-//! and, last, its snapshots. A log that says it is not held says that only those may be left.
+//! and, last, its files. A log that says it is not held says that only those may be left.
 //!
 //! A copy is erased only if its world has been deleted, or has gone on from it. Any other is first set aside.
 
@@ -16,6 +16,7 @@ use reprise_types::Moment;
 use reprise_types::probe::reached;
 use reprise_wal::RecordBody;
 
+use crate::backup::{Remainder, spool_of};
 use crate::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
 use crate::host::context::Context;
 
@@ -26,6 +27,8 @@ pub(crate) struct Lifecycle {
     keeps_start: bool,
     /// Whether there may be snapshots whose log was lost, and so could not say whether they are needed.
     has_strays: bool,
+    /// What the copy of a deleted world still owes the archive. Its spool stays for as long as this does.
+    pub remainder: Option<Box<Remainder>>,
 }
 
 enum Step {
@@ -41,6 +44,8 @@ enum Step {
     Settling(Moment),
     /// The job gives the prefixes of what it has set aside.
     Sweeping(Pending<Result<Vec<String>, String>>),
+    /// Until the remainder is done with.
+    Archiving,
     Vacant,
 }
 
@@ -62,6 +67,7 @@ impl Lifecycle {
             step: Step::Vacant,
             has_strays: false,
             keeps_start: false,
+            remainder: None,
         }
     }
 
@@ -71,6 +77,7 @@ impl Lifecycle {
             is_wanted: is_held,
             has_strays: false,
             keeps_start: false,
+            remainder: None,
             step: if is_held {
                 Step::Held
             } else {
@@ -160,7 +167,12 @@ impl Lifecycle {
         }
     }
 
-    fn next(&self, group: &Group, nonce: Option<u64>, context: &mut Context<'_>) -> Option<Step> {
+    fn next(
+        &mut self,
+        group: &Group,
+        nonce: Option<u64>,
+        context: &mut Context<'_>,
+    ) -> Option<Step> {
         let (world, now) = (context.world, context.now());
         match self.step {
             Step::Held if self.is_wanted => None,
@@ -205,6 +217,7 @@ impl Lifecycle {
             Step::Settling(until) if !context.has_come(until) || context.has_jobs() => None,
             Step::Settling(_) => Some(self.remove_files(context)),
             Step::Sweeping(ref swept) => Some(match swept.take()? {
+                Ok(_) if self.remainder.is_some() => Step::Archiving,
                 Ok(kept) => {
                     reached("node: a copy is dropped");
                     for prefix in kept {
@@ -218,6 +231,11 @@ impl Lifecycle {
                     Step::Settling(now + MAX_RETRY_WAIT)
                 }
             }),
+            Step::Archiving => {
+                let remainder = self.remainder.take_if(|it| it.advance(context))?;
+                context.discard(remainder);
+                Some(Step::Settling(now))
+            }
             Step::Vacant => None,
         }
     }
@@ -225,9 +243,11 @@ impl Lifecycle {
     fn remove_files(&self, context: &mut Context<'_>) -> Step {
         let (folder, world) = (context.folder(), context.world);
         let strays = Strays::of(context).filter(|_| self.has_strays);
-        let spool = crate::backup::spool_of(context);
+        let spool = self.remainder.is_none().then(|| spool_of(context));
         let sweep = move || {
-            spool.clear().map_err(|it| it.to_string())?;
+            if let Some(spool) = spool {
+                spool.clear().map_err(|it| it.to_string())?;
+            }
             let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
             snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
             Ok(kept)

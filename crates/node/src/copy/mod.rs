@@ -106,7 +106,7 @@ impl WorldCopy {
         let mut copy = Self {
             nonce: log.nonce,
             era_begun: 0,
-            archiver: Archiver::new(log.archived),
+            archiver: Archiver::new(log.archived, log.owed),
             is_outgrown: false,
             group: creation::start_group(log, context),
             intake: Intake::default(),
@@ -261,7 +261,10 @@ impl WorldCopy {
         match self.lifecycle.advance(&self.group, self.nonce, context) {
             Some(Transition::Create) => self.create(context),
             Some(Transition::CutBack) => self.start_before_holes(context),
-            Some(Transition::Drop) => self.vacate(context),
+            Some(Transition::Drop) => {
+                self.keep_remainder(context);
+                self.vacate(context);
+            }
             None => {}
         }
         let has_part = self.is_held() && !self.has_abandoned();
@@ -449,6 +452,11 @@ impl WorldCopy {
             dispensable,
         };
         let dispensable = self.archiver.advance(&holdings, context);
+        if let Some(record) = self.archiver.debt_record(self.group.epoch(), context) {
+            // After a restart, no primary may tell it again how much is committed.
+            self.group.save_commit(context);
+            context.write(record);
+        }
         self.state_manager.hold(self.archiver.upload(), context);
         if let Some((index, error)) = self.archiver.take_damage() {
             self.state_manager.on_damaged(index, &error, context);

@@ -145,7 +145,7 @@ impl Simulation {
         Ok(())
     }
 
-    pub(super) fn backups(&mut self) -> &mut Backups {
+    pub(crate) fn backups(&mut self) -> &mut Backups {
         self.backups
             .as_mut()
             .expect("only a run with an archive comes here")

@@ -114,6 +114,16 @@ impl Backups {
         self.outages.push(Outage { during, node, odds });
     }
 
+    /// Makes one node's requests fail, until it is [let back](Self::let_back).
+    pub(crate) fn shut_out(&mut self, node: NodeId) {
+        let (during, node, odds) = (Moment(0)..Moment(i64::MAX), Some(node), 1);
+        self.outages.push(Outage { during, node, odds });
+    }
+
+    pub(crate) fn let_back(&mut self, node: NodeId) {
+        self.outages.retain(|it| it.node != Some(node));
+    }
+
     pub(crate) fn with_backlog(mut self, bytes: u64, spools: bool) -> Self {
         self.settings.spare_disk_bytes = if spools { 0 } else { u64::MAX };
         self.settings.backlog_bytes = bytes;

@@ -23,6 +23,15 @@ const DIRECTED: &[(&str, &str)] = &[
         "full_disks_beside_a_working_archive",
     ),
     ("archive-leaves-gap-open", "archive_outage_leaves_a_gap"),
+    ("restart-forgives-a-debt", "drained_voters_restart_in_debt"),
+    (
+        "deletion-forgives-a-debt",
+        "deleted_while_drained_voters_are_in_debt",
+    ),
+    (
+        "new-disk-forgets-a-move",
+        "two_moved_founders_get_new_disks",
+    ),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),

@@ -73,7 +73,7 @@ impl Contents {
             },
             Item::Summary(_, summary) => {
                 (world.summary, world.nonce, world.has_abandoned) = (*summary, None, false);
-                (world.archived, world.asleep) = (None, None);
+                (world.archived, world.asleep, world.owed) = (None, None, None);
             }
             Item::Progress(_, progress) => world.advance(progress),
             Item::Carried(_, index, entry) => world.hold(index.0, entry, place, live),
@@ -118,6 +118,7 @@ impl Contents {
             has_abandoned,
             archived,
             asleep,
+            owed,
             ..
         } = self.worlds[&world];
         let rest = [
@@ -125,6 +126,7 @@ impl Contents {
             has_abandoned.then_some(RecordBody::Abandon),
             archived.map(RecordBody::Archived),
             asleep.map(RecordBody::Asleep),
+            owed.map(|it| RecordBody::Owed(Some(it))),
         ];
         let rest =
             (rest.into_iter().flatten()).map(move |body| Item::Record(Record { world, body }));

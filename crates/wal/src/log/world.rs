@@ -20,6 +20,7 @@ pub(super) struct World {
     pub(super) has_abandoned: bool,
     pub(super) archived: Option<Archived>,
     pub(super) asleep: Option<Asleep>,
+    pub(super) owed: Option<EntryId>,
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
     pub(super) entries: BTreeMap<u64, Held>,
@@ -78,12 +79,13 @@ impl World {
                     ..Summary::default()
                 };
                 (self.last, self.nonce, self.has_abandoned) = (LogIndex(0), None, false);
-                (self.archived, self.asleep) = (None, None);
+                (self.archived, self.asleep, self.owed) = (None, None, None);
             }
             RecordBody::Nonce(nonce) => self.nonce = Some(nonce),
             RecordBody::Abandon => self.has_abandoned = true,
             RecordBody::Archived(archived) => self.archived = Some(archived),
             RecordBody::Asleep(asleep) => self.asleep = Some(asleep),
+            RecordBody::Owed(owed) => self.owed = owed,
             RecordBody::Relist(incarnation) => summary.incarnation = incarnation,
             RecordBody::Lost(_)
             | RecordBody::Note(_)
@@ -187,6 +189,7 @@ impl World {
             has_abandoned: self.has_abandoned,
             archived: self.archived,
             asleep: self.asleep,
+            owed: self.owed,
             floor: summary.floor,
             hard_state: summary.hard_state,
             earlier: self.earlier_runs(),

@@ -69,6 +69,7 @@ fn a_log_of_format_4_reads_as_it_did() {
         has_abandoned: false,
         archived: None,
         asleep: None,
+        owed: None,
         is_held: true,
         incarnation: 1,
         nonce: None,

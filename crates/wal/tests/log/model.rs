@@ -101,6 +101,7 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
         }
         3 if log.is_held && amount.is_multiple_of(2) => archive(log, LogIndex(serial)),
         3 if log.is_held && some % 4 == 1 => fall_asleep(log, serial),
+        3 if log.is_held && some % 8 == 3 => owe(log, epoch),
         3 | 4 => {
             let vote = Some(some);
             log.hard_state = HardState { epoch, vote };
@@ -141,6 +142,13 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Entries { first, entries }
         }
     }
+}
+
+/// It pays what it owes, or else comes to owe its whole log.
+fn owe(log: &mut WorldLog, epoch: Epoch) -> RecordBody {
+    let index = log.commit;
+    log.owed = log.owed.xor(Some(EntryId { epoch, index }));
+    RecordBody::Owed(log.owed)
 }
 
 fn fall_asleep(log: &mut WorldLog, bytes: u64) -> RecordBody {

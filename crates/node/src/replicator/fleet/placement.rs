@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
 use reprise_actor::{DirectorySnapshot, Effect, Now, Pending, Report};
+use reprise_archive::Spool;
 use reprise_directory::{self as directory, ChangeTracker};
 use reprise_snapshot as snapshot;
 use reprise_types::probe::{planted, reached};
@@ -32,7 +33,7 @@ pub(crate) struct Placement {
     /// The copies that are new, or of whose worlds the directory said nothing. They are told whether or not it has changed.
     pub(crate) untold: BTreeSet<WorldId>,
     has_retired: bool,
-    /// The worlds that had snapshots here when the process started.
+    /// The worlds that had snapshots or a spool here when the process started.
     leftovers: Option<Pending<Option<BTreeSet<WorldId>>>>,
 }
 
@@ -282,7 +283,11 @@ impl Replicator {
         let folder = self.host.process.folder.clone();
         let list = move || {
             // If the folder cannot be read, the next start tries again.
-            promise.keep(snapshot::worlds_with_files(&*folder).ok())
+            let mut worlds = snapshot::worlds_with_files(&*folder).ok();
+            if let Some(worlds) = &mut worlds {
+                worlds.extend(Spool::worlds(&*folder).unwrap_or_default());
+            }
+            promise.keep(worlds)
         };
         effects.push(Effect::vital_job(
             WorldId::DIRECTORY,

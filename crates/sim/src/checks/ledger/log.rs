@@ -77,6 +77,7 @@ impl Log {
             | RecordBody::Abandon
             | RecordBody::Archived(_)
             | RecordBody::Asleep(_)
+            | RecordBody::Owed(_)
             | RecordBody::Nonce(_) => {}
         }
     }

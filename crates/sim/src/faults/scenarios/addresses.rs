@@ -28,20 +28,45 @@ impl Simulation {
     /// Only the old disk knew of the move, and the later founders still dial the first address.
     pub(super) fn moved_founder_gets_a_new_disk(&mut self) -> Checked {
         let (world, node) = (self.play()?, NodeId(1));
-        self.readdress(node, self.now() + ms(500));
-        self.until_address_is_listed(node)?;
-        self.until_settled()?;
+        self.move_founder(node)?;
 
         self.machine(node).has_forgotten_move = true;
         for fault in [Fault::Wipe, Fault::Stop(Ending::Crash)] {
-            self.inflict(fault, node, self.now() + ms(100));
-            self.run_for(ms(500))?;
-            self.until("the founder to serve", |it| {
-                it.machines[0].serving.contains(&world)
-            })?;
-            self.until_settled()?;
+            self.come_back_from(fault, node, world)?;
         }
         self.finish()
+    }
+
+    /// Each was given only the other's first address. They must serve without the third.
+    pub(super) fn two_moved_founders_get_new_disks(&mut self) -> Checked {
+        let (world, pair) = (self.play()?, [NodeId(1), NodeId(2)]);
+        pair.into_iter().try_for_each(|it| self.move_founder(it))?;
+        for node in pair {
+            self.machine(node).has_forgotten_move = true;
+            self.come_back_from(Fault::Wipe, node, world)?;
+        }
+        self.run_for(ms(3000))?;
+
+        self.inflict(Fault::Stop(Ending::Crash), NodeId(3), NEVER);
+        self.run_for(ms(1000))?;
+        self.until_served(world)?;
+        self.switch_on(NodeId(3))?;
+        self.finish()
+    }
+
+    fn move_founder(&mut self, node: NodeId) -> Checked {
+        self.readdress(node, self.now() + ms(500));
+        self.until_address_is_listed(node)?;
+        self.until_settled()
+    }
+
+    fn come_back_from(&mut self, fault: Fault, node: NodeId, world: WorldId) -> Checked {
+        self.inflict(fault, node, self.now() + ms(100));
+        self.run_for(ms(500))?;
+        self.until("the founder to serve", |it| {
+            it.machines[node.0 as usize - 1].serving.contains(&world)
+        })?;
+        self.until_settled()
     }
 
     /// A new node moves before it has any of the directory, whose primary then becomes one that it was never told of.

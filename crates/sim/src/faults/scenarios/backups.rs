@@ -1,6 +1,7 @@
 //! Every disk fills or is lost, or the archive is down for long.
 
-use reprise_types::WorldId;
+use reprise_archive::Spool;
+use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::script::ms;
 use crate::backups::Backups;
@@ -44,6 +45,86 @@ impl Simulation {
             "entries were given up, though the disks had room for them"
         );
         self.finish()
+    }
+
+    pub(super) fn drained_voters_restart_in_debt(&mut self) -> Checked {
+        self.restart_in_debt(1 << 30)
+    }
+
+    pub(super) fn drained_voters_restart_with_spools(&mut self) -> Checked {
+        self.restart_in_debt(1 << 10)
+    }
+
+    pub(super) fn deleted_while_drained_voters_are_in_debt(&mut self) -> Checked {
+        self.delete_in_debt(1 << 30)
+    }
+
+    pub(super) fn deleted_while_drained_voters_have_spools(&mut self) -> Checked {
+        self.delete_in_debt(1 << 10)
+    }
+
+    fn restart_in_debt(&mut self, backlog_bytes: u64) -> Checked {
+        let (world, leavers) = self.drain_in_debt(backlog_bytes)?;
+        leavers.into_iter().for_each(|it| self.reboot(it, ms(100)));
+        self.run_for(ms(20_000))?;
+
+        self.until_paid(world, leavers)
+    }
+
+    fn delete_in_debt(&mut self, backlog_bytes: u64) -> Checked {
+        let (world, leavers) = self.drain_in_debt(backlog_bytes)?;
+        self.until_deleted(world)?;
+        self.run_for(ms(1000))?;
+
+        self.until_paid(world, leavers)
+    }
+
+    /// A world's voters cannot reach the archive, and are drained. Only they have what fills its gap.
+    fn drain_in_debt(&mut self, backlog_bytes: u64) -> Checked<(WorldId, [NodeId; 3])> {
+        let backups = Backups::reliable(ms(100), self.dice.fork());
+        self.backups = Some(backups.with_backlog(backlog_bytes, true));
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        self.gather()?;
+        let world = self.play_with_snapshots()?;
+        let leavers = self.cast(world);
+        leavers
+            .into_iter()
+            .for_each(|it| self.backups().shut_out(it));
+        self.run_for(ms(10_000))?;
+
+        leavers.into_iter().try_for_each(|it| self.drain(it))?;
+        self.until("the moves", |it| {
+            (it.checker.ledger.members(world).iter()).all(|it| !leavers.contains(it))
+        })?;
+        self.until("a gap", |it| it.has_archive_gap(world))?;
+        self.run_for(ms(1000))?;
+        Ok((world, leavers))
+    }
+
+    fn until_paid(&mut self, world: WorldId, leavers: [NodeId; 3]) -> Checked {
+        leavers
+            .into_iter()
+            .for_each(|it| self.backups().let_back(it));
+        self.until("the old copies' files to go", |it| {
+            leavers.iter().all(|node| {
+                let disk = &it.machines[node.0 as usize - 1].disk;
+                proven_snapshots(disk, world).next().is_none()
+                    && Spool::worlds(disk).is_ok_and(|it| !it.contains(&world))
+            })
+        })?;
+        self.run_for(ms(3000))?;
+        require!(
+            Promise::Backup,
+            !self.has_archive_gap(world),
+            "the archive keeps a gap that the old voters could have filled"
+        );
+        self.finish()
+    }
+
+    fn has_archive_gap(&self, world: WorldId) -> bool {
+        let history = self.checker.history(world).ok();
+        let archive = (self.backups.as_ref().zip(history)).and_then(|it| it.0.archive_of(it.1));
+        archive.is_some_and(|it| it.coverage(LogIndex(0)).is_ok_and(|it| it.beyond.is_some()))
     }
 
     fn outlast_the_backlog(&mut self, spools: bool) -> Checked<WorldId> {
