@@ -29,6 +29,10 @@ pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
 pub(crate) const LOG_IDLE: Duration = Duration::from_secs(1);
 /// The same, while it is rewriting a damaged segment. Each time it writes 256 KiB.
 pub(crate) const LOG_REWRITE_PAUSE: Duration = Duration::from_millis(20);
+/// How often a node looks whether its calendar's leads have changed, so as to write them to its folder.
+pub(crate) const LEADS_INTERVAL: Duration = Duration::from_millis(500);
+/// A smaller change than this is not written.
+pub(crate) const LEADS_TOLERANCE: Duration = Duration::from_millis(100);
 /// How often a node looks whether another folder has taken the place of its own.
 pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Between the steps of a scrub of the log, which so reads about 1 MiB a second.
@@ -98,7 +102,6 @@ pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const CLIENT_BACKLOG_BYTES: usize = 256 << 20;
 /// What the system may hold for a client beyond what is on its way. Left alone it takes megabytes
 /// of stale updates, which cannot be merged, before a slow reader is noticed.
-#[cfg(target_os = "linux")]
 pub(crate) const CLIENT_UNSENT_BYTES: u32 = 64 << 10;
 /// What one piece of a frame holds. On a link of 500 kbit/s it takes 66 ms.
 pub(crate) const PIECE_BYTES: usize = 4 << 10;
