@@ -1,6 +1,7 @@
 //! The life of a link: opening one, being welcomed, reading its messages and leaving it.
 
 use std::collections::VecDeque;
+use std::panic::{self, AssertUnwindSafe};
 
 use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, Rows, ServerMessage, Upgraded, VERSION, Welcome};
@@ -315,16 +316,17 @@ impl Core {
         }
     }
 
-    /// Returns whether the game has given another token. It is not asked if the last was refused while fresh.
+    /// Returns whether the game has given another token, or may yet. It is not asked if the last was refused
+    /// while fresh.
     fn refresh_token(&mut self, now: Moment) -> bool {
         let may_ask = self.token_stale_at.is_some_and(|at| at <= now);
         self.token_stale_at = may_ask.then(|| now + TOKEN_FRESH);
-        let fresh = self
-            .config
-            .refresh_token
-            .as_ref()
-            .filter(|_| may_ask)
-            .map(|it| it.0());
+        let source = self.config.refresh_token.as_ref().filter(|_| may_ask);
+        let Ok(fresh) = panic::catch_unwind(AssertUnwindSafe(|| source.map(|it| it.0()))) else {
+            // The panic's hook has reported it. The next refusal asks again.
+            self.token_stale_at = Some(now);
+            return true;
+        };
         // With no token the client would become a new guest.
         let fresh = fresh.filter(|it| !it.is_empty());
         fresh.map(|it| self.config.token = Some(it)).is_some()

@@ -1,5 +1,6 @@
 //! Noticing that a node has failed, and choosing the next.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use reprise_client::{Config, Event};
@@ -177,6 +178,30 @@ fn a_ban_stops_the_client_but_a_bad_token_or_an_unknown_world_only_once_every_no
         assert_eq!(stage.events, [Event::Closed(Some(code.because("no")))]);
         assert_eq!(stage.dialled.len(), nodes_asked);
     }
+}
+
+#[test]
+fn a_source_of_tokens_that_panics_is_asked_again() {
+    let asked = AtomicUsize::new(0);
+    let source = move || {
+        assert!(
+            asked.fetch_add(1, Relaxed) >= 5,
+            "the file is being written"
+        );
+        "fresh".to_owned()
+    };
+    let mut stage = Stage::dialling(Config::new(["a"]).token("old").refresh_token(source));
+    stage.welcome(10);
+
+    for _ in 0..6 {
+        stage.hear(ServerMessage::Closing(
+            ErrorCode::Unauthenticated.because("no"),
+        ));
+        assert!(!matches!(stage.events.last(), Some(Event::Closed(_))));
+        stage.open();
+    }
+
+    assert_eq!(stage.core.token(), Some("fresh"));
 }
 
 #[test]
