@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Effect, ExecutorEvent, Now, Process, ReplicatorEvent, State, StateGeneration, Stopwatch,
-    ToReplicator, Tuning,
+    ToExecutor, ToReplicator, Tuning,
 };
 use reprise_executor::Executor;
 use reprise_sandbox::METERING_VERSION;
@@ -38,25 +38,41 @@ fn sea(rule: &str) -> Action {
         indexes: vec![key],
         auto_increment: None,
     }];
-    let reducers = vec![Reducer {
+    let reducers = reducers();
+    let fill = "(local $i i32)
+        (loop (i32.store16 (i32.const 0) (local.get $i))
+            (drop (call $upsert (i32.const 0) (i32.const 0) (i32.const 2)))
+            (local.set $i (i32.add (local.get $i) (i32.const 1)))
+            (br_if 0 (i32.lt_u (local.get $i) (i32.const 2000))))";
+    publish(&Schema { tables, reducers }, fill, "")
+}
+
+fn fill() -> Action {
+    Action::Invoke(Invocation {
+        reducer: "fill".into(),
+        arguments: Bytes::new(),
+    })
+}
+
+fn reducers() -> Vec<Reducer> {
+    vec![Reducer {
         name: "fill".into(),
         trigger: Trigger::Anyone,
         parameters: Vec::new(),
         returns: Type::UNIT,
         budget_us: Some(10_000),
-    }];
-    let schema = wire::encode(&Schema { tables, reducers });
+    }]
+}
+
+fn publish(schema: &Schema, call: &str, sections: &str) -> Action {
+    let schema = wire::encode(schema);
     let text = format!(
         r#"(module
             (import "reprise_v1" "upsert" (func $upsert (param i32 i32 i32) (result i32)))
             (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
             (memory 1) (data (i32.const 8) "{}")
             (func (export "reprise_describe") (call $finish (i32.const 0) (i32.const 8) (i32.const {})))
-            (func (export "reprise_call") (param i32 i32) (local $i i32)
-                (loop (i32.store16 (i32.const 0) (local.get $i))
-                    (drop (call $upsert (i32.const 0) (i32.const 0) (i32.const 2)))
-                    (local.set $i (i32.add (local.get $i) (i32.const 1)))
-                    (br_if 0 (i32.lt_u (local.get $i) (i32.const 2000))))))"#,
+            (func (export "reprise_call") (param i32 i32) {call}) {sections})"#,
         String::from_iter(schema.iter().map(|it| format!("\\{it:02x}"))),
         schema.len(),
     );
@@ -96,17 +112,19 @@ impl Rig {
         }
     }
 
-    /// It has taken the first step towards another rule.
-    fn converting() -> Self {
+    fn at(revision: Revision) -> Self {
         let process = rig::process(Tuning::default(), NOW);
         let mut rig = Self::new(process.clone(), World::new(process.runtime.clone()));
-        let (node, revision) = (process.config.node, Revision(5));
+        let node = process.config.node;
         rig.log(Input::Revise(vec![Pledge { node, revision }]));
+        rig
+    }
+
+    /// It has taken the first step towards another rule.
+    fn converting() -> Self {
+        let mut rig = Self::at(Revision(5));
         rig.ask(sea("id <> 1"));
-        rig.ask(Action::Invoke(Invocation {
-            reducer: "fill".into(),
-            arguments: Bytes::new(),
-        }));
+        rig.ask(fill());
         rig.ask(sea("id <> 2"));
         rig.step();
         rig
@@ -223,4 +241,29 @@ fn a_long_entry_is_reported_before_the_next_is_begun() {
         turns.push(reported);
     }
     assert_eq!(turns, [[1], [2], [3]]);
+}
+
+/// A full node would otherwise cap a growing world for memory that no one is using.
+#[test]
+fn a_turn_with_no_entry_frees_the_memory_that_calls_have_used_if_the_node_is_short() {
+    use reprise_types::resources::{MEMORY_MIB, SECTION};
+
+    let (mut rig, tables, reducers) = (Rig::at(Revision::NEWEST), Vec::new(), reducers());
+    let declared = String::from_iter(MEMORY_MIB.declare(64).map(|it| format!("\\{it:02x}")));
+    rig.ask(publish(
+        &Schema { tables, reducers },
+        "(memory.fill (i32.const 0x100000) (i32.const 1) (i32.const 0x400000))",
+        &format!(r#"(@custom "{SECTION}" "{declared}")"#),
+    ));
+    rig.ask(fill());
+    let mut bytes_after_a_turn = |is_short| {
+        rig.process.set_short_of_memory(is_short);
+        let turn = ExecutorEvent::Local(ToExecutor::Continue);
+        rig.executor.handle(turn, NOW, &mut Vec::new());
+        rig.executor.poll(NOW, &mut Vec::new());
+        rig.world().touched_memory_bytes()
+    };
+
+    assert_ne!(bytes_after_a_turn(false), 0);
+    assert_eq!(bytes_after_a_turn(true), 0);
 }
