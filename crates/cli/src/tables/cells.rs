@@ -29,7 +29,7 @@ pub(super) struct CellReader {
     /// In CSV, what to do with the apostrophe of a text such as '007. It is needed only if the file does not say
     #[arg(long)]
     pub(super) apostrophes: Option<Apostrophes>,
-    /// In CSV, what to do with a float that has been rounded since a plain export. It is needed only if one has
+    /// In CSV, what to do with a number that has been rounded since a plain export. It is needed only if one has
     #[arg(long)]
     pub(super) rounded: Option<Rounded>,
     /// In CSV, take every row as data, even one that looks like the totals of those above it
@@ -90,6 +90,7 @@ impl CellReader {
 
 /// `5.0` is whole, as pandas writes it in a column with nulls. `5.000` may be five thousand.
 fn integer(word: &str) -> Option<Value> {
+    let word = unmarked(word);
     if let Some((significand, exponent)) = word.split_once(['e', 'E']) {
         return serde_json::Number::from_i128(scientific(significand, exponent.parse().ok()?)?)
             .map(Value::from);

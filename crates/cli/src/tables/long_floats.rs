@@ -1,4 +1,4 @@
-//! Floats with more digits than a spreadsheet keeps.
+//! Numbers with more digits than a spreadsheet keeps.
 //!
 //! An export without stamps leaves them as numbers, for other programs, and repeats them as text in [`MARKED_FIELD`]:
 //! `yes x=0.30000000000000004`. So an import can tell that a cell has been rounded. It cannot tell by whom, and asks.
@@ -21,7 +21,7 @@ const DIGITS_WITH_EXPONENT: usize = 3;
 /// Cutting a number off after [`MOST_DIGITS`] changes it by less than this part of it.
 const CUT_OFF: f64 = 2e-14;
 
-/// What becomes of a float that has been rounded since its export.
+/// What becomes of a number that has been rounded since its export.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(super) enum Rounded {
     Restore,
@@ -30,7 +30,7 @@ pub(super) enum Rounded {
 
 pub(super) fn is_long(value: &Value, ty: &Type) -> bool {
     let Some(float) = value.as_f64().filter(|_| is_float(ty)) else {
-        return false;
+        return integer(value).is_some_and(|it| it % last_place_kept(it) != 0);
     };
     !rounded(float, digits_kept(float, MOST_DIGITS)).is_some_and(|it| are_alike(it, float, ty))
 }
@@ -45,7 +45,7 @@ pub(super) fn marked_cell(row: &Value, columns: &[Field]) -> String {
     std::iter::once("yes".to_owned()).chain(copies).collect()
 }
 
-/// Compares the floats that were read from a line, which are still text, with the copies in its [`marked_cell`].
+/// Compares the numbers that were read from a line with the copies in its [`marked_cell`].
 pub(super) fn settle_rounded<'a>(
     row: &mut Map<String, Value>,
     columns: impl Iterator<Item = &'a Field>,
@@ -55,17 +55,16 @@ pub(super) fn settle_rounded<'a>(
 ) -> Result<()> {
     let words = marked_cell.split_whitespace();
     let copies = BTreeMap::from_iter(words.filter_map(|it| it.split_once('=')));
-    for Field { name, ty } in columns.filter(|it| is_float(&it.ty)) {
-        let (Some(&exact), Some(Value::String(cell))) = (copies.get(&**name), row.get_mut(name))
-        else {
+    for Field { name, ty } in columns {
+        let (Some(&exact), Some(value)) = (copies.get(&**name), row.get_mut(name)) else {
             continue;
         };
-        if !matches!((cell.parse(), exact.parse()), (Ok(found), Ok(exact)) if !are_alike(found, exact, ty) && is_rounding(found, exact))
-        {
+        let Some(restored) = before_rounding(value, exact, ty) else {
             continue;
-        }
+        };
+        let cell = value.as_str().map_or(value.to_string(), str::to_owned);
         match choice {
-            Some(Rounded::Restore) => exact.clone_into(cell),
+            Some(Rounded::Restore) => *value = restored,
             Some(Rounded::Keep) => {}
             None => bail!(
                 "line {line}, column `{name}`: {cell:.40} was exported as {exact:.40}, and a spreadsheet may have rounded it; \
@@ -74,6 +73,31 @@ pub(super) fn settle_rounded<'a>(
         }
     }
     Ok(())
+}
+
+/// The copy as a value, if what was read is a rounding of it. A float is still text.
+fn before_rounding(value: &Value, copy: &str, ty: &Type) -> Option<Value> {
+    if is_float(ty) {
+        let (found, exact) = (value.as_str()?.parse().ok()?, copy.parse().ok()?);
+        return (!are_alike(found, exact, ty) && is_rounding(found, exact)).then(|| copy.into());
+    }
+    let restored = copy.parse().ok()?;
+    let (found, exact) = (integer(value)?, integer(&restored)?);
+    let place = last_place_kept(exact);
+    (found != exact && found % place == 0 && (found - exact).abs() < place).then_some(restored)
+}
+
+fn integer(value: &Value) -> Option<i128> {
+    value.as_number()?.as_i128()
+}
+
+/// What the last digit that a spreadsheet keeps of an integer is worth.
+fn last_place_kept(integer: i128) -> i128 {
+    let digits = integer
+        .unsigned_abs()
+        .checked_ilog10()
+        .map_or(0, |it| it + 1);
+    10_i128.pow(digits.saturating_sub(MOST_DIGITS as u32))
 }
 
 fn long_columns<'a>(row: &'a Value, columns: &'a [Field]) -> impl Iterator<Item = &'a str> {

@@ -86,14 +86,17 @@ fn without_basic_mark(cell: &str) -> &str {
 
 /// Whether it is what a spreadsheet leaves of a long number, or of a formula that has failed.
 pub(super) fn is_spoiled(text: &str) -> bool {
-    const ERRORS: [&str; 7] = [
-        "#N/A", "#REF!", "#NAME?", "#VALUE!", "#DIV/0!", "#NUM!", "#NULL!",
-    ];
+    const ERRORS: &str = "#N/A #REF! #NAME? #VALUE! #DIV/0! #NUM! #NULL! #SPILL! #CALC! #FIELD! #BLOCKED! \
+                          #CONNECT! #BUSY! #UNKNOWN! #ERROR! #NV #BEZUG! #WERT! #ZAHL! #ÜBERLAUF! #KALK!";
+    let code = text.strip_prefix("Err:").or(text.strip_prefix("Fehler:"));
+    let is_numbered_error = code.is_some_and(|it| matches!(it.parse(), Ok(500..600_u16)));
     let is_rounded = |(significand, exponent): (&str, &str)| {
         significand.replace(',', ".").parse::<f64>().is_ok()
             && exponent.parse::<u16>().is_ok_and(|it| it >= 11)
     };
-    ERRORS.contains(&text) || text.split_once("E+").is_some_and(is_rounded)
+    is_numbered_error
+        || (text.starts_with('#') && ERRORS.split(' ').any(|it| it == text))
+        || text.split_once("E+").is_some_and(is_rounded)
 }
 
 fn needs_mark(text: &str) -> bool {

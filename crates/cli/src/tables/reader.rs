@@ -254,7 +254,15 @@ mod tests {
 
     #[test]
     fn text_that_a_spreadsheet_has_spoiled_is_refused() {
-        for cell in ["7.6561198E+016", "\"7,65612E+16\"", "#N/A", "#REF!"] {
+        for cell in [
+            "7.6561198E+016",
+            "\"7,65612E+16\"",
+            "#N/A",
+            "#REF!",
+            "#SPILL!",
+            "#WERT!",
+            "Err:502",
+        ] {
             let refusal = read(&format!("item_id,name\n1,{cell}"), None).unwrap_err();
             assert!(refusal.to_string().contains("apostrophe"), "{refusal}");
         }

@@ -273,6 +273,49 @@ fn a_plain_exports_longest_floats_outlast_a_spreadsheet() {
     }
 }
 
+/// Keeps 15 digits of each cell that is an integer, and writes it without an exponent.
+fn kept_in_a_workbook(file: &str) -> String {
+    let cell = |cell: &str| match cell.parse::<i128>() {
+        Ok(it) => format!("{:.0}", format!("{it:.14e}").parse::<f64>().unwrap()),
+        Err(_) => cell.to_owned(),
+    };
+    let line = |line: &str| Vec::from_iter(line.split(',').map(cell)).join(",");
+    Vec::from_iter(file.lines().map(line)).join("\n")
+}
+
+#[test]
+fn times_and_long_ids_outlast_a_workbook() {
+    let types = ["u64", "option<i64>", "timestamp", "duration"];
+    let mut random = StdRng::seed_from_u64(5);
+    for _ in 0..500 {
+        let [id, debt, time, span] = [(); 4].map(|()| random.random_range(1_i64 << 50..1 << 53));
+        let rows = [vec![json!(id | 1), json!(-debt), json!(time), json!(span)]];
+        let [plain, stamped] =
+            [false, true].map(|it| kept_in_a_workbook(&export(&types, &rows, it)));
+
+        assert_eq!(import(&types, &stamped), rows, "{stamped}");
+        let refusal = try_import(&types, &plain, None).unwrap_err().to_string();
+        assert!(refusal.starts_with("line 2, column `c0`"), "{refusal}");
+        assert_eq!(
+            try_import(&types, &plain, Some(Rounded::Restore)).unwrap(),
+            rows
+        );
+    }
+}
+
+#[test]
+fn only_a_long_integer_is_marked_and_an_edit_of_one_goes_in() {
+    for short in [0, 999_999_999_999_999, 1_800_835_351_532_920_u64] {
+        assert_eq!(cell(&json!(short), "u64"), short.to_string());
+    }
+    assert_comes_back(&["u64", "i64"], &[vec![json!(u64::MAX), json!(i64::MIN)]]);
+
+    for edit in [4_503_599_627_370_498_u64, 4_503_599_627_370_510, 7] {
+        let file = format!("c0,@marked\n{edit},yes c0=4503599627370497");
+        assert_eq!(import(&["u64"], &file), [[json!(edit)]]);
+    }
+}
+
 #[test]
 fn an_edit_of_a_long_float_goes_in_and_only_a_rounding_is_asked_about() {
     let file = export(&["option<f64>"], &[vec![json!(2.0 / 3.0)]], false);

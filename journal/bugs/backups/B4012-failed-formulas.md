@@ -1,0 +1,15 @@
+# B4012. Some failed formulas were imported as text
+
+**Found by** the outside check of clients and files at b27bd50b. 495c5681 has it too.
+
+**How it showed.** `Err:502`, `#SPILL!` and `#WERT!` were stored in a text column without a word.
+
+**Cause.** The list of errors had only Excel's oldest seven, in English.
+
+**Fix.** It now has the newer ones, the German ones, and LibreOffice's numbered ones. An export marks the same texts. Refusing all text of the form `#WORD!` was not chosen, since players write that too.
+
+**Left.** The errors of other languages are still taken as text.
+
+**Test.** `text_that_a_spreadsheet_has_spoiled_is_refused` in `cli/src/tables/reader.rs`.
+
+**Cost.** An earlier export in which a cell is exactly such an error now needs an apostrophe there, as the message says.
