@@ -8,4 +8,6 @@ Keeping more, on disk or in a filter, moves that point and does not remove it. O
 
 The ways in which a plain key was forgotten before its stated time are fixed: [a leap of the clocks](KN-7-leap-ends-a-keys-day.md) and [a token that is issued again](B2007-key-runs-twice-under-a-new-token.md). One remains, with a warning in the log: an administrator who fills the day's room loses their oldest. The only other course there is to refuse their calls.
 
+**Other spellings.** A second reader found that a UUIDv7 in braces or after `urn:uuid:` counted as plain, against RUN-16. Both are now dated, which `idempotency_key::only_a_uuid_of_version_7_has_a_date` checks. The gateway logs the date, so no log changes its meaning. The cost is that such a key is refused if it is over a day old, as a bare one is. A key that an earlier release's node took first has no date on its receipt, and stays plain. So do 32 digits with no hyphens, since one digest in 64 looks like a UUIDv7.
+
 `late_retries::a_plain_key_runs_once_however_late_it_is_retried` shows it.
