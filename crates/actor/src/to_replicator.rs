@@ -202,7 +202,8 @@ impl Progress {
     /// Whether a majority has borne out what became of every message that the world has taken.
     pub fn are_inboxes_agreed(&self) -> bool {
         let agreed = self.checks.agreed_outside.as_ref();
-        self.outside.totals.received == agreed.map_or(0, |it| it.totals.received)
+        let received = agreed.map_or(self.checks.proven_received, |it| it.totals.received);
+        self.outside.totals.received == received
     }
 
     /// Whether a message, a call or a receipt waits for a majority to attest the world's hashes.
@@ -250,6 +251,8 @@ pub struct CheckProgress {
     pub agreed_outside: Option<Arc<Outside>>,
     /// The entry of that round.
     pub agreed_round: LogIndex,
+    /// How many messages it had taken in the snapshot that this copy began from, if a majority had borne that out.
+    pub proven_received: u64,
     /// What [`Outside::news`] was at the latest round.
     pub checked_news: u64,
     /// Ours for each round that had news for the outside, and has no majority yet. Each has the number of

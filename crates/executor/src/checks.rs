@@ -29,6 +29,7 @@ pub(crate) struct Checks {
     /// The outbox and the inboxes there, if the world has ever used them.
     agreed_outside: Option<Arc<Outside>>,
     /// As in [`CheckProgress`].
+    proven_received: u64,
     agreed_round: LogIndex,
     checked_news: u64,
     /// Every write since then.
@@ -79,6 +80,7 @@ impl Checks {
             agreed: None,
             agreed_directory: None,
             agreed_outside: None,
+            proven_received: 0,
             agreed_round: LogIndex(0),
             checked_news: 0,
             trail: VecDeque::new(),
@@ -92,6 +94,7 @@ impl Checks {
     /// A majority bore this state out before it was saved, and no round need ever come again.
     pub(super) fn begin_from_proof(&mut self, world: &World) {
         self.agreed_directory = world.is_directory().then(|| UnauditedDirectory::of(world));
+        self.proven_received = world.outside().totals.received;
     }
 
     pub(super) fn on_invalidate_views(&mut self, entry: LogIndex) {
@@ -269,6 +272,7 @@ impl Checks {
         CheckProgress {
             checked: self.checked(),
             agreed_outside: self.agreed_outside.clone(),
+            proven_received: self.proven_received,
             agreed_round: self.agreed_round,
             checked_news: self.checked_news,
             urgent: urgent

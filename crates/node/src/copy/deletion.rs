@@ -57,14 +57,18 @@ impl WorldCopy {
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
         let progress = self.delivery.progress();
+        let has_last_inboxes =
+            || self.delivery.is_running() && (progress.index >= limit || self.is_self_contained());
+        let keeps = |revision| Features::at(revision).keeps_final_receipts;
+        let are_kept = keeps(context.host.directory.revision());
+        // This node's directory may be behind, as after a restart. No world's revision is ahead of the true one.
+        let may_be_kept = || are_kept || keeps(progress.revision) || !has_last_inboxes();
         let lacks_receipts = self.fence.has_ended()
             && !self.fence.is_up()
             && self.finisher.receipts.is_none()
-            && Features::at(context.host.directory.revision()).keeps_final_receipts;
-        let has_last_inboxes =
-            || self.delivery.is_running() && (progress.index >= limit || self.is_self_contained());
+            && may_be_kept();
         let mut debt = self.debt();
-        if lacks_receipts && has_last_inboxes() {
+        if lacks_receipts && are_kept && has_last_inboxes() {
             self.finisher.receipts =
                 (progress.are_inboxes_agreed()).then(|| progress.outside.final_receipts());
         } else if lacks_receipts && stop.is_none() {

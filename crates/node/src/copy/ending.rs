@@ -75,7 +75,7 @@ pub(crate) enum Debt {
     Outbox,
     /// Only other worlds have yet to be told what became of their messages.
     Receipts,
-    /// It has ended, and this copy has yet to reach the state that says what it has taken of other worlds' messages.
+    /// It has ended, and this copy cannot yet say what it has taken of other worlds' messages.
     FinalReceipts,
     /// There is nothing so far, but some entries have yet to run, or to be borne out by a second copy.
     NoneYet,

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::script::ms;
 use crate::backups::Backups;
 use crate::caravans::{NAMES, call, order};
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Address, Ending};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
@@ -80,6 +80,25 @@ impl Simulation {
     /// Every process restarts once the end is committed, and is slow to replay the world.
     pub(super) fn ended_receiver_is_replayed(&mut self) -> Checked {
         let doomed = self.open_a_stream_of_crates()?;
+        self.restart_as_it_ends(doomed, doomed)
+    }
+
+    /// It is slow to replay the directory, and so cannot tell at first whether that keeps final receipts.
+    pub(super) fn ended_receiver_is_replayed_before_the_directory(&mut self) -> Checked {
+        let doomed = self.open_a_stream_of_crates()?;
+        self.restart_as_it_ends(doomed, WorldId::DIRECTORY)
+    }
+
+    /// Its copies have saved its last state, so they replay no round that would bear its inboxes out.
+    pub(super) fn ended_receiver_restarts_from_its_last_state(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.snapshot_log_bytes, tuning.snapshot_replay) = (1, ms(0));
+        let doomed = self.open_a_stream_of_crates()?;
+        self.run_for(ms(5000))?;
+        self.restart_as_it_ends(doomed, doomed)
+    }
+
+    fn restart_as_it_ends(&mut self, doomed: WorldId, slow: WorldId) -> Checked {
         self.order_deletion(doomed, false);
         self.until("the world to end", |it| {
             it.fleet.deletions.has_ended(doomed)
@@ -91,13 +110,18 @@ impl Simulation {
             it.settings.node_ids().all(|node| it.life(node).is_some())
         })?;
         for node in self.settings.node_ids() {
-            self.machine(node).hung.push(Address::Executor(doomed));
+            self.machine(node).hung.push(Address::Executor(slow));
         }
         self.run_for(ms(3000))?;
         self.release_hung_actors();
         self.until("the deletion", |it| {
             directory::is_deleted(it.directory(), doomed)
         })?;
+        require!(
+            Promise::Messages,
+            directory::final_receipts(self.directory(), doomed).is_some(),
+            "world {doomed} has left no final receipts"
+        );
         self.finish()
     }
 
