@@ -253,6 +253,8 @@ pub(crate) const MAX_OWED_RECEIPTS: usize = 4096;
 pub(crate) const CHANNEL_LINGER: Duration = Duration::from_secs(30);
 /// How long a receiver that the directory has never listed is waited for.
 pub(crate) const UNLISTED_RECEIVER_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long the directory's executor may stand still before its node hands over the worlds that have messages to send.
+pub(crate) const STUCK_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A world's HTTP calls that may be under way.
 pub(crate) const MAX_CALLS_PER_WORLD: usize = 128;
 /// The same, to one host.

@@ -24,7 +24,7 @@ use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId};
+use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, WorldLog};
 
 use crate::backup::{Archiver, Holdings};
@@ -475,10 +475,16 @@ impl WorldCopy {
     }
 
     fn replicate(&mut self, context: &mut Context<'_>) {
+        let is_straggling = self.apply_lag.is_straggling(&self.delivery, context);
+        if context.world == WorldId::DIRECTORY {
+            let since = self.delivery.behind_since().filter(|_| is_straggling);
+            context.host.directory_reads.stuck_since = since;
+        }
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = context.host.is_willing_to_lead()
             && (self.delivery.is_running() || self.sleep.is_resting())
-            && !self.apply_lag.is_straggling(&self.delivery, context);
+            && !is_straggling
+            && !self.would_hold_up_messages(context);
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
         let is_deaf = context
             .other_voters()

@@ -250,9 +250,14 @@ impl WorldCopy {
         if progress.checks.agreed.is_some() || progress.position == Position(0) {
             self.moves.volunteer(primary, true, is_disputed, context);
         }
-        if is_nominated {
+        if is_nominated && !self.would_hold_up_messages(context) {
             self.group.transfer(Some(node), context);
         }
+    }
+
+    /// A primary finds a message's receiver, or learns that there is none, in its own node's directory.
+    pub(super) fn would_hold_up_messages(&self, context: &Context<'_>) -> bool {
+        context.is_directory_stuck() && self.delivery.progress().has_outbox()
     }
 
     /// Whether the world has a majority only for as long as both of two voters keep their lives, and no one has

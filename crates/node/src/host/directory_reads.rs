@@ -9,11 +9,14 @@ use std::time::Duration;
 use reprise_types::{Moment, Position, WorldId};
 
 use super::context::Context;
+use crate::limits::STUCK_DIRECTORY_TIMEOUT;
 
 #[derive(Default)]
 pub(crate) struct DirectoryReads {
     /// Whether some world is waiting for a read that may not have begun.
     pub is_wanted: bool,
+    /// When the directory's executor was given the oldest work that it has not done, unless most voters' are behind too.
+    pub stuck_since: Option<Moment>,
     /// When the last read began, and the era and position that it led to, until a majority's hashes have borne that out.
     unconfirmed: Option<(Moment, (u64, Position))>,
     /// The agreed directory has all that was committed before this.
@@ -65,6 +68,13 @@ impl Context<'_> {
 
     pub(crate) fn has_read_directory_within(&self, time: Duration) -> bool {
         (self.directory_read_at()).is_some_and(|began| self.now() < began + time)
+    }
+
+    /// Whether this node's directory has long stood still, while the others' go on.
+    pub(crate) fn is_directory_stuck(&self) -> bool {
+        let since = self.host.directory_reads.stuck_since;
+        let since = since.map(|it| it.max(self.host.freezes.thawed_at()));
+        since.is_some_and(|it| it + STUCK_DIRECTORY_TIMEOUT <= self.now())
     }
 
     /// Whether the agreed directory has all that was committed before `moment`. If not, the copy gets another turn soon.

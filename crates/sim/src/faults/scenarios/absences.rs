@@ -99,6 +99,25 @@ impl Simulation {
         self.finish()
     }
 
+    /// Its executor is not released until the message has been refused, and no balancing moves the primary by chance.
+    pub(super) fn senders_directory_hangs(&mut self) -> Checked {
+        self.settings.tuning.survey_interval = ms(20_000);
+        let [sender, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        let [primary, ..] = self.cast(sender);
+        (self.machine(primary).hung).push(Address::Executor(WorldId::DIRECTORY));
+        let is_listed = |it: &Self| directory::find(it.directory(), UNPUBLISHED).is_some();
+        self.insist(|| FleetRequest::CreateWorld, UNPUBLISHED, is_listed)?;
+
+        self.send_blob(NAMES[0], "nowhere");
+        let waiting = |it: &Self| it.outside_of(NAMES[0]).outbox.waiting();
+        self.until("the message to be made", |it| waiting(it) > 0)?;
+        self.until("it to be refused", |it| waiting(it) == 0)?;
+
+        self.release_hung_actors();
+        self.finish()
+    }
+
     fn send_to_a_new_world(&mut self) -> Checked {
         let is_listed = |it: &Self| directory::find(it.directory(), UNPUBLISHED).is_some();
         self.insist(|| FleetRequest::CreateWorld, UNPUBLISHED, is_listed)?;
