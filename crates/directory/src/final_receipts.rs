@@ -1,12 +1,17 @@
 //! What the latest deleted worlds had taken of their senders' messages. The directory keeps that without reading it.
+//!
+//! Blank, small and large ones each have a room, and push out only their own kind. So a crowd of matches that took no
+//! message costs no other world its receipts. A room is a range of numbers, which rise by each row's weight.
+
+use std::ops::Bound;
 
 use reprise_store::{Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::{Blob, Data, Position, WorldId};
 
 use super::limits::{
-    ALL_LARGE_FINAL_RECEIPTS_BYTES, BLANK_FINAL_RECEIPTS_BYTES, MAX_FINAL_RECEIPTS,
-    SMALL_FINAL_RECEIPTS_BYTES,
+    ALL_LARGE_FINAL_RECEIPTS_BYTES, BLANK_FINAL_RECEIPTS_BYTES, FINAL_RECEIPTS_ROW_BYTES,
+    LEAST_KEPT_FINAL_RECEIPTS, SMALL_FINAL_RECEIPTS_BYTES,
 };
 use super::rules::Refusal;
 use super::schema::{BY_AGE, FINAL_RECEIPTS, Rule};
@@ -36,12 +41,15 @@ pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<
     if super::world(tables, world).is_none() {
         return Ok(());
     }
-    let number = by_age(tables, Direction::Backward)
-        .next()
-        .map_or(0, |it| it.number + 1);
-    let is_full = tables.len(FINAL_RECEIPTS) >= MAX_FINAL_RECEIPTS;
-    if let Some(dropped) = is_full.then(|| least_needed(tables)).flatten() {
-        store.delete(FINAL_RECEIPTS, &key(&dropped.world.0));
+    let (room, weight) = Room::of(receipts.0.len() as u64);
+    let newest = room.rows(tables, Direction::Backward).next();
+    let number = newest.map_or(room.first, |it| {
+        it.number + Room::of(it.receipts.0.len() as u64).1
+    });
+    let excess = (room.rows(tables, Direction::Forward))
+        .take_while(|it| number + weight - it.number > room.capacity);
+    for dropped in Vec::from_iter(excess.map(|it| it.world)) {
+        store.delete(FINAL_RECEIPTS, &key(&dropped.0));
     }
     let row = FinalReceipts {
         world,
@@ -49,40 +57,39 @@ pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<
         receipts,
     };
     store.upsert(FINAL_RECEIPTS, &row.to_packed())?;
-    if is_large(&row) {
-        drop_oldest_large(store);
-    }
     Ok(())
 }
 
-fn is_large(row: &FinalReceipts) -> bool {
-    row.receipts.0.len() > SMALL_FINAL_RECEIPTS_BYTES
+/// No cluster deletes enough worlds to use up one room's numbers.
+const NUMBERS_PER_ROOM: u64 = 1 << 62;
+
+struct Room {
+    /// The lowest of its numbers.
+    first: u64,
+    /// What its rows may weigh together.
+    capacity: u64,
 }
 
-/// Large ones have a room of their own, so that their bytes push out no small one.
-fn drop_oldest_large(store: &mut Store) {
-    let mut bytes = 0;
-    let excess = by_age(store.tables(), Direction::Backward)
-        .filter(is_large)
-        .skip_while(|it| {
-            bytes += it.receipts.0.len();
-            bytes <= ALL_LARGE_FINAL_RECEIPTS_BYTES
-        });
-    for world in Vec::from_iter(excess.map(|it| it.world)) {
-        store.delete(FINAL_RECEIPTS, &key(&world.0));
+impl Room {
+    /// The room for final receipts of this length, and their weight in it.
+    fn of(bytes: u64) -> (Self, u64) {
+        let (place, capacity, weight) = if bytes <= BLANK_FINAL_RECEIPTS_BYTES {
+            (0, LEAST_KEPT_FINAL_RECEIPTS, 1)
+        } else if bytes <= SMALL_FINAL_RECEIPTS_BYTES {
+            let most = SMALL_FINAL_RECEIPTS_BYTES + FINAL_RECEIPTS_ROW_BYTES;
+            let weight = bytes + FINAL_RECEIPTS_ROW_BYTES;
+            (1, LEAST_KEPT_FINAL_RECEIPTS * most, weight)
+        } else {
+            (2, ALL_LARGE_FINAL_RECEIPTS_BYTES, bytes)
+        };
+        let first = place * NUMBERS_PER_ROOM;
+        (Self { first, capacity }, weight)
     }
-}
 
-/// Most matches take no message, and must not push out a world that did. But a first message may be on its way to
-/// any world, so the newer half is always kept.
-fn least_needed(tables: &Tables) -> Option<FinalReceipts> {
-    let older = || by_age(tables, Direction::Forward).take(MAX_FINAL_RECEIPTS as usize / 2);
-    let blank = older().find(|it| it.receipts.0.len() <= BLANK_FINAL_RECEIPTS_BYTES);
-    blank.or_else(|| older().next())
-}
-
-fn by_age(tables: &Tables, direction: Direction) -> impl Iterator<Item = FinalReceipts> {
-    tables
-        .scan(FINAL_RECEIPTS, BY_AGE, &KeyRange::all(), direction)
-        .map(unpack)
+    /// Its rows by age.
+    fn rows(&self, tables: &Tables, direction: Direction) -> impl Iterator<Item = FinalReceipts> {
+        let [from, to] = [self.first, self.first + NUMBERS_PER_ROOM].map(|it| key(&it));
+        let range = KeyRange::new(Bound::Included(&from), Bound::Excluded(&to));
+        (tables.scan(FINAL_RECEIPTS, BY_AGE, &range, direction)).map(unpack)
+    }
 }

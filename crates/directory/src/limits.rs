@@ -44,13 +44,16 @@ pub(crate) const LEAST_NEWS: Weight = Weight {
 pub(crate) const OVERHEAD_NEWS_DIVISOR: u64 = 100;
 /// The weights that the fleet controller logs at once.
 pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
-/// How many deleted worlds' final receipts are kept, for senders that have yet to hear of the deletion.
-pub(crate) const MAX_FINAL_RECEIPTS: u64 = 1024;
+/// How many blank final receipts are kept, for senders that have yet to hear of the deletion. The room for small ones
+/// holds as many of the longest, and some 25,000 that name a few senders.
+pub(crate) const LEAST_KEPT_FINAL_RECEIPTS: u64 = 1024;
+/// What small ones weigh beside their bytes.
+pub(crate) const FINAL_RECEIPTS_ROW_BYTES: u64 = 128;
 /// Final receipts that are longer than this are large, and those together may take this much.
-pub(crate) const SMALL_FINAL_RECEIPTS_BYTES: usize = 4 << 10;
-pub(crate) const ALL_LARGE_FINAL_RECEIPTS_BYTES: usize = 16 << 20;
-/// Final receipts that are no longer than this name no sender.
-pub(crate) const BLANK_FINAL_RECEIPTS_BYTES: usize = 12;
+pub(crate) const SMALL_FINAL_RECEIPTS_BYTES: u64 = 4 << 10;
+pub(crate) const ALL_LARGE_FINAL_RECEIPTS_BYTES: u64 = 16 << 20;
+/// Final receipts that are no longer than this are blank: they name no sender.
+pub(crate) const BLANK_FINAL_RECEIPTS_BYTES: u64 = 12;
 /// The most that the rows and indexes of a template may come to. It crosses to each match in one message.
 pub const MAX_TEMPLATE_BYTES: u64 = 16 << 20;
 /// With those that are overdue, a template or a player may have this many times their limit on matches.

@@ -150,7 +150,7 @@ records! {
     FinalReceipts {
         /// Which.
         world: WorldId,
-        /// It rises with each deletion.
+        /// Its place in its room, which rises with each deletion.
         number: u64,
         /// As the world encoded them.
         receipts: reprise_types::Blob,

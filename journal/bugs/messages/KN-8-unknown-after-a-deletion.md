@@ -24,12 +24,14 @@ Counting the attempts in the sender's memory was considered in place of the gree
 
 **Many senders.** A digest had 4 KiB at first, which held about 200 senders. It may now fill a call's arguments, 511 KiB, and a stream's hash has 8 bytes in place of 12. That holds all 32,768 inboxes that a world keeps, with up to two million messages each. A rewind's digest no longer fits in a URL, and is the request's body. Digests of over 4 KiB share 16 MiB in the directory, and their bytes push out only each other.
 
-**Still open, and not built.** A run of refusals that its sender has not acknowledged takes about 5 bytes, so some 3,000 senders with 32 runs each would still fill a digest. And the directory keeps 1,024 digests, so a sender that is down for that many deletions may miss its own. A sender that is left out hears `Unknown`. The older digests that name no sender go first, so quiet matches do not push out the others, as `directory::worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_did` checks.
+**Many deletions.** The directory kept 1,024 digests however small they were, so a sender that was down for that many deletions missed its own. A second reader saw that this was a choice. Blank, small and large digests now have a room each. The small ones' holds 1,024 of 4 KiB as before, or some 25,000 of 40 bytes. Adding up their bytes would read them all at each deletion, so a row's number is now the sum of the weights before it, and the oldest go while the range of numbers is too wide. That also replaced the two searches for a victim.
+
+**Still open.** A sender whose digest has gone hears `Unknown`. That takes 4 MiB of later small digests, 16 MiB of large ones (32 of the largest), or 1,024 later worlds that took no message if its receiver had taken none. Some bound is needed, since a sender may be down for ever and deletions have no end. Keeping a digest until its senders have read it would need the directory to know who has bound a message to the world, which only those senders do. And a run of refusals that its sender has not acknowledged takes about 5 bytes, so some 3,000 senders with 32 runs each still fill a digest.
 
 **Other ways.** With 4,096 rows, the test that deleted worlds do not pile up in memory failed, so it keeps 1,024. That still gave 472 bytes a world against a bound of 460, and 512 rows gave 480, so the rows were not the cause. Most of it is keyed receipts. The new call is safe to repeat, and now leaves none, which gave 365.
 
 The new table would have stopped a rolling restart: a snapshot has the directory's schema, and 495c5681 refuses one that is longer than its own. Before revision 7 a snapshot now has only the old tables and rules, at the price of a copy of the directory. The first version of that checked the snapshot against the hash of the longer schema, and failed 4 seeds of 300.
 
-**Test.** The scenario `receiver_is_deleted_under_a_stream_of_crates`, in which 52 of 60 crates were left without the fix, and two tests of final receipts in the world's `messages`. For the later mends: the scenarios `receiver_without_a_primary_is_deleted`, `busy_receiver_is_deleted_by_force`, `receiver_is_deleted_by_force_while_the_archive_fails` and `ended_receiver_is_replayed`, and `outside_losses::a_message_that_is_poison_comes_back_once_its_receiver_is_rewound`. Without its mend, the scenario of the archive failed 4 seeds of 4. For many senders: `messages::the_final_receipts_have_room_for_every_sender_that_a_world_remembers` and `directory::the_largest_final_receipts_push_out_only_each_other`.
+**Test.** The scenario `receiver_is_deleted_under_a_stream_of_crates`, in which 52 of 60 crates were left without the fix, and two tests of final receipts in the world's `messages`. For the later mends: the scenarios `receiver_without_a_primary_is_deleted`, `busy_receiver_is_deleted_by_force`, `receiver_is_deleted_by_force_while_the_archive_fails` and `ended_receiver_is_replayed`, and `outside_losses::a_message_that_is_poison_comes_back_once_its_receiver_is_rewound`. Without its mend, the scenario of the archive failed 4 seeds of 4. For many senders: `messages::the_final_receipts_have_room_for_every_sender_that_a_world_remembers` and `directory::the_largest_final_receipts_push_out_only_each_other`. For many deletions: `directory::thousands_of_worlds_that_took_a_few_messages_all_keep_their_final_receipts`, and the two tests beside it.
 
-**Cost.** The directory keeps up to 1,024 rows of up to 4 KiB, and 16 MiB of larger ones. The first message on a quiet channel takes one more round trip between nodes, which was not measured.
+**Cost.** The directory keeps 1,024 blank rows, 4 MiB of small ones and 16 MiB of larger ones. A cluster whose matches take messages now comes to fill those 4 MiB on every node, where it held about 100 KiB (reasoned). The first message on a quiet channel takes one more round trip between nodes, which was not measured.
