@@ -8,10 +8,13 @@
 
 **Fix.** From revision 7 such a refusal of a call, an import, a write or a publish leaves one. It answers only the same request, so a caller can still correct the arguments, or add a consent, under the same key.
 
-An attempt that waits unread in a paused node's socket cannot be told from a repeat that is sent after the publish, so that repeat is barred too. A plain key is often a payment's id, which its sender cannot change. Its refusal is therefore kept for the ten minutes of service and not for the day, and a provider's later retry runs. An attempt that is held up for longer than that is [WEAK-14](WEAK-14-plain-keys-expire.md). A UUIDv7 is barred for good.
+An attempt that waits unread in a paused node's socket cannot be told from a repeat that is sent after the publish, so that repeat is barred too. The refusal lasts as any receipt does: ten minutes of service, an administrator's a day more, and a UUIDv7's for good.
 
-**Open.** A key holds one refusal, so a different request that is refused under it lifts the bar on the first. `a_second_refusal_under_a_key_lifts_no_bar` is expected to fail.
+**Two holes** were left at first, and a second reader named both.
 
-**Test.** `retries::a_call_that_did_not_fit_the_module_does_not_run_once_it_would`, and three tests of barred requests in the world's `late_retries`. The simulator's model has the rule.
+- A key has one row, so a second request that was refused under it lifted the bar on the first. The older refusal now moves to a row of its own, whose key is a hash of the key and the request. That is looked for only if the key has a row, so a new key costs no more. A list of refusals in the one row would have had no bound, while rows are counted against their caller's room.
+- A plain key's refusal lasted only ten minutes, so that a payment whose id cannot be changed would run soon after the publish. But RUN-8 and RUN-16 promise the first outcome for a day, and an attempt that was held up for longer ran. That exception is gone.
 
-**Cost.** A backend that is deployed before its module needs a new key, or ten minutes, once the module is there. Such refusals take room as other receipts do.
+**Test.** `retries::a_call_that_did_not_fit_the_module_does_not_run_once_it_would`, and five tests of barred requests in the world's `late_retries`. The simulator's model has the rule, but for a second refusal, which its callers never earn.
+
+**Cost.** A backend that is deployed before its module needs a new key, or a day, once the module is there. Such refusals take room as other receipts do.

@@ -126,9 +126,7 @@ impl Model {
         let skipped = self.horizons.skipped;
         self.receipts.retain(|&(caller, _), receipt| {
             let is_gateways = matches!(receipt.action, Action::Sent { digest: None, .. });
-            let is_brief =
-                features.misfits_leave_receipts && receipt.is_misfit && receipt.date.is_none();
-            let retains = features.guards_late_retries && !is_brief;
+            let retains = features.guards_late_retries;
             let horizon = match receipt.stage {
                 Stage::Expiring(at) if at > cutoff => return true,
                 Stage::Expiring(_) if retains && caller.is_owner() && !is_gateways => {

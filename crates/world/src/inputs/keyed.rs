@@ -87,9 +87,13 @@ impl World {
         hashes: impl FnOnce() -> RequestHashes,
     ) -> Option<(Identity, KeyedReceipt)> {
         let features = Features::at(self.revision());
-        let receipts = self.keys.open_to(caller, key, features);
+        let mut receipts = self.keys.open_to(caller, key, features);
         let hashes = (!receipts.is_empty()).then(hashes)?;
         let is_bar = |it: &KeyedReceipt| features.misfits_leave_receipts && it.is_misfit();
+        if features.misfits_leave_receipts {
+            let aside = key_of_displaced_bar(key, hashes.digest);
+            receipts.extend(self.keys.open_to(caller, aside, features));
+        }
         let answers = |(holder, it): &(Identity, KeyedReceipt)| {
             // A question about a publish has the hash of that for its digest.
             *holder == caller && !is_bar(it)
@@ -119,6 +123,18 @@ impl World {
             }
             hashes
         })
+    }
+
+    /// A key has one row, and a second request that does not fit must not lift the bar on the first. So that moves to
+    /// a row of its own, which lasts as long as the new one.
+    pub(super) fn move_bar_aside(&mut self, keyed: &Keyed, expires: Timestamp) {
+        if Features::at(self.revision()).misfits_leave_receipts
+            && let Some(bar) = self.keys.get(keyed.caller, keyed.key)
+            && let Some(sent) = bar.sent.as_ref().filter(|_| bar.is_misfit())
+        {
+            let aside = key_of_displaced_bar(keyed.key, sent.digest);
+            self.keys.keep(keyed.caller, aside, expires, &bar);
+        }
     }
 
     /// What a request is told if its key has been used before.
@@ -276,6 +292,10 @@ fn packed_as(action: u128) -> RequestHashes {
         packed: Some(action),
         signature: None,
     }
+}
+
+fn key_of_displaced_bar(key: u128, digest: Option<u128>) -> u128 {
+    xxh3_128_with_seed(&wire::encode(&(key, digest)), 0)
 }
 
 fn no_room() -> Error {

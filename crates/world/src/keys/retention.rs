@@ -263,17 +263,13 @@ impl Keys {
         let may_be_retried = |it: &KeyedReceipt| {
             it.held().is_none() && it.sent.as_ref().is_none_or(|it| it.digest.is_some())
         };
-        // A plain key often names a payment, and cannot be changed. Its request must be able to run after a publish.
-        let is_brief = |it: &KeyedReceipt| {
-            features.misfits_leave_receipts && it.is_misfit() && it.date.is_none()
-        };
         // The world's own receipt for no action is the end of an upgrade, which a retry of its publish is told.
         let is_upgrade = |it: &KeyedReceipt| {
             features.retains_followed_upgrades && caller == Identity::WORLD && it.action == 0
         };
-        match self.get(caller, key).filter(|it| {
-            (caller.is_owner() || is_upgrade(it)) && may_be_retried(it) && !is_brief(it)
-        }) {
+        let is_retained =
+            |it: &KeyedReceipt| (caller.is_owner() || is_upgrade(it)) && may_be_retried(it);
+        match self.get(caller, key).filter(is_retained) {
             Some(receipt) => self.write(caller, key, retained_since(now), &receipt),
             None => drop(self.drop_receipt((caller, key), own_horizon(caller))),
         }
