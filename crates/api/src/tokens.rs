@@ -111,7 +111,8 @@ impl Api<'_> {
             return Ok(self.list_tokens());
         };
         if !matches!(pending.wait, Wait::Answer { .. }) {
-            let number = token_number(&grant.name, self.random.random());
+            let (listed, random) = (self.directory.tables(), self.random.random());
+            let number = directory::token_number(listed, &grant.name, random);
             let change = Action::Invoke(directory::issue_token(number, grant));
             return self.propose(WorldId::DIRECTORY, ticket, pending, change, Type::UNIT);
         }
@@ -146,7 +147,7 @@ impl Api<'_> {
     pub(crate) fn missing_name_bits(&mut self, world: WorldId, caller: Identity) -> Option<u64> {
         let number = caller.administrator_number()?;
         let name = directory::grant_to(self.directory.tables(), caller)?.name;
-        let bits = token_number(&name, 0);
+        let bits = directory::name_bits(&name);
         let takes_names = self.features_of(world).receipts_outlive_tokens
             || Features::at(self.directory.revision()).receipts_outlive_tokens;
         (takes_names && number & Identity::TOKEN_NAME_BITS != bits).then_some(bits)
@@ -160,13 +161,6 @@ impl Api<'_> {
     fn grantee(&self, name: &str) -> Result<Identity, Error> {
         directory::grantee(self.directory.tables(), name).ok_or_else(|| unknown_token(name))
     }
-}
-
-/// Worlds know a token only by its number, which must therefore show whose receipts it takes over.
-fn token_number(name: &str, random: u64) -> u64 {
-    let hash = blake3::hash(name.as_bytes());
-    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"));
-    hash & Identity::TOKEN_NAME_BITS | random & !Identity::TOKEN_NAME_BITS
 }
 
 fn unknown_token(name: &str) -> Error {

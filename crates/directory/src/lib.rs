@@ -53,8 +53,8 @@ use self::schema::{
 };
 pub use self::settings::settings;
 pub use self::tokens::{
-    Grant, covers, grant_to, grantee, grants, is_granted, issue_token, quota, revoke_token,
-    set_quota,
+    Grant, covers, grant_to, grantee, grants, is_granted, issue_token, name_bits, quota,
+    revoke_token, set_quota, token_number,
 };
 use crate::limits::PREDECESSOR_ROWS;
 

@@ -34,6 +34,7 @@ pub(super) const TEMPLATES: TableId = TableId(14);
 pub(super) const MATCHES: TableId = TableId(15);
 pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
 pub(super) const OVERDUE_MATCHES: TableId = TableId(17);
+pub(super) const INHERITED_BITS: TableId = TableId(18);
 /// Of final receipts.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
@@ -261,6 +262,10 @@ pub fn schema() -> Arc<Schema> {
                 Table {
                     columns: vec![field::<u64>("world")],
                     ..table::<()>("overdue_match", vec![unique("world", &[0])])
+                },
+                Table {
+                    columns: vec![field::<String>("token"), field::<u64>("bits")],
+                    ..table::<()>("inherited_bits", vec![unique("token", &[0])])
                 },
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),

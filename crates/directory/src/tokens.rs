@@ -10,7 +10,7 @@ use reprise_types::limits::MAX_NAME_BYTES;
 use reprise_types::{Data, Features, Identity, Revision};
 
 use super::rules::{Refusal, check_name};
-use super::schema::{BY_NAME, QUOTAS, Rule, TOKENS};
+use super::schema::{BY_NAME, INHERITED_BITS, QUOTAS, Rule, TOKENS};
 use super::{key, unpack, worlds};
 use crate::limits::{MAX_TOKEN_WORLDS, MAX_TOKENS};
 use reprise_types::budget::MAX_CEILING_US;
@@ -66,6 +66,21 @@ pub fn is_granted(tables: &Tables, holder: Identity) -> bool {
 pub fn grantee(tables: &Tables, name: &str) -> Option<Identity> {
     let row = tables.get_by(TOKENS, BY_NAME, &key(name))?;
     Some(unpack_grant(row).0)
+}
+
+/// The [bits](Identity::TOKEN_NAME_BITS) that stand for a token's name.
+pub fn name_bits(name: &str) -> u64 {
+    let hash = blake3::hash(name.as_bytes());
+    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"));
+    hash & Identity::TOKEN_NAME_BITS
+}
+
+/// The number for a new token. Worlds know a token only by that, so it must show whose receipts it takes over. An
+/// earlier release's token had random bits in place of its name's, and its heirs keep those.
+pub fn token_number(tables: &Tables, name: &str, random: u64) -> u64 {
+    let inherited = tables.get(INHERITED_BITS, &key(name));
+    let bits = inherited.map_or_else(|| name_bits(name), |it| unpack::<(String, u64)>(it).1);
+    bits | random & !Identity::TOKEN_NAME_BITS
 }
 
 /// Lists a token. Its number must be random: a cluster that is founded again with the same secret
@@ -177,8 +192,17 @@ pub(super) fn issue(store: &mut Store, row: &[u8], revision: Revision) -> Result
     }
 }
 
-pub(super) fn revoke(store: &mut Store, number: &[u8]) {
-    store.delete(TOKENS, &key(&unpack::<u64>(number)));
+/// Only the tokens that were listed as the revision rose, and their heirs, leave bits. So those are as few as tokens.
+pub(super) fn revoke(store: &mut Store, number: u64, revision: Revision) {
+    let grant = grant_to(store.tables(), Identity::administrator(number));
+    store.delete(TOKENS, &key(&number));
+    let bits = number & Identity::TOKEN_NAME_BITS;
+    if Features::at(revision).receipts_outlive_tokens
+        && let Some(Grant { name, .. }) = grant.filter(|it| name_bits(&it.name) != bits)
+    {
+        let kept = store.upsert(INHERITED_BITS, &(name, bits).to_packed());
+        kept.expect("a name is shorter than a row");
+    }
 }
 
 fn unpack_grant(row: &[u8]) -> (Identity, Grant) {

@@ -8,10 +8,10 @@
 
 **Fix.** From revision 7 a gateway logs such a token's keyed request as `Input::KeyedNamed`, with the bits of its name. The world keeps those in one row beside its receipts, which a restore carries. They then count for all of that token's receipts and for its horizon, those from before the upgrade too.
 
-**Still open.** A world knows no name for a token that has sent it no keyed request since revision 7. So a key that was used before the upgrade runs again if the token is replaced before its next request. To close that, each world would have to be told the names as it rises, and one that sleeps may rise after the directory has forgotten the token. That was not built. `late_retries::a_key_runs_once_although_its_older_token_was_last_used_before_revision_7` shows it.
+**A token that is replaced first** had told the world no name, so its keys still ran again. The first fix argued that giving the new token its predecessor's bits would make every later restore double. A second reader saw that it need not: such an heir lacks the bits of its name too, so it tells the world its name just as an older token does. The directory now keeps the 24 bits of an older token that is revoked, or ended by an accepted loss, and gives them to each later token of that name. A world notes names by those bits and not by the whole number, so one request from any of the line names them all.
 
-**Other ways,** not built. The directory could give a new token the bits of the last one with its name. But a restored cluster has no such record, and every later restore would then double as well.
+**Still open.** Two cases are left, and in both nothing that survives links the number to the name. A token is revoked before revision 7, when an older binary must still be able to run the directory. Or a world that never heard the name is restored into another cluster, whose directory never had the token. `late_retries::a_key_runs_once_although_its_older_token_was_last_used_before_revision_7` shows what such a world does.
 
-**Test.** `late_retries::an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name`. The gateway's part needs the last release's binary, so only `tests/known-bugs/keys-1/b3102_older_token_has_no_heir.py` tries it. The simulator has no such tokens.
+**Test.** `late_retries::an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name`, `late_retries::an_heir_with_an_older_tokens_bits_gets_its_receipts_and_passes_them_on` and `directory::the_heirs_of_an_earlier_releases_token_keep_its_bits_however_it_ends`. The gateway's part needs the last release's binary, so only `tests/known-bugs/keys-1/b3102_older_token_has_no_heir.py` tries it. The simulator has no such tokens.
 
-**Cost.** One row of up to 4,096 names in a world, which is read for each of those tokens' keyed requests. Each keyed request of an issued token has its gateway hash the name.
+**Cost.** One row of up to 4,096 names in a world, which is read for each of those tokens' keyed requests. Each keyed request of an issued token has its gateway hash the name. The directory has a row for each older token that has been revoked, and the heirs of those go on sending their names (reasoned).

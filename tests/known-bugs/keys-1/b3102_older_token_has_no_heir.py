@@ -1,4 +1,4 @@
-"""B3102: a key still runs twice after a rotation, if the first token was issued by the last release.
+"""B3102, fixed: a key ran twice after a rotation, if the first token was issued by the last release.
 
 $REPRISE_OLD names that release's binary. With --control, the first token is issued after the rolling upgrade.
 """

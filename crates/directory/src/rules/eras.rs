@@ -1,14 +1,15 @@
 //! The rule for going on after an accepted loss, which may have taken any of the directory's last entries.
 
 use reprise_store::Store;
+use reprise_types::Revision;
 use reprise_types::probe::planted;
 
-use crate::schema::{NODES, TOKENS, WORLDS};
-use crate::{IDS_PER_ERA, key};
+use crate::schema::{NODES, WORLDS};
+use crate::{IDS_PER_ERA, tokens};
 
 /// Those entries may have given out ids, whose worlds and nodes are still about. They may also have revoked
 /// tokens, and nothing says which.
-pub(super) fn begin(store: &mut Store, era: u32) {
+pub(super) fn begin(store: &mut Store, era: u32, revision: Revision) {
     if u64::from(era) <= crate::era(store.tables()) {
         return;
     }
@@ -23,6 +24,6 @@ pub(super) fn begin(store: &mut Store, era: u32) {
     }
     let holders = crate::grants(store.tables()).filter_map(|it| it.0.administrator_number());
     for number in holders.collect::<Vec<_>>() {
-        store.delete(TOKENS, &key(&number));
+        tokens::revoke(store, number, revision);
     }
 }

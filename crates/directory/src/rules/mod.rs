@@ -87,7 +87,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::MarkReady => copies::mark_ready(store, unpack(arguments))?,
         Rule::RemoveCopy => copies::remove(store, unpack(arguments))?,
         Rule::IssueToken => tokens::issue(store, arguments, revision)?,
-        Rule::RevokeToken => tokens::revoke(store, arguments),
+        Rule::RevokeToken => tokens::revoke(store, unpack(arguments), revision),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments), revision)?,
         Rule::DeleteWorldWith => {
@@ -97,7 +97,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         }
         Rule::DeleteUnmovedWorld => worlds::delete_unmoved(store, unpack(arguments), revision)?,
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
-        Rule::BeginEra => eras::begin(store, unpack(arguments)),
+        Rule::BeginEra => eras::begin(store, unpack(arguments), revision),
         Rule::NoteOverhead => overheads::note(store, unpack(arguments))?,
         Rule::Readdress => nodes::readdress(store, unpack(arguments))?,
         Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,

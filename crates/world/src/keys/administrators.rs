@@ -3,8 +3,9 @@
 //! A backend's identity changes with its token, as after a restore or a rotation, and its keys do not. So a receipt
 //! also answers the same request from any token that has had the same name.
 //!
-//! A token's number has some bits of a hash of its name. An earlier release's tokens lack those, so their requests
-//! bring them, and the world keeps them in one row.
+//! A token's number has some bits of a hash of its name. An earlier release's token has random ones, and so have its
+//! heirs in the same cluster. Their requests bring the bits of the name, which the world keeps in one row, for an heir
+//! in another cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,7 @@ use super::retention::{NEVER, TOKEN_NAMES};
 use super::{KeyedReceipt, Keys};
 use crate::limits::MAX_TOKEN_NAMES;
 
-/// For each token whose number lacks the bits of its name, those bits.
+/// For the random bits that some tokens have in place of their name's, those of the name.
 type Names = BTreeMap<u64, u64>;
 
 /// The low half of the key of each row that belongs to an issued token, with that token's number. It follows from the rows.
@@ -62,13 +63,17 @@ impl Keys {
         let numbers = one.administrator_number().zip(other.administrator_number());
         numbers.is_some_and(|(one, other)| {
             let names = self.names();
-            let bits = |number| names.get(&number).unwrap_or(&number) & Identity::TOKEN_NAME_BITS;
+            let bits = |number| {
+                let own = number & Identity::TOKEN_NAME_BITS;
+                names.get(&own).copied().unwrap_or(own)
+            };
             bits(one) == bits(other)
         })
     }
 
     pub(crate) fn note_name(&mut self, caller: Identity, name_bits: u64) {
-        self.add_names(caller.administrator_number().map(|it| (it, name_bits)));
+        let number = caller.administrator_number();
+        self.add_names(number.map(|it| (it & Identity::TOKEN_NAME_BITS, name_bits)));
         self.commit();
     }
 

@@ -265,6 +265,30 @@ fn deleted_worlds_take_a_row_only_between_worlds_that_exist() {
     assert_eq!(Vec::from_iter(runs), [(1, 8), (10, 20)]);
 }
 
+#[test]
+fn the_heirs_of_an_earlier_releases_token_keep_its_bits_however_it_ends() {
+    let grant = directory::Grant {
+        name: "shop".into(),
+        worlds: vec!["*".into()],
+        may_write: true,
+        reducers: Vec::new(),
+        ceiling_us: reprise_types::budget::DEFAULT_BUDGET_US,
+        quota_bytes: None,
+        max_worlds: 1,
+    };
+    for end in [directory::revoke_token(0xf00d), calls::begin_era(1)] {
+        let mut stage = Stage::over(founded().world.at_newest_revision());
+        for (key, call) in (100..).zip([directory::issue_token(0xf00d, &grant), end]) {
+            value(stage.answer(keyed(Identity::OWNER, key, Action::Invoke(call))));
+        }
+
+        let restored = World::restore(runtime(), stage.world.freeze()).unwrap();
+        let number = |name| directory::token_number(restored.tables(), name, 1 << 40 | 7);
+        assert_eq!(number("shop"), 1 << 40 | 0xf00d);
+        assert_eq!(number("mail"), 1 << 40 | directory::name_bits("mail"));
+    }
+}
+
 /// Deletes a world with each of these final receipts, and says of each whether it is still kept.
 fn kept_after_deleting(all: impl IntoIterator<Item = Vec<u8>>) -> Vec<bool> {
     let mut stage = Stage::over(founded().world.at_newest_revision());
@@ -290,6 +314,21 @@ fn worlds_that_took_no_message_do_not_push_out_the_final_receipts_of_one_that_di
     let kept = kept_after_deleting(all);
 
     assert_eq!([kept[0], kept[1], kept[1099]], [true, false, true]);
+}
+
+#[test]
+fn thousands_of_worlds_that_took_a_few_messages_all_keep_their_final_receipts() {
+    let kept = kept_after_deleting(vec![vec![7; 40]; 3000]);
+
+    assert_eq!(kept.iter().position(|it| !it), None);
+}
+
+#[test]
+fn small_final_receipts_are_bounded_and_the_oldest_go_first() {
+    let kept = kept_after_deleting(vec![vec![7; 4 << 10]; 1030]);
+
+    assert_eq!(kept.iter().rposition(|it| !it), Some(5));
+    assert!(kept.is_sorted());
 }
 
 #[test]

@@ -304,7 +304,19 @@ fn an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name() {
     }
 }
 
-/// B3102. The world was never told the token's name.
+#[test]
+fn an_heir_with_an_older_tokens_bits_gets_its_receipts_and_passes_them_on() {
+    let mut stage = stage();
+    let first = stage.answer(request(OLDER, 1));
+    let heir = Identity::administrator(1 << 40 | 0xf00d);
+    let retry = Box::new(request(heir, 1).keyed().unwrap().clone());
+
+    assert_eq!(stage.answer(Input::KeyedNamed(retry, None, 1)), first);
+    assert_eq!(restored(&stage).answer(request(REISSUED, 1)), first);
+}
+
+/// B3102. The world was never told the token's name, and the directory that issues its heir never revoked it at
+/// revision 7.
 #[test]
 #[should_panic = "it runs twice"]
 fn a_key_runs_once_although_its_older_token_was_last_used_before_revision_7() {
@@ -375,16 +387,36 @@ fn a_request_that_did_not_fit_is_barred_and_may_be_put_right_under_its_key() {
     assert!(is_expired(&stage.answer(dated(fitting(8), START))));
 }
 
-/// See `journal/bugs/messages/KN-20-refused-import-runs.md`.
+fn other_misfit(digest: u128) -> Input {
+    let refusal = ErrorCode::BadArguments.because("nor does this");
+    attempt(digest, Packing::NoLongerFit(refusal))
+}
+
 #[test]
-#[should_panic(expected = "the refused request ran")]
 fn a_second_refusal_under_a_key_lifts_no_bar() {
     let mut stage = stage();
-    stage.answer(misfit());
-    let refusal = ErrorCode::BadArguments.because("nor does this");
-    stage.answer(attempt(8, Packing::NoLongerFit(refusal)));
+    stage.apply([misfit(), other_misfit(8), other_misfit(9)]);
+    wait(&mut stage, HOUR);
 
-    assert!(is_barred(&mut stage, fitting(7)), "the refused request ran");
+    for mut stage in [restored(&stage), stage] {
+        for digest in 7..=9 {
+            let action = fitting(digest).keyed().unwrap().action.clone();
+            assert!(is_barred(&mut stage, fitting(digest)), "{digest} ran");
+            assert!(is_barred(&mut stage, keyed(REISSUED, 1, action)));
+        }
+        value(stage.answer(fitting(10)));
+        assert_eq!(never_runs(stage.answer(fitting(7))), ErrorCode::KeyReused);
+    }
+}
+
+#[test]
+fn nor_does_one_that_came_under_a_token_of_the_same_name() {
+    let mut stage = stage();
+    let reissued = |it: Input| keyed(REISSUED, 1, it.keyed().unwrap().action.clone());
+    stage.apply([misfit(), other_misfit(8), reissued(other_misfit(9))]);
+
+    assert!(is_barred(&mut stage, reissued(fitting(7))));
+    assert!(is_barred(&mut stage, fitting(9)));
 }
 
 #[test]
@@ -400,13 +432,16 @@ fn a_refusal_hides_no_receipt_that_another_token_has_earned_since() {
 }
 
 #[test]
-fn under_a_plain_key_it_is_barred_for_only_a_receipts_lifetime() {
+fn under_an_administrators_plain_key_it_is_barred_for_a_day() {
     let mut stage = stage();
-    stage.answer(misfit());
+    stage.apply([misfit(), other_misfit(8)]);
+
+    wait(&mut stage, KEY_RETENTION);
     assert!(is_barred(&mut stage, fitting(7)));
+    assert!(is_barred(&mut stage, fitting(8)));
 
-    wait(&mut stage, RECEIPT_LIFETIME + SECOND);
-
+    wait(&mut stage, HOUR * 3);
+    assert_eq!(stage.world.receipt_bytes(), 0);
     value(stage.answer(fitting(7)));
 }
 
