@@ -83,7 +83,8 @@ features! {
     /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
     /// may have been dropped is refused.
     guards_late_retries: 6,
-    /// A receipt answers a later token of the same name. An earlier release's token tells the world its name.
+    /// A receipt answers a later token of the same name. An earlier release's token tells the world its name, and
+    /// leaves its bits in the directory when it is revoked.
     receipts_outlive_tokens: 7,
     /// An issued token that claims another's session is told to open one of its own.
     new_tokens_open_new_sessions: 7,
@@ -142,6 +143,8 @@ features! {
     tracks_firing_timer: 5,
     /// The row of a timer whose reducer fails is kept, with the error, unless the timer repeats.
     keeps_failed_timers: 6,
+    /// The room for those rows grows with the quota.
+    failed_timers_scale_with_quota: 7,
     /// Other tables' timers pass those of a table that has a great many due at the start of a tick.
     timers_pass_a_burst: 6,
     /// Only those pass that repeat at least once a second, and would skip periods by waiting.

@@ -93,13 +93,20 @@ pub(crate) const TIMER_BYTES_PER_US: usize = 1_000;
 /// Keyed receipts that one tick drops.
 pub const MAX_TICK_EXPIRED_KEYS: usize = 1024;
 
-/// What a world's failed timers may weigh before the next one pushes others out. Each weighs its row, its
-/// error and a little more.
-pub const MAX_FAILED_TIMER_BYTES: u64 = 16 << 20;
-/// An upgrade pushes none out, and may take them to this weight as it converts their rows.
-pub(crate) const MAX_CONVERTED_TIMER_BYTES: u64 = 2 * MAX_FAILED_TIMER_BYTES;
-/// A restore may bring this much, which is more than any world can have kept.
-pub(crate) const MAX_RESTORED_TIMER_BYTES: u64 = 4 * MAX_FAILED_TIMER_BYTES;
+/// What a world's failed timers may weigh before the next one pushes others out: a part of its quota, within these
+/// bounds. Each weighs its row, its error and a little more. Before revision 7 every world has the least.
+pub const LEAST_FAILED_TIMER_BYTES: u64 = 16 << 20;
+/// The room of a world whose quota is a GiB or more.
+pub const MAX_FAILED_TIMER_BYTES: u64 = 64 << 20;
+pub(crate) const QUOTA_PER_FAILED_TIMER_BYTE: u64 = 16;
+/// However small they are, since an upgrade converts them all in one step. The least room never held more.
+pub(crate) const MAX_FAILED_TIMERS: u64 = LEAST_FAILED_TIMER_BYTES / FAILED_TIMER_BYTES;
+/// An upgrade pushes none out, and may take them this far past the largest room as it converts their rows.
+pub(crate) const CONVERTED_TIMER_LEEWAY_BYTES: u64 = 16 << 20;
+/// A restore may bring this much more than the largest room, which is more than any world can have kept.
+pub(crate) const RESTORED_TIMER_LEEWAY_BYTES: u64 = 48 << 20;
+/// A template's failed timers cross to a match in the same message as its rows, and stay behind if they weigh more.
+pub(crate) const MAX_TEMPLATE_TIMER_BYTES: u64 = 33 << 20;
 /// What a failed timer weighs beside its encoding.
 pub(crate) const FAILED_TIMER_BYTES: u64 = 192;
 /// What each table of failed timers weighs beside its columns. Some work visits them all, and this keeps them few.

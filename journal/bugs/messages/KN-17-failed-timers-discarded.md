@@ -1,6 +1,6 @@
 # KN-17. Failed timers are discarded when their room is full
 
-**Open.** Some bound is needed, and a larger room was not built. The check of the promises at revision 6 lost 67 of 400 large ones, with an alarm.
+**Open** in part. Some bound is needed, and a burst of large timers now has four times the room. The check of the promises at revision 6 lost 67 of 400 large ones, with an alarm.
 
 A game may fail a timer to say that there is nothing to do, and never look at the list. It then makes failures without end, while its rows stay the same size. A world cannot tell those from a bug's, since both are errors from a reducer. Its room is finite, so in time it must do one of three things.
 
@@ -10,10 +10,16 @@ A game may fail a timer to say that there is nothing to do, and never look at th
 | Count the failures towards the quota | That game would in the end have every growing call refused, for rows that it cannot see or delete |
 | Discard some | This is the bug. It rings an alarm, and `reprise history` has the rows if the world is archived |
 
-The argument does not say that 16 MiB is the right size. A room that grew with the quota would lose less in a burst. That was not built: [the collection](../../decisions/failed-timers.md) is written whole in each snapshot and converted in one step of an upgrade, which already stalls for 61 ms when it is full. It would first have to become a table.
+**A larger room.** The argument does not say that 16 MiB is the right size. From revision 7 the room is a sixteenth of the quota or the cap, from 16 to 64 MiB, so the check's 400 timers of 50 kB are all kept.
+
+Their number does not grow with it, and stops at the 87,381 that 16 MiB could ever have held. [The collection](../../decisions/failed-timers.md) is converted in one step of an upgrade, which took 61 ms for 73,000 timers, and its pointers are copied after each snapshot, which took 6 ms. Both go by the count, as does the budget for migration functions. A game that fails timers by habit fills any room, so it would have paid four times as much for good, and its junk could have used up the budget before a precious timer's turn. When it is the count that is full, the table with the most timers loses its oldest, and not the heaviest.
+
+The bytes stop at 64 MiB since the collection is written whole in each snapshot's manifest, which may have 256 MiB. A template's failed timers cross to a match in one message of at most 64 MiB, so they now stay behind if they weigh over 33 MiB, which no earlier revision's failures or upgrades could reach.
 
 **An attempt that failed.** The first of the three was built ([the patch](KN-17-timers-wait.patch)). Once the room is nearly full, the table with the most failures fires no more, and its rows wait where they are. Nothing was discarded. But after 63,846 small failures a sound timer in that table no longer fired, and would not until an operator came. The manual's own example fails whenever its hero has gone, so at one such failure a second an honest game stops within a day. A player who can make a timer fail could stop everyone's, and a world whose room is already full would stop as it was upgraded. That breaks TIME-4 and TIME-6, while TIME-13 allows a loss with an alarm, so the patch was not kept.
 
 **What is left to try.** As a table, the collection could use whatever quota the game leaves free. A failed timer has just freed its row's share, so a burst would lose little or nothing. Only endless failures would still be discarded.
 
-`failed_timers::every_failed_timer_of_a_flood_is_kept` shows it.
+**Test.** `failed_timers::a_large_quota_has_room_for_a_burst_through_an_upgrade_and_a_restore`, and `too_many_small_timers_push_out_no_large_one`. `failed_timers::every_failed_timer_of_a_flood_is_kept` shows what is left, with 72 MB of them.
+
+**Cost.** A world with a full room of large timers holds up to 48 MiB more, which no cap counts, and writes that much more in each snapshot (reasoned).

@@ -1,9 +1,9 @@
-"""400 timers of 50 kB fail, and are retried once the cause is mended. All must then ring.
+"""1,400 timers of 50 kB fail, and are retried once the cause is mended. All must then ring.
 In the control they are small, so that their room does not fill.
 """
 from rig import *
 
-COUNT = 400
+COUNT = 1400
 cluster = Cluster(count=1, archive=None)
 cluster.publish("vale", wasm=module(
     ("n: t.u32, due: t.timestamp", "n: t.u32, load: t.string, due: t.timestamp"),

@@ -13,7 +13,10 @@ use reprise_types::{
 
 use crate::game::in_steps;
 use crate::keys::Keys;
-use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
+use crate::limits::{
+    LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, MAX_TEMPLATE_TIMER_BYTES,
+    RESTORED_SESSION_BYTES,
+};
 use crate::receipt_room::room;
 use crate::sessions::{KeptAccount, Presence, Receipts, Session};
 use crate::{Output, World};
@@ -103,7 +106,10 @@ impl World {
             present,
             state: self.game.outside.template_hash(self.game.hash()),
         };
-        let failed = self.game.failed_timer_steps(step_bytes);
+        let failed = match self.failed_timers().bytes() <= MAX_TEMPLATE_TIMER_BYTES {
+            true => self.game.failed_timer_steps(step_bytes),
+            false => Vec::new(),
+        };
         let outside = self.game.outside.template(step_bytes);
         let rows = self.game.filling(step_bytes)?;
         let is_readable = Features::at(self.revision()).restores_conversions;
@@ -189,7 +195,9 @@ impl World {
                 form,
                 timers,
                 discarded,
-            } => self.game.restore_failed_timers(form, timers, *discarded),
+            } => self
+                .game
+                .restore_failed_timers(form, timers, *discarded, self.clock.revision),
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
                 self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();

@@ -3,7 +3,7 @@
 use reprise_types::failed_timers::{Disposal, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Restoration};
 use reprise_types::*;
-use reprise_world::limits::MAX_FAILED_TIMER_BYTES;
+use reprise_world::limits::{LEAST_FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES};
 use reprise_world::{Header, KeptTimer, Part, World};
 
 use crate::recorder::{self, ENDLESS, TimerRow, UNLUCKY};
@@ -290,14 +290,21 @@ fn a_failed_upgrade_leaves_them_alone() {
     assert_eq!(kept(&stage), before);
 }
 
+/// So many large alarms weigh more than the least room, and three times as many more than the largest.
 const FLOOD: u64 = 400;
 
-/// A chime fails, whose id is returned, and then more large alarms than there is room for.
-fn flooded() -> (Stage, Position) {
-    let schema = with_alarms(|columns| columns.insert(3, Field::new("note", Type::Bytes)));
-    let mut stage = running(recorder::build(&schema, None));
-    let rare = fire(&mut stage, "set_chime", 1, UNLUCKY);
-    for _ in 0..FLOOD {
+fn with_notes(change: impl FnOnce(&mut Vec<Field>)) -> Bytes {
+    let schema = with_alarms(|columns| {
+        columns.insert(3, Field::new("note", Type::Bytes));
+        change(columns);
+    });
+    recorder::build(&schema, None)
+}
+
+/// A chime fails, whose id is returned, and then so many large alarms.
+fn flood(stage: &mut Stage, alarms: u64) -> Position {
+    let rare = fire(stage, "set_chime", 1, UNLUCKY);
+    for _ in 0..alarms {
         let row = (
             1_u8,
             stage.now,
@@ -308,30 +315,57 @@ fn flooded() -> (Stage, Position) {
         value(stage.ask(invoke("set_alarm", row)));
         stage.wait(MILLISECOND);
     }
-    (stage, rare)
+    rare
+}
+
+#[test]
+fn a_large_quota_has_room_for_a_burst_through_an_upgrade_and_a_restore() {
+    let mut stage = running(with_notes(|_| {}));
+    value(stage.ask(Action::SetQuota(Some(1 << 30))));
+    flood(&mut stage, 1100);
+
+    let wider = with_notes(|it| it.push(Field::new("tag", Option::<u8>::ty())));
+    stage.upgrade(wider, None).unwrap();
+    let mut restored = Stage::over(World::new(runtime()).at_newest_revision());
+    for step in stage.world.restoration(1 << 20).unwrap() {
+        value(restored.ask(Action::Restore(step)));
+    }
+
+    let failed = restored.world.failed_timers();
+    assert_eq!((failed.count(), failed.discarded()), (1101, 0));
+    assert!(failed.groups().all(|it| it.0.obstacle.is_none()));
+    let mut for_a_match = stage.world.template(1 << 20).unwrap();
+    assert!(!for_a_match.any(|it| matches!(it, Restoration::FailedTimers { .. })));
 }
 
 /// KN-17. The room is bounded, and timers go on firing.
 #[test]
 #[should_panic = "failed timers are discarded"]
 fn every_failed_timer_of_a_flood_is_kept() {
-    let (stage, _) = flooded();
+    let mut stage = running(with_notes(|_| {}));
 
-    assert_eq!(
-        stage.world.failed_timers().count(),
-        FLOOD + 1,
-        "failed timers are discarded"
-    );
+    flood(&mut stage, 3 * FLOOD);
+
+    let failed = stage.world.failed_timers();
+    assert!(failed.bytes() <= MAX_FAILED_TIMER_BYTES);
+    assert_eq!(failed.discarded(), 0, "failed timers are discarded");
 }
 
 #[test]
 fn a_flood_pushes_out_only_its_own_tables_oldest_and_each_loss_is_counted_and_logged() {
-    let (stage, rare) = flooded();
+    for (revision, quota) in [(Revision::NEWEST, 256 << 20), (Revision(6), 32 << 30)] {
+        let (mut stage, node) = (Stage::over(World::new(runtime())), NodeId(1));
+        stage.apply([input::Input::Revise(vec![Pledge { node, revision }])]);
+        value(stage.ask(publish(with_notes(|_| {}), None)));
+        value(stage.ask(Action::SetQuota(Some(quota))));
 
-    let failed = stage.world.failed_timers();
-    assert!(failed.discarded() > 0 && failed.bytes() <= MAX_FAILED_TIMER_BYTES);
-    assert_eq!(failed.count() + failed.discarded(), FLOOD + 1);
-    assert_eq!(kept(&stage)[0].1.id, rare);
-    assert!(stage.out.logs.last().unwrap().message.contains("DISCARDED"));
-    assert_eq!(stage.world.audit().finish(), Ok(()));
+        let rare = flood(&mut stage, FLOOD);
+
+        let failed = stage.world.failed_timers();
+        assert!(failed.discarded() > 0 && failed.bytes() <= LEAST_FAILED_TIMER_BYTES);
+        assert_eq!(failed.count() + failed.discarded(), FLOOD + 1);
+        assert_eq!(kept(&stage)[0].1.id, rare);
+        assert!(stage.out.logs.last().unwrap().message.contains("DISCARDED"));
+        assert_eq!(stage.world.audit().finish(), Ok(()));
+    }
 }

@@ -8,12 +8,15 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use reprise_types::failed_timers::{FailedTimer, MAX_TIMERS_PER_REQUEST, TimerForm};
-use reprise_types::{Bytes, Position, wire};
+use reprise_types::{Bytes, Features, Position, Revision, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::fingerprint::Fingerprint;
-use crate::limits::{FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES, TIMER_FORM_BYTES};
+use crate::limits::{
+    FAILED_TIMER_BYTES, LEAST_FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES, MAX_FAILED_TIMERS,
+    QUOTA_PER_FAILED_TIMER_BYTE, TIMER_FORM_BYTES,
+};
 
 /// A failed timer, with the form of its row.
 pub type KeptTimer = (Arc<TimerForm>, Arc<FailedTimer>);
@@ -30,6 +33,35 @@ pub struct FailedTimers {
     count: u64,
     /// How many timers have ever been pushed out for lack of room.
     discarded: u64,
+}
+
+/// How much a collection may hold before a failure pushes others out.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub(super) bytes: u64,
+    timers: u64,
+}
+
+impl Room {
+    /// That of a world whose rows may grow to `limit_bytes`.
+    pub(super) fn of(limit_bytes: u64, revision: Revision) -> Self {
+        match Features::at(revision).failed_timers_scale_with_quota {
+            true => Self {
+                bytes: (limit_bytes / QUOTA_PER_FAILED_TIMER_BYTE)
+                    .clamp(LEAST_FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES),
+                timers: MAX_FAILED_TIMERS,
+            },
+            false => Self {
+                bytes: LEAST_FAILED_TIMER_BYTES,
+                timers: u64::MAX,
+            },
+        }
+    }
+
+    /// An upgrade or a restore goes by this, since the quota may have been larger when the timers failed.
+    pub(super) fn largest(revision: Revision) -> Self {
+        Self::of(u64::MAX, revision)
+    }
 }
 
 /// The failed timers that share a form.
@@ -102,7 +134,7 @@ impl FailedTimers {
         self.discarded
     }
 
-    /// What they weigh. No failure takes it further past [`MAX_FAILED_TIMER_BYTES`].
+    /// What they weigh. No failure takes it further past their room.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -189,12 +221,20 @@ impl FailedTimers {
 
     /// Adds a timer that has just failed, and returns the ids of those that it pushes out. A collection that an
     /// upgrade has taken past the bound loses only as much as it gains.
-    pub(super) fn keep(&mut self, form: &HashedForm, timer: FailedTimer) -> Vec<Position> {
-        let (most_bytes, mut ids) = (self.bytes.max(MAX_FAILED_TIMER_BYTES), Vec::new());
+    pub(super) fn keep(
+        &mut self,
+        form: &HashedForm,
+        timer: FailedTimer,
+        room: Room,
+    ) -> Vec<Position> {
+        let (most_bytes, most_timers) = (self.bytes.max(room.bytes), self.count.max(room.timers));
+        let mut ids = Vec::new();
         self.insert(form, Arc::new(timer));
-        while self.bytes > most_bytes
-            && let Some((oldest, form)) = self.oldest_of_heaviest_table()
-        {
+        while self.bytes > most_bytes || self.count > most_timers {
+            let (oldest, form) = match self.bytes > most_bytes {
+                true => self.oldest_of_largest_table(|it| TIMER_FORM_BYTES + it.bytes),
+                false => self.oldest_of_largest_table(|it| it.timers.len() as u64),
+            };
             self.remove_from(form, oldest);
             ids.push(oldest);
         }
@@ -203,17 +243,17 @@ impl FailedTimers {
     }
 
     /// Its id and the hash of its form. All the forms of a table count together.
-    fn oldest_of_heaviest_table(&self) -> Option<(Position, u128)> {
+    fn oldest_of_largest_table(&self, size_of: fn(&Group) -> u64) -> (Position, u128) {
         let mut tables = BTreeMap::<&str, (u64, (Position, u128))>::new();
         for (&form, group) in &self.groups {
             let (&first, _) = group.timers.first_key_value().expect("no group is empty");
-            let (bytes, oldest) = tables
+            let (size, oldest) = tables
                 .entry(&group.form.table)
                 .or_insert((0, (first, form)));
-            *bytes += TIMER_FORM_BYTES + group.bytes;
+            *size += size_of(group);
             *oldest = (first, form).min(*oldest);
         }
-        tables.into_values().max().map(|(_, oldest)| oldest)
+        tables.into_values().max().expect("the room is not empty").1
     }
 
     /// A restore takes over the old world's count, so that a loss is not forgotten.
@@ -313,31 +353,52 @@ mod tests {
 
     use super::*;
 
+    /// Returns the ids that are pushed out.
+    fn fail(
+        kept: &mut FailedTimers,
+        (table, column): (&str, &str),
+        ids: std::ops::Range<u64>,
+        row_bytes: usize,
+        room: Room,
+    ) -> Vec<Position> {
+        let form = HashedForm::new(Arc::new(TimerForm {
+            table: table.into(),
+            columns: vec![Field::new(column, Type::Bytes)],
+            obstacle: None,
+        }));
+        let timer = |id| FailedTimer {
+            id: Position(id),
+            time: Timestamp(0),
+            reducer: String::new(),
+            kind: FailureKind::Error,
+            message: String::new(),
+            row: vec![0; row_bytes].into(),
+        };
+        Vec::from_iter(ids.flat_map(|id| kept.keep(&form, timer(id), room)))
+    }
+
     #[test]
     fn a_table_gets_no_larger_share_by_having_timers_of_several_forms() {
-        let mut kept = FailedTimers::default();
-        let mut fail = |table: &str, column: &str, ids: std::ops::Range<u64>| {
-            let form = HashedForm::new(Arc::new(TimerForm {
-                table: table.into(),
-                columns: vec![Field::new(column, Type::Bytes)],
-                obstacle: None,
-            }));
-            let timer = |id| FailedTimer {
-                id: Position(id),
-                time: Timestamp(0),
-                reducer: String::new(),
-                kind: FailureKind::Error,
-                message: String::new(),
-                row: vec![0; 100_000].into(),
-            };
-            Vec::from_iter(ids.flat_map(|id| kept.keep(&form, timer(id))))
-        };
-        fail("craft", "order", 0..70);
-        fail("blink", "before", 100..160);
+        let (kept, room) = (&mut FailedTimers::default(), Room::of(0, Revision::NEWEST));
+        fail(kept, ("craft", "order"), 0..70, 100_000, room);
+        fail(kept, ("blink", "before"), 100..160, 100_000, room);
 
-        let discarded = fail("blink", "after", 200..400);
+        let discarded = fail(kept, ("blink", "after"), 200..400, 100_000, room);
 
         assert_eq!(discarded[0], Position(100));
         assert!(discarded.is_sorted());
+    }
+
+    #[test]
+    fn too_many_small_timers_push_out_no_large_one() {
+        let (kept, room) = (
+            &mut FailedTimers::default(),
+            Room::largest(Revision::NEWEST),
+        );
+        fail(kept, ("craft", "order"), 0..300, 100_000, room);
+
+        let discarded = fail(kept, ("blink", "at"), 300..MAX_FAILED_TIMERS + 1, 8, room);
+
+        assert_eq!(discarded, [Position(300)]);
     }
 }

@@ -14,15 +14,15 @@ use reprise_types::failed_timers::{
 };
 use reprise_types::input::Restoration;
 use reprise_types::{
-    Answer, Bytes, Data, ErrorCode, Failure, LogLevel, LogLine, Outcome, ReducerId, Table, TableId,
-    TableKind, probe, wire,
+    Answer, Bytes, Data, ErrorCode, Failure, LogLevel, LogLine, Outcome, ReducerId, Revision,
+    Table, TableId, TableKind, probe, wire,
 };
 
-use self::kept::HashedForm;
 pub use self::kept::{FailedTimers, KeptTimer};
+use self::kept::{HashedForm, Room};
 use super::{Game, Rules, never_runs, unpublished};
 use crate::clock::Clock;
-use crate::limits::{MAX_RESTORED_TIMER_BYTES, MAX_TIMER_MESSAGE_BYTES};
+use crate::limits::{MAX_TIMER_MESSAGE_BYTES, RESTORED_TIMER_LEEWAY_BYTES};
 use crate::{Output, World};
 
 impl World {
@@ -61,7 +61,8 @@ impl Game {
             row: Bytes::copy_from_slice(row),
         };
         let form = form_of(self.tables().schema().table(table));
-        let discarded = Arc::make_mut(&mut self.failed_timers).keep(&form, timer);
+        let room = Room::of(self.limit_bytes(), clock.revision);
+        let discarded = Arc::make_mut(&mut self.failed_timers).keep(&form, timer, room);
 
         let mut message =
             format!("its row is kept as failed timer {id}; see `reprise timers list`");
@@ -187,6 +188,7 @@ impl Game {
         form: &TimerForm,
         timers: &[FailedTimer],
         discarded: u64,
+        revision: Revision,
     ) -> Result<(), String> {
         self.check_restoring()?;
         form.check()?;
@@ -200,9 +202,10 @@ impl Game {
         for timer in timers {
             kept.insert(&form, Arc::new(timer.clone()));
         }
-        if kept.bytes() > MAX_RESTORED_TIMER_BYTES {
+        let most_bytes = Room::largest(revision).bytes + RESTORED_TIMER_LEEWAY_BYTES;
+        if kept.bytes() > most_bytes {
             return Err(format!(
-                "a world keeps at most {MAX_RESTORED_TIMER_BYTES} bytes of failed timers"
+                "a world keeps at most {most_bytes} bytes of failed timers"
             ));
         }
         kept.set_discarded(discarded);

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use reprise_sandbox::LoadError;
 use reprise_store::Functions;
-use reprise_types::Bytes;
 use reprise_types::failed_timers::{FailedTimer, TimerForm};
 use reprise_types::limits::MAX_ROW_BYTES;
 use reprise_types::upgrade::{Descent, Plan};
+use reprise_types::{Bytes, Revision};
 
-use super::kept::{TimerBatch, weigh};
+use super::kept::{Room, TimerBatch, weigh};
 use super::{FailedTimers, HashedForm, form_of, is_timers};
 use crate::game::upgrade::Rekeying;
-use crate::limits::{FOLLOW_US, MAX_CONVERTED_TIMER_BYTES};
+use crate::limits::{CONVERTED_TIMER_LEEWAY_BYTES, FOLLOW_US};
 
 const NO_TABLE: &str = "an upgrade left no table of timers for its row";
 const STALE_CURSOR: &str =
@@ -31,6 +31,8 @@ struct Converter<'a, 'f> {
     functions: &'a mut Functions<'f, LoadError>,
     /// How much more work the functions may do, in nominal microseconds.
     left_us: u64,
+    /// What the timers may weigh once they are converted.
+    most_bytes: u64,
     converted: FailedTimers,
     /// The timers that have their new rows. They join the others last, once every old group has left.
     batches: Vec<(HashedForm, TimerBatch)>,
@@ -42,6 +44,7 @@ impl FailedTimers {
         &self,
         plan: &Plan,
         rekeying: &Rekeying,
+        revision: Revision,
         functions: &mut Functions<'_, LoadError>,
     ) -> Result<Self, LoadError> {
         let mut converter = Converter {
@@ -49,6 +52,7 @@ impl FailedTimers {
             rekeying,
             functions,
             left_us: FOLLOW_US,
+            most_bytes: Room::largest(revision).bytes + CONVERTED_TIMER_LEEWAY_BYTES,
             converted: self.clone(),
             batches: Vec::new(),
         };
@@ -98,7 +102,7 @@ impl Converter<'_, '_> {
             let converted = match &heir {
                 Some((new, descent)) => self.convert(timer, descent, new)?.and_then(|timer| {
                     let used = self.converted.bytes() + held_bytes + new.bytes() + batch.bytes();
-                    let room_bytes = MAX_CONVERTED_TIMER_BYTES.saturating_sub(used);
+                    let room_bytes = self.most_bytes.saturating_sub(used);
                     batch
                         .push(timer, room_bytes)
                         .then_some(())

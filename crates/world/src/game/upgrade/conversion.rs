@@ -78,9 +78,10 @@ impl Conversion {
         &mut self,
         timers: &FailedTimers,
         rekeying: &Rekeying,
+        revision: Revision,
     ) -> Result<FailedTimers, LoadError> {
         let plan = self.migration.plan();
-        (self.converter).lend(|functions| timers.upgraded(plan, rekeying, functions))
+        (self.converter).lend(|functions| timers.upgraded(plan, rekeying, revision, functions))
     }
 
     /// Whether its functions run as those of one that began at `revision` would.

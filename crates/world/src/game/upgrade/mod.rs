@@ -359,7 +359,8 @@ impl Game {
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
         let rekeying = self.rekeying(&conversion.migration, clock.revision);
-        let failed_timers = conversion.convert_failed_timers(&self.failed_timers, &rekeying)?;
+        let failed_timers =
+            conversion.convert_failed_timers(&self.failed_timers, &rekeying, clock.revision)?;
         let (live, store) = conversion.finish(self.tables())?;
         let is_only_new_terms = Features::at(clock.revision).same_module_skips_upgrade_reducer
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
