@@ -171,6 +171,7 @@ impl World {
         if let Err(error) = self.check_restoration(step, caller) {
             return Ok(Answer::NeverRuns(error));
         }
+        let revision = self.clock.revision;
         let taken = match step {
             Restoration::Begin {
                 module,
@@ -187,17 +188,14 @@ impl World {
                 Err(LoadError::Invalid(problem)) => Err(problem),
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
-            Restoration::Rows { table, rows } => {
-                self.game
-                    .put_back(*table, rows, caller, self.clock.revision)
-            }
+            Restoration::Rows { table, rows } => self.game.put_back(*table, rows, caller, revision),
             Restoration::FailedTimers {
                 form,
                 timers,
                 discarded,
             } => self
                 .game
-                .restore_failed_timers(form, timers, *discarded, self.clock.revision),
+                .restore_failed_timers(form, timers, *discarded, revision),
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
                 self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
