@@ -305,14 +305,18 @@ fn page_to(stage: &Stage, to: u64) -> String {
 
 fn ask_for_page(stage: &Stage, to: u64, headers: &str) -> String {
     find("the node to be ready", || {
-        let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).ok()?;
-        let line = format!("GET /v1/worlds/{WORLD}/history?to={to} HTTP/1.1\r\nHost: node");
-        let head = format!("Authorization: Bearer {}\r\nConnection: close", stage.token);
-        write!(stream, "{line}\r\n{head}\r\n{headers}\r\n").ok()?;
-        let answer = io::read_to_string(stream).ok()?;
+        let answer = answer_for_page(stage, to, headers)?;
         let ends = ["HTTP/1.1 200", "HTTP/1.1 400", "the replay failed"];
         ends.iter().any(|it| answer.contains(it)).then_some(answer)
     })
+}
+
+fn answer_for_page(stage: &Stage, to: u64, headers: &str) -> Option<String> {
+    let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).ok()?;
+    let line = format!("GET /v1/worlds/{WORLD}/history?to={to} HTTP/1.1\r\nHost: node");
+    let head = format!("Authorization: Bearer {}\r\nConnection: close", stage.token);
+    write!(stream, "{line}\r\n{head}\r\n{headers}\r\n").ok()?;
+    io::read_to_string(stream).ok()
 }
 
 #[test]
@@ -406,8 +410,13 @@ fn a_page_of_history_that_ends_just_before_a_wrong_step_is_given() {
     stage.launch(0, &[]).unwrap();
 
     assert_says(page_to(&stage, first), "does not have the hashes");
-    let page = find("the node to know its peers", || {
-        Some(ask_for_page(&stage, first, "")).filter(|it| it.contains("HTTP/1.1 200"))
-    });
+    let page = ask_for_page(&stage, first, "");
     assert_says(page, &format!(r#""position":{first},"#));
+
+    // The refusal is not final while the peers cannot be asked.
+    stage.kill_together(&[1, 2]);
+    let answer = find("the node to replay", || {
+        answer_for_page(&stage, first, "").filter(|it| it.contains("does not have the hashes"))
+    });
+    assert_says(answer, "HTTP/1.1 503");
 }

@@ -173,27 +173,32 @@ impl Front {
         self.send_copy(request, body, world, &urls, visit).await
     }
 
-    /// The first success that another voter has with a read that this node has failed at.
+    /// The first success that another voter has with a read that this node has failed at. It is an error if there
+    /// are other voters, and none has given a final answer.
     pub(super) async fn ask_other_voters(
         &self,
         request: &HttpRequest,
         world: &str,
         visit: &Arc<Visit>,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Option<Vec<u8>>, Unanswered> {
         if request.headers().contains_key(NO_FORWARD) || self.config.auth.is_confined() {
-            return None;
+            return Ok(None);
         }
-        for url in self.gauges.actors.other_voters(world, &self.config) {
+        let urls = self.gauges.actors.other_voters(world, &self.config);
+        let mut is_final = urls.is_empty();
+        for url in urls {
             let answer = self
                 .send_copy(request, Bytes::new(), world, &[url], visit)
                 .await;
-            if let Ok(answer) = answer
-                && answer.status().is_success()
-            {
-                return Some(answer.collect().await.ok()?.to_bytes().into());
+            let Ok(answer) = answer else { continue };
+            let status = answer.status();
+            if status.is_success() {
+                let body = answer.collect().await.map_err(|_| Unanswered)?;
+                return Ok(Some(body.to_bytes().into()));
             }
+            is_final |= status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS;
         }
-        None
+        is_final.then_some(None).ok_or(Unanswered)
     }
 
     async fn send_copy(
@@ -352,6 +357,9 @@ impl Front {
         }
     }
 }
+
+/// No other voter could be reached, or each was too busy.
+pub(super) struct Unanswered;
 
 fn silence(world: &str) -> Error {
     ErrorCode::Unknown.because(format!("the node that has `{world}` did not answer"))

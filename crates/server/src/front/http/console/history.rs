@@ -185,7 +185,7 @@ impl Front {
         let Output {
             status, mut stdout, ..
         } = page.map_err(|error| failed(&error))?;
-        let mut peers_page = None;
+        let mut peers_page = Ok(None);
         if status.code() == Some(REFUTED) {
             tracing::warn!(
                 "a replay of `{world}` on this node did not have the hashes that its copies logged"
@@ -196,10 +196,13 @@ impl Front {
         (self.permit(&bearer, &token, (world, None), Need::Inspect)).await?;
         let end = stdout.iter().position(|&it| it == b'\n');
         let page = match (peers_page, status.code(), end) {
-            (Some(page), ..) => page,
-            (_, Some(REFUSED | REFUTED), Some(end)) => {
-                let reason = String::from_utf8_lossy(&stdout[end..]);
-                return Err(ErrorCode::BadQuery.because(reason.trim_start()));
+            (Ok(Some(page)), ..) => page,
+            (peers, Some(REFUSED | REFUTED), Some(end)) => {
+                let reason = String::from_utf8_lossy(&stdout[end + 1..]);
+                return Err(match peers {
+                    Ok(_) => ErrorCode::BadQuery.because(reason),
+                    Err(_) => failed(&format!("no other voter can be asked for now: {reason}")),
+                });
             }
             // An input that takes it down after that lies beyond the page, and says nothing against it.
             (.., Some(end)) if status.success() || has_crashed(status) => {
