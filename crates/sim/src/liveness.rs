@@ -186,10 +186,13 @@ impl Simulation {
         })
     }
 
-    /// Without the directory, a read copy may never hear that it is one.
+    /// Without the directory, a read copy may never hear that it is one. And a process that has never served the
+    /// directory must make no copy, since what it knows may be old.
     fn is_bound(&self, node: NodeId, world: WorldId) -> bool {
+        let (ledger, machine) = (&self.checker.ledger, &self.machines[node.0 as usize - 1]);
+        let is_stale = (machine.process.as_ref()).is_some_and(|it| !it.has_served_directory);
         match self.storm.has_felled_directory {
-            true => self.checker.ledger.votes_in(node, world),
+            true => ledger.votes_in(node, world) && (!is_stale || ledger.holds(node, world)),
             false => self.is_placed(node, world),
         }
     }

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use reprise_directory as directory;
 use reprise_snapshot::{self as snapshot, Load, Proof, Snapshot, aside};
 use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, NodeId, Position, WorldId};
@@ -67,13 +68,23 @@ impl Simulation {
             if self.checker.ledger.is_forfeit(world) {
                 continue;
             }
-            take_back_snapshots(&disk, world, log).expect("a copy of a disk has no faults");
+            let last = last_entry(log);
+            if self.is_given_up(world, last) {
+                take_back_snapshots(&disk, world, last).expect("a copy of a disk has no faults");
+            }
             self.audit_proofs(node, &disk, world)?;
             if base > LogIndex(0) && !is_harmed && !self.rot.is_unmended(node, world) {
                 self.audit_snapshots(node, &disk, world, base)?;
             }
         }
         Ok(())
+    }
+
+    /// Whether an accepted loss has left such a copy behind: its world's, or the directory's of the world's row.
+    fn is_given_up(&self, world: WorldId, last: EntryId) -> bool {
+        let ledger = &self.checker.ledger;
+        ledger.is_before_a_loss(world, last.epoch)
+            || ledger.has_begun_an_era() && directory::placement(self.directory(), world).is_none()
     }
 
     /// Promise 4 rests on this: a copy gives up its log only for a snapshot that a majority has borne
@@ -183,12 +194,15 @@ impl Simulation {
     }
 }
 
-/// A copy's snapshots are set aside before its log is dropped. In between, they must stand for it from there.
-fn take_back_snapshots(disk: &Disk, world: WorldId, log: &WorldLog) -> io::Result<()> {
-    let last = EntryId {
+fn last_entry(log: &WorldLog) -> EntryId {
+    EntryId {
         epoch: log.entries.last().map_or(log.base.1, |it| it.epoch),
         index: LogIndex(log.base.0.0 + log.entries.len() as u64),
-    };
+    }
+}
+
+/// A copy's snapshots are set aside before its log is dropped. In between, they must stand for it from there.
+fn take_back_snapshots(disk: &Disk, world: WorldId, last: EntryId) -> io::Result<()> {
     let (prefix, names) = (aside::prefix(world, last), disk.list()?);
     for name in &names {
         if let Some(former) = name.strip_prefix(&prefix)

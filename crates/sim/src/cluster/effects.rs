@@ -366,7 +366,12 @@ impl Simulation {
                 return Ok(());
             }
             Report::Archive { world, ref news } => self.hear_of_archive(node, world, news),
-            Report::OtherFounding { .. } => self.storm.has_two_foundings = true,
+            Report::Serving {
+                world: WorldId::DIRECTORY,
+                refusal: None,
+            } => self.process(node).has_served_directory = true,
+            Report::Founding(id) => self.process(node).founding = Some(id),
+            Report::OtherFounding { ref peer, .. } => self.hear_of_stranger(node, peer),
             Report::Drained => self.tell_to_stop(node),
             Report::Succeeded { .. } => self.checker.ledger.succeed(node)?,
             Report::Exiting { .. } => self.exit_at(node, at + self.settings.weather.delay),

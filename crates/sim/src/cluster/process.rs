@@ -8,7 +8,7 @@ use reprise_node::{
     Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now, Pass,
     Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
-use reprise_types::{Moment, NodeId, Position, RequestId, WorldId};
+use reprise_types::{FoundingId, Moment, NodeId, Position, RequestId, WorldId};
 use reprise_wal::Log;
 use reprise_world::Hashes;
 
@@ -44,6 +44,9 @@ pub(crate) struct Process {
     pub(crate) will_flip_input: bool,
     /// Whether it has said that its calendar has leapt, and not yet that this is over.
     pub(crate) has_clock_alarm: bool,
+    pub(crate) has_served_directory: bool,
+    /// The founding that it has found in its log, or flushed to it.
+    pub(crate) founding: Option<FoundingId>,
     /// The operator's orders that it has yet to answer.
     pub(crate) orders: BTreeMap<RequestId, Order>,
 }
@@ -167,6 +170,8 @@ impl Process {
             has_flipped_entry: false,
             will_flip_input: false,
             has_clock_alarm: false,
+            has_served_directory: false,
+            founding: None,
             orders: BTreeMap::new(),
         }
     }

@@ -2,7 +2,7 @@
 //! has caught up.
 
 use reprise_directory as directory;
-use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_types::{FoundingId, Moment, NodeId, WorldId, probe};
 
 use super::{Blow, Fault};
 use crate::cluster::{Ending, Machine};
@@ -74,15 +74,46 @@ impl Simulation {
         Blow::lasting([node], format!("node {node} stops ({ending:?}) and {harm}"))
     }
 
-    /// An image of the first founder's disk may hold a founding that was never synced. Its peers refuse that folder,
-    /// and the operator does as they say.
+    pub(crate) fn hear_of_stranger(&mut self, node: NodeId, peer: &str) {
+        let first = FOUNDERS[0];
+        let other = match self.name_of(node) == first {
+            true => self.settings.node_ids().find(|it| it.to_string() == peer),
+            false => (first.to_string() == peer).then_some(node),
+        };
+        self.storm.strangers_to_first.extend(other);
+    }
+
+    /// That of a node's present process.
+    pub(super) fn founding_of(&self, node: NodeId) -> Option<FoundingId> {
+        self.machines[node.0 as usize - 1]
+            .process
+            .as_ref()?
+            .founding
+    }
+
+    /// Harm to the first founder's disk can leave a founding that came to nothing: in an image that has what was never
+    /// synced, or on a peer that was slow to write it. That folder is refused, and the operator does as the nodes say,
+    /// but only if they are right.
     pub(super) fn discard_a_void_founding(&mut self) {
         let first = FOUNDERS[0];
-        if std::mem::take(&mut self.storm.has_two_foundings) && self.checker.ledger.is_harmed(first)
-        {
-            probe::reached("sim: an operator moves aside a folder of another founding");
-            self.harm_regardless(Fault::Wipe, first);
-        }
+        let Some(own) = self.founding_of(first) else {
+            return;
+        };
+        let (ledger, mut strangers) = (&self.checker.ledger, self.storm.strangers_to_first.iter());
+        let stranger = strangers.find(|&&peer| self.founding_of(peer).is_some_and(|it| it != own));
+        let Some(&stranger) = stranger.filter(|_| ledger.is_harmed(first)) else {
+            return;
+        };
+        let is_shared = (FOUNDERS[1..].iter()).any(|&it| self.founding_of(it) == Some(own));
+        let is_blank = !ledger.has_ever_held(stranger, WorldId::DIRECTORY);
+        let void = if is_shared && is_blank {
+            stranger
+        } else {
+            first
+        };
+        probe::reached("sim: an operator moves aside a folder of another founding");
+        self.storm.strangers_to_first.clear();
+        self.harm_regardless(Fault::Wipe, void);
     }
 
     /// Whether every world in which the node has a stake has no other harmed copy. A world may be

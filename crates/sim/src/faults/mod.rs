@@ -123,8 +123,8 @@ pub(crate) struct Storm {
     last_world: Option<WorldId>,
     /// Whether some world could not go on until an operator declared a machine lost.
     pub(crate) has_needed_operator: bool,
-    /// Whether a node has refused a peer as being of another founding, since the operator last looked.
-    pub(crate) has_two_foundings: bool,
+    /// The nodes that have refused the first founder as being of another founding, or been refused by it.
+    strangers_to_first: BTreeSet<NodeId>,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
     /// Where each forfeit world was once all of its voters had committed again.
@@ -167,7 +167,7 @@ impl Storm {
             stranded: Vec::new(),
             last_world: None,
             has_needed_operator: false,
-            has_two_foundings: false,
+            strangers_to_first: BTreeSet::new(),
             has_overstepped: false,
             revival_lines: BTreeMap::new(),
             has_grown: false,

@@ -133,13 +133,19 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
-        // After an accepted loss, a log from before it may hold entries that were given up.
-        let (group, own) = (self.group(world)?, &self.copies[&(node, world)].written);
+    /// Whether a log that ends in this epoch may hold entries that an accepted loss has given up.
+    pub(crate) fn is_before_a_loss(&self, world: WorldId, last: Epoch) -> bool {
         let era = |epoch: Epoch| epoch.0 >> 32;
-        let own_era = own.entry(own.last()).map_or(0, |it| era(it.epoch));
-        let is_from_before = group.primaries.keys().any(|&it| era(it) > own_era);
-        if group.is_loss_accepted && is_from_before {
+        self.groups.get(&world).is_some_and(|group| {
+            group.is_loss_accepted && group.primaries.keys().any(|&it| era(it) > era(last))
+        })
+    }
+
+    pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
+        self.group(world)?;
+        let own = &self.copies[&(node, world)].written;
+        let last = own.entry(own.last()).map(|it| it.epoch);
+        if self.is_before_a_loss(world, last.unwrap_or_default()) {
             return Ok(());
         }
         let name = self.life(node, world).node;

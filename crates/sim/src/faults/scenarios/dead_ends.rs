@@ -36,6 +36,24 @@ impl Simulation {
         self.finish_with_an_operator()
     }
 
+    /// The first founder loses its disk and is given the order again, while a peer is still writing the first founding.
+    pub(super) fn slow_disk_holds_a_void_founding(&mut self) -> Checked {
+        let [first, slow, third] = FOUNDERS;
+        self.start_newcomers()?;
+        self.until("the order", |it| it.founding_of(first).is_some())?;
+        self.sever(third, &[first]);
+        self.inflict(Fault::DiskStall, slow, self.now() + ms(5000));
+        self.run_for(ms(100))?;
+        self.harm_regardless(Fault::Wipe, first);
+        self.mend(third, &[first]);
+        self.until("two foundings", |it| it.founding_of(slow).is_some())?;
+        self.run_for(ms(1000))?;
+
+        self.discard_a_void_founding();
+        self.play()?;
+        self.finish()
+    }
+
     /// The only two machines that are left differ in the directory, which must stop.
     pub(super) fn last_two_machines_differ(&mut self) -> Checked {
         let [primary, odd] = self.lose_a_third_machine()?;

@@ -133,3 +133,36 @@ impl Simulation {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_snapshot::aside;
+    use reprise_types::membership::EntryId;
+    use reprise_wal::Folder;
+
+    use super::super::play_unlisted;
+    use super::*;
+
+    /// This tests the audit. A copy that no loss has left behind must keep its snapshots where it will look for them.
+    #[test]
+    #[should_panic(expected = "has no durable snapshot")]
+    fn snapshots_that_are_set_aside_for_no_reason_fail_the_audit() {
+        let script = |it: &mut Simulation| {
+            let world = it.play_with_snapshots()?;
+            let [_, node, _] = it.cast(world);
+            it.switch_off(node);
+            let index = it.checker.ledger.last_entry(node, world);
+            let epoch = it.checker.ledger.epoch_on(node, world, index).unwrap();
+            let prefix = aside::prefix(world, EntryId { epoch, index });
+            let disk = &it.machine(node).disk;
+            for name in disk.list().unwrap() {
+                if name.starts_with("snapshot-") {
+                    disk.rename(&name, &format!("{prefix}{name}")).unwrap();
+                }
+            }
+            disk.sync().unwrap();
+            it.audit_disks()
+        };
+        play_unlisted(script, 3);
+    }
+}

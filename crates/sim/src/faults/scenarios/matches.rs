@@ -122,13 +122,8 @@ impl Simulation {
         let stock = call("stock", &serde_json::json!({"first": 0, "count": 0}));
         self.ask_caravan_at(replica, &directory::match_name(NAMES[0], "a"), stock);
         self.run_for(ms(30))?;
-        self.release_hung_actors();
-        self.run_for(ms(1000))?;
 
-        let answer = self
-            .caravans
-            .as_ref()
-            .and_then(|it| it.answers.get(&replica));
+        let answer = self.answer_once_released(replica)?;
         require!(
             Promise::Progress,
             matches!(answer, Some(Ok(_))),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use reprise_node::{Publication, RequestKind};
 use reprise_types::outside::Order;
 use reprise_types::upgrade::Stage;
+use reprise_types::{Error, NodeId};
 use serde_json::json;
 
 use super::script::ms;
@@ -99,6 +100,16 @@ impl Simulation {
         self.caravans.as_mut().expect("trade has begun")
     }
 
+    /// What a node has told the trader, a second after the hung actors have gone on.
+    pub(super) fn answer_once_released(
+        &mut self,
+        node: NodeId,
+    ) -> Checked<Option<Result<serde_json::Value, Error>>> {
+        self.release_hung_actors();
+        self.run_for(ms(1000))?;
+        Ok((self.caravans.as_ref()).and_then(|it| it.answers.get(&node).cloned()))
+    }
+
     /// The replica that is asked runs the end of that upgrade, and the start of the next, in one turn.
     pub(super) fn publish_is_followed_before_its_gateway_hears(&mut self) -> Checked {
         let [world, ..] = self.open_trade()?;
@@ -125,16 +136,11 @@ impl Simulation {
         self.ask_caravan_at(primary, NAMES[0], publish(41_000));
         self.until("the next to begin", |it| began(it) > first)?;
         self.run_for(ms(20))?;
-        self.release_hung_actors();
 
-        self.run_for(ms(1000))?;
-        let answer = self
-            .caravans
-            .as_ref()
-            .and_then(|it| it.answers.get(&replica));
+        let answer = self.answer_once_released(replica)?;
         require!(
             Promise::Progress,
-            matches!(answer, Some(Ok(it)) if it["position"].as_u64() >= first.map(|it| it.0)),
+            matches!(&answer, Some(Ok(it)) if it["position"].as_u64() >= first.map(|it| it.0)),
             "a publish that has gone live is answered {answer:?}"
         );
         self.finish()

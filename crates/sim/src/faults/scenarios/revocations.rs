@@ -37,12 +37,10 @@ impl Simulation {
 
 #[cfg(test)]
 mod tests {
-    use reprise_sandbox::{Compilation, Runtime};
     use reprise_types::input::Batch;
 
-    use super::super::Scenario;
+    use super::super::play_unlisted;
     use super::*;
-    use crate::{Simulator, workloads};
 
     fn logged_call_outwaits_its_token(simulation: &mut Simulation) -> Checked {
         let (world, voters) = simulation.until_a_holder_calls()?;
@@ -62,18 +60,6 @@ mod tests {
     #[test]
     #[should_panic(expected = "runs after its token's revocation")]
     fn a_call_that_is_logged_but_not_committed_does_not_run_after_a_revocation() {
-        let runtime = Runtime::new(Compilation::Serial).unwrap();
-        let game = workloads::named("bank", &runtime).unwrap();
-        let simulator = Simulator::new(runtime, vec![game]).playing(Some(Scenario {
-            name: "logged_call_outwaits_its_token",
-            nodes: 6,
-            founders: 3,
-            aims: &[],
-            script: logged_call_outwaits_its_token,
-        }));
-
-        if let Some(failure) = simulator.run_all(0..4, 1, 1).failures.pop() {
-            panic!("{}", failure.violation);
-        }
+        play_unlisted(logged_call_outwaits_its_token, 6);
     }
 }

@@ -177,3 +177,44 @@ impl Simulation {
         self.run_for(ms(400))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::play_unlisted;
+    use super::*;
+
+    /// The others lose power just after the order, and so only hear of the founding.
+    fn only_the_first_founder_sees_the_order(simulation: &mut Simulation) -> Checked {
+        let [first, second, third] = FOUNDERS;
+        simulation.start_newcomers()?;
+        simulation.until("the order", |it| it.founding_of(first).is_some())?;
+        simulation.reboot(second, ms(100));
+        simulation.reboot(third, ms(100));
+        simulation.until("another to hear of it", |it| {
+            it.founding_of(second).or(it.founding_of(third)).is_some()
+        })
+    }
+
+    #[test]
+    fn a_cluster_begins_although_only_one_founder_saw_the_order() {
+        let script = |it: &mut Simulation| {
+            only_the_first_founder_sees_the_order(it)?;
+            it.play()?;
+            it.finish()
+        };
+        play_unlisted(script, 3);
+    }
+
+    /// What is left of B203: the founders cannot tell this from a cluster whose disks have all been lost.
+    #[test]
+    #[should_panic(expected = "is not enough for a game")]
+    fn a_cluster_begins_although_the_only_founder_that_saw_the_order_is_wiped() {
+        let script = |it: &mut Simulation| {
+            only_the_first_founder_sees_the_order(it)?;
+            it.harm_regardless(Fault::Wipe, FOUNDERS[0]);
+            it.play()?;
+            it.finish()
+        };
+        play_unlisted(script, 3);
+    }
+}
