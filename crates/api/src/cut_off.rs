@@ -28,6 +28,12 @@ impl Api<'_> {
         }
     }
 
+    /// Whether the copy would serve such a request, but for its sleep.
+    pub(crate) fn must_wake(&self, world: WorldId, kind: &RequestKind) -> bool {
+        let status = self.host.known_route(world).and_then(|it| it.status());
+        status.is_some_and(|it| it.is_asleep && serves(it, kind))
+    }
+
     /// While its world waits, a copy that a local read has woken can reach no quorum, and needs none. Returns whether
     /// this is such a read, which goes on once the copy is awake.
     pub(crate) fn follow_waking_copy(&mut self, ticket: Ticket) -> bool {

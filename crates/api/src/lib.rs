@@ -319,6 +319,7 @@ impl Api<'_> {
                 pending.waiting_since = self.now;
                 if let Wait::Sync(world) = pending.wait
                     && let Some(refusal) = self.host.route(world).cut_off()
+                    && !self.must_wake(world, &pending.kind)
                     && let Some(error) = pending.give_up(world, &refusal)
                 {
                     return self.fail(pending.requester, error);

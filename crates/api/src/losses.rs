@@ -18,7 +18,6 @@ impl Api<'_> {
         pending: &PendingRequest,
         request: &RecoveryRequest,
     ) -> Stepped {
-        let world = || self.listed_world(pending).map(|row| row.id);
         let loss = match request {
             RecoveryRequest::Lost { name, id, disks } => {
                 let unknown = || format!("no node named `{name:.64}` has joined");
@@ -40,7 +39,13 @@ impl Api<'_> {
             }
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
             &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),
-            &RecoveryRequest::Fence(is_up) => Loss::Fence(world()?, is_up),
+            &RecoveryRequest::Fence(is_up) => match self.listed_world(pending) {
+                // Only a snapshot that is up to date can say that there is no such world.
+                Err(_) if !self.knows_the_fleet(pending) => {
+                    return Ok(self.await_fleet(ticket, pending));
+                }
+                row => Loss::Fence(row?.id, is_up),
+            },
         };
         self.ask_replicator(ToReplicator::Loss(ticket, loss))
     }

@@ -8,8 +8,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, CatalogVersion, ConnectionId, DirectorySnapshot, Done, Effect, GatewayEvent, GatewayId,
-    Now, ReplicatorEvent, Request, RequestKind, Role, StateGeneration, Status, Ticket, ToGateway,
-    ToReplicator, Tuning, UnauditedDirectory,
+    Now, RecoveryRequest, ReplicatorEvent, Request, RequestKind, Role, StateGeneration, Status,
+    Ticket, ToGateway, ToReplicator, Tuning, UnauditedDirectory,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_node::Gateway;
@@ -17,7 +17,9 @@ use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::{Action, Batch, Claim, Input, Keyed, Origin};
 use reprise_types::protocol::{ClientMessage, Freshness, MINOR, VERSION};
-use reprise_types::{BootId, Epoch, Identity, Moment, NodeId, RequestId, Timestamp, WorldId, wire};
+use reprise_types::{
+    BootId, Epoch, ErrorCode, Identity, Moment, NodeId, RequestId, Timestamp, WorldId, wire,
+};
 use reprise_world::{Output, World};
 
 #[test]
@@ -26,25 +28,71 @@ fn a_signed_in_players_claim_waits_for_the_module_and_a_guests_does_not() {
     assert_eq!(orders_after_hello(Identity::guest(1)), ["propose"]);
 }
 
-#[test]
-fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
-    let at = |seconds: i64| Now {
+fn at(seconds: i64) -> Now {
+    Now {
         steady: Moment(seconds * 1_000_000),
         wall: Timestamp::default(),
-    };
+    }
+}
+
+/// Gives a new gateway one event at a time, and returns what it does.
+fn new_gateway() -> impl FnMut(GatewayEvent, Now) -> Vec<Effect> {
     let process = rig::process(Tuning::default(), at(0));
     let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
-    let mut turn = |event, now| {
+    move |event, now| {
         let mut effects = Vec::new();
         gateway.handle(event, now, &mut effects);
         gateway.poll(now, &mut effects);
         effects
+    }
+}
+
+fn listed() -> GatewayEvent {
+    GatewayEvent::Local(WorldId::DIRECTORY, ToGateway::Listed(directory()))
+}
+
+fn is_answered(effects: Vec<Effect>) -> bool {
+    effects.iter().any(|it| matches!(it, Effect::Respond(..)))
+}
+
+#[test]
+fn a_local_read_waits_for_a_copy_that_it_wakes_although_the_world_waits() {
+    let mut turn = new_gateway();
+    let waiting = Status {
+        refusal: Some(ErrorCode::Unavailable.because("the world waits")),
+        is_cut_off: true,
+        serves_local_reads: true,
+        ..asleep()
     };
-    let news = |news| GatewayEvent::Local(WorldId(1), news);
+    turn(listed(), at(0));
     turn(
-        GatewayEvent::Local(WorldId::DIRECTORY, ToGateway::Listed(directory())),
+        GatewayEvent::Local(WorldId(1), ToGateway::Status(waiting)),
         at(0),
     );
+
+    assert!(is_answered(turn(query(Freshness::Latest), at(0))));
+    assert!(!is_answered(turn(query(Freshness::Local), at(0))));
+}
+
+#[test]
+fn a_node_that_has_yet_to_list_a_world_does_not_deny_it_to_a_fence() {
+    let mut turn = new_gateway();
+    let fence = || request(RequestKind::Recover(RecoveryRequest::Fence(true)));
+    assert!(!is_answered(turn(fence(), at(0))));
+
+    // One that lists it does not wait for the directory.
+    turn(listed(), at(0));
+    assert!(turn(fence(), at(0)).iter().any(|it| matches!(
+        it,
+        Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Loss(..)))
+    )));
+}
+
+#[test]
+fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
+    let mut turn = new_gateway();
+    let news = |news| GatewayEvent::Local(WorldId(1), news);
+    turn(listed(), at(0));
     turn(news(ToGateway::Status(asleep())), at(0));
     let sync = sync_among(turn(query(Freshness::Local), at(0)));
 
@@ -68,18 +116,8 @@ fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
 
 #[test]
 fn a_read_syncs_again_if_the_state_that_synced_has_been_replaced() {
-    let now = Now {
-        steady: Moment(0),
-        wall: Timestamp::default(),
-    };
-    let process = rig::process(Tuning::default(), now);
-    let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
-    let mut turn = |event| {
-        let mut effects = Vec::new();
-        gateway.handle(event, now, &mut effects);
-        gateway.poll(now, &mut effects);
-        effects
-    };
+    let mut gateway = new_gateway();
+    let mut turn = |event| gateway(event, at(0));
     let news = |news| GatewayEvent::Local(WorldId(1), news);
     let state = |generation| {
         let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
@@ -90,8 +128,7 @@ fn a_read_syncs_again_if_the_state_that_synced_has_been_replaced() {
         news(ToGateway::Catalog(version, catalog.into()))
     };
     let is_asked = |effects: Vec<_>| effects.iter().any(|it| matches!(it, Effect::Executor(..)));
-    let listed = ToGateway::Listed(directory());
-    turn(GatewayEvent::Local(WorldId::DIRECTORY, listed));
+    turn(listed());
     turn(state(1));
     turn(news(ToGateway::Status(Status {
         is_asleep: false,
@@ -108,16 +145,20 @@ fn a_read_syncs_again_if_the_state_that_synced_has_been_replaced() {
 }
 
 fn query(freshness: Freshness) -> GatewayEvent {
+    request(RequestKind::Sql {
+        sql: "SELECT * FROM world".into(),
+        arguments: Vec::new(),
+        freshness,
+    })
+}
+
+fn request(kind: RequestKind) -> GatewayEvent {
     let request = Box::new(Request {
         world: "vale".into(),
         nonce: None,
         token: Some("admin".into()),
         address: None,
-        kind: RequestKind::Sql {
-            sql: "SELECT * FROM world".into(),
-            arguments: Vec::new(),
-            freshness,
-        },
+        kind,
     });
     let id = RequestId(1);
     GatewayEvent::Request { id, request }
