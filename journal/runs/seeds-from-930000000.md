@@ -17,7 +17,7 @@ The goal was 100,000 fresh seeds. **Only 20,000 were run, and 11 failed.** They 
 | 930007906 | The product: a cluster whose only witness of the founding was wiped never begins | **Open.** It is the stated cost of B203's fix |
 | 930008116 | The product: a message to a match that expired got `Unknown` | **Open**, [B1111](../bugs/messages/B1111-expired-match-leaves-no-receipts.md) |
 | 930014081, 930017481 | Probably the product: messages to no world are never refused | **Open**, [B1112](../bugs/messages/B1112-hung-directory-holds-messages.md) |
-| 930019672 | **Not diagnosed.** The directory's seat never moves from node 2 to node 4, beside a voter that was put back and whose disk stalls for good. It fails without STALL-1's fix too | **Open** |
+| 930019672 | The product: a drain never ends beside a voter that has rebooted onto a stalled disk | **Open**, [B1114](../bugs/fleet/B1114-drain-waits-for-a-stalled-disk.md) |
 
 Seed 104 also failed once the modules had been built again, by [a wrong check](../bugs/checks/B1108-snapshot-that-is-set-aside.md).
 

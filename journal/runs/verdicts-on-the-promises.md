@@ -109,7 +109,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | KN-30 | Folders and archives are not encrypted; players learn the names of private tables | None | SEC-2 hides rows. Encryption is left to the disk and the store |
 | KN-32 | An input that trips a fault in the server stops its world | Cannot | Copies run the same code on the same inputs, so they share its faults. LIVE-15 bounds the harm, and no such input is known |
 | KN-34 | A peer that lies can stop a node | None | The guarantees assume that nodes do not lie. What a break-in gains is N25 |
-| KN-35, KN-40, KN-41, KN-42 | Collapse, long waits and refusals in overload, and a starved primary that does not hand over | Bug | They are listed with KN-2 |
+| KN-35, KN-40, KN-41, KN-42 | Collapse, long waits and refusals in overload, and a starved primary that does not hand over | | [Each has its own](../bugs/older-reports.md) |
 | KN-37 | A reboot beside a lost zone stops worlds for 5 to 7 s | Speed | They go on by themselves |
 | KN-44 | While the directory is down, no issued token is served and nothing is repaired | Cannot | As LESS-10. Two repairs that no one orders could also seat two sets of voters |
 | KN-47 | An import stops its world for a second for each million rows | Speed | As LESS-35 |

@@ -136,7 +136,7 @@ impl Simulation {
 
 #[cfg(test)]
 mod tests {
-    use reprise_snapshot::aside;
+    use reprise_snapshot::{aside, file_prefix};
     use reprise_types::membership::EntryId;
     use reprise_wal::Folder;
 
@@ -156,7 +156,7 @@ mod tests {
             let prefix = aside::prefix(world, EntryId { epoch, index });
             let disk = &it.machine(node).disk;
             for name in disk.list().unwrap() {
-                if name.starts_with("snapshot-") {
+                if name.starts_with(&file_prefix(world)) {
                     disk.rename(&name, &format!("{prefix}{name}")).unwrap();
                 }
             }

@@ -1,0 +1,3 @@
+# Seeds from 940,000,000
+
+The sweep is under way.
