@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, ReplicatorEvent, Report, Role};
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json, probe};
+use reprise_types::{Epoch, Error, ErrorCode, NodeId, RequestId, WorldId, json, probe};
 use serde_json::Value as Json;
 
 use super::stopwatch::Skewed;
@@ -314,6 +314,16 @@ impl Simulation {
         Ok(())
     }
 
+    fn trace_role(&mut self, node: NodeId, world: WorldId, role: Role, epoch: Epoch) {
+        self.trace.phase(Phase {
+            at: self.agenda.now(),
+            node,
+            world,
+            role: role.name(),
+            epoch,
+        });
+    }
+
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
         if let Some(world) = self.fleet.deletions.hear(report) {
@@ -322,13 +332,7 @@ impl Simulation {
         let is_poison = self.hear_of_poison(node, report)?;
         match *report {
             Report::Role { world, role, epoch } => {
-                self.trace.phase(Phase {
-                    at,
-                    node,
-                    world,
-                    role: role.name(),
-                    epoch,
-                });
+                self.trace_role(node, world, role, epoch);
                 if role == Role::Primary {
                     self.trace.note(at, &[node], text);
                     self.cue(Cue::Elected, node);
@@ -366,10 +370,9 @@ impl Simulation {
                 return Ok(());
             }
             Report::Archive { world, ref news } => self.hear_of_archive(node, world, news),
-            Report::Serving {
-                world: WorldId::DIRECTORY,
-                refusal: None,
-            } => self.process(node).has_served_directory = true,
+            Report::Serving { world, ref refusal } if world == WorldId::DIRECTORY => {
+                self.process(node).has_served_directory |= refusal.is_none()
+            }
             Report::Founding(id) => self.process(node).founding = Some(id),
             Report::OtherFounding { ref peer, .. } => self.hear_of_stranger(node, peer),
             Report::Drained => self.tell_to_stop(node),
