@@ -8,8 +8,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, CatalogVersion, ConnectionId, DirectorySnapshot, Done, Effect, ExecutorEvent,
-    GatewayEvent, GatewayId, Now, ReplicatorEvent, Request, RequestKind, Role, StateGeneration,
-    Status, Ticket, ToExecutor, ToGateway, ToReplicator, Tuning, UnauditedDirectory,
+    GatewayEvent, GatewayId, Now, RecoveryRequest, ReplicatorEvent, Request, RequestKind, Role,
+    StateGeneration, Status, Ticket, ToExecutor, ToGateway, ToReplicator, Tuning,
+    UnauditedDirectory,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_node::Gateway;
@@ -18,7 +19,8 @@ use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::{Action, Batch, Claim, Input, Keyed, Origin};
 use reprise_types::protocol::{ClientMessage, Freshness, MINOR, VERSION};
 use reprise_types::{
-    BootId, Epoch, Identity, Moment, NodeId, Position, RequestId, Timestamp, WorldId, wire,
+    BootId, Epoch, ErrorCode, Identity, Moment, NodeId, Position, RequestId, Timestamp, WorldId,
+    wire,
 };
 use reprise_world::{Output, World};
 
@@ -28,25 +30,71 @@ fn a_signed_in_players_claim_waits_for_the_module_and_a_guests_does_not() {
     assert_eq!(orders_after_hello(Identity::guest(1)), ["propose"]);
 }
 
-#[test]
-fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
-    let at = |seconds: i64| Now {
+fn at(seconds: i64) -> Now {
+    Now {
         steady: Moment(seconds * 1_000_000),
         wall: Timestamp::default(),
-    };
+    }
+}
+
+/// Gives a new gateway one event at a time, and returns what it does.
+fn new_gateway() -> impl FnMut(GatewayEvent, Now) -> Vec<Effect> {
     let process = rig::process(Tuning::default(), at(0));
     let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
-    let mut turn = |event, now| {
+    move |event, now| {
         let mut effects = Vec::new();
         gateway.handle(event, now, &mut effects);
         gateway.poll(now, &mut effects);
         effects
+    }
+}
+
+fn listed() -> GatewayEvent {
+    GatewayEvent::Local(WorldId::DIRECTORY, ToGateway::Listed(directory()))
+}
+
+fn is_answered(effects: Vec<Effect>) -> bool {
+    effects.iter().any(|it| matches!(it, Effect::Respond(..)))
+}
+
+#[test]
+fn a_local_read_waits_for_a_copy_that_it_wakes_although_the_world_waits() {
+    let mut turn = new_gateway();
+    let waiting = Status {
+        refusal: Some(ErrorCode::Unavailable.because("the world waits")),
+        is_cut_off: true,
+        serves_local_reads: true,
+        ..asleep()
     };
-    let news = |news| GatewayEvent::Local(WorldId(1), news);
+    turn(listed(), at(0));
     turn(
-        GatewayEvent::Local(WorldId::DIRECTORY, ToGateway::Listed(directory())),
+        GatewayEvent::Local(WorldId(1), ToGateway::Status(waiting)),
         at(0),
     );
+
+    assert!(is_answered(turn(query(Freshness::Latest), at(0))));
+    assert!(!is_answered(turn(query(Freshness::Local), at(0))));
+}
+
+#[test]
+fn a_node_that_has_yet_to_list_a_world_does_not_deny_it_to_a_fence() {
+    let mut turn = new_gateway();
+    let fence = || request(RequestKind::Recover(RecoveryRequest::Fence(true)));
+    assert!(!is_answered(turn(fence(), at(0))));
+
+    // One that lists it does not wait for the directory.
+    turn(listed(), at(0));
+    assert!(turn(fence(), at(0)).iter().any(|it| matches!(
+        it,
+        Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Loss(..)))
+    )));
+}
+
+#[test]
+fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
+    let mut turn = new_gateway();
+    let news = |news| GatewayEvent::Local(WorldId(1), news);
+    turn(listed(), at(0));
     turn(news(ToGateway::Status(asleep())), at(0));
     let sync = sync_among(turn(query(Freshness::Local), at(0)));
 
@@ -70,20 +118,9 @@ fn a_local_read_that_has_stopped_waiting_for_its_sync_ignores_the_answer() {
 
 /// Returns what takes a turn of a gateway whose copy of the world has its first state.
 fn serving() -> impl FnMut(GatewayEvent) -> Vec<Effect> {
-    let now = Now {
-        steady: Moment(0),
-        wall: Timestamp::default(),
-    };
-    let process = rig::process(Tuning::default(), now);
-    let mut gateway = Gateway::new(GatewayId(0), process, ChaCha12Rng::from_seed([0; 32]));
-    let mut turn = move |event| {
-        let mut effects = Vec::new();
-        gateway.handle(event, now, &mut effects);
-        gateway.poll(now, &mut effects);
-        effects
-    };
-    let listed = ToGateway::Listed(directory());
-    turn(GatewayEvent::Local(WorldId::DIRECTORY, listed));
+    let mut gateway = new_gateway();
+    let mut turn = move |event| gateway(event, at(0));
+    turn(listed());
     turn(catalog_of(1));
     let status = Status {
         is_asleep: false,
