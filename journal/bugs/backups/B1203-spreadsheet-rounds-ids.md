@@ -9,7 +9,7 @@
 **The fix.** `tables/marks.rs` also marks what would become a number, a date or a boolean, in text, bytes and identities, and a stamped export marks floats of over 15 digits. An import refuses unmarked text that looks rounded, or like `#N/A`. Long integers were not marked until [B4013](B4013-workbook-rounds-integers.md), and one with an exponent is refused. The old advice, to format it as a number, would have stored the rounded value, and is changed.
 
 **Floats in a `--plain` export** stayed open at first. A spreadsheet turns `0.30000000000000004` into `0.3`, which is also what a designer may type, and this page argued that no fix exists. A second reading refuted that: the file can carry the exact value.
-Now the cell stays a number, and `@marked` has a copy as text, `yes x=0.30000000000000004` (`tables/long_floats.rs`). An import refuses a cell that is its copy rounded to 5 to 15 digits, or cut off after 15, and names both values.
+Now the cell stays a number, and `@marked` has a copy as text, `yes x=0.30000000000000004` (`tables/long_numbers.rs`). An import refuses a cell that is its copy rounded to 5 to 15 digits, or cut off after 15, and names both values.
 `--rounded restore` takes the exported values, `--rounded keep` the rounded ones, and removing a copy keeps one cell. Any other value is an edit, and goes in.
 
 Two ways were not taken. Restoring without asking would silently drop a designer's `0.3`. An apostrophe, as in a stamped export, would make the column text for every other reader.

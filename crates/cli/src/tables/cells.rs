@@ -7,7 +7,7 @@ use reprise_types::{Type, json};
 use serde_json::Value;
 
 use super::decimals::{Decimal, with_point};
-use super::long_floats::Rounded;
+use super::long_numbers::Rounded;
 use super::marks::{Apostrophes, is_spoiled, text_of, unmarked};
 
 /// What becomes of spaces around a text.

@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
-use super::long_floats::settle_rounded;
+use super::long_numbers::settle_rounded;
 use super::marks::{Apostrophes, MARKED_FIELD, NULL_ROW};
 use super::reader::Rows;
 use super::records::Records;

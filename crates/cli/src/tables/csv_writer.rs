@@ -6,7 +6,7 @@ use reprise_world::edit::STAMP_FIELD;
 use serde_json::Value;
 
 use super::cells::without_option;
-use super::long_floats::{has_long, is_long, marked_cell};
+use super::long_numbers::{has_long, is_long, marked_cell};
 use super::marks::{BREAKS, MARKED_FIELD, NULL_ROW, marked, marked_inside, text_of};
 use super::totals::Totals;
 
@@ -33,7 +33,7 @@ pub(super) fn write_csv<Rows: Iterator<Item = Result<Value>>>(
     Ok(())
 }
 
-/// Whether an import would ask about an apostrophe, take a row for totals, or miss that a float has been rounded.
+/// Whether an import would ask about an apostrophe, take a row for totals, or miss that a number has been rounded.
 fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>>) -> Result<bool> {
     let mut totals = Totals::default();
     for row in rows {
@@ -50,7 +50,7 @@ fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>
     Ok(totals.suspects_last_row())
 }
 
-/// A row that `is_stamped` is meant to be imported again, and not to be read by other programs, so its long floats are
+/// A row that `is_stamped` is meant to be imported again, and not to be read by other programs, so its long numbers are
 /// marked too.
 pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<String> {
     let cell = |Field { name, ty }: &Field| match (&row[name], without_option(ty)) {

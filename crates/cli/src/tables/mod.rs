@@ -8,7 +8,7 @@ mod export;
 mod import;
 mod json_rows;
 mod lines;
-mod long_floats;
+mod long_numbers;
 mod marks;
 mod reader;
 mod records;

@@ -11,7 +11,7 @@ use serde_json::{Map, Value, json};
 
 use super::cells::CellReader;
 use super::csv_writer::{cells_of, write_csv};
-use super::long_floats::Rounded;
+use super::long_numbers::Rounded;
 use super::reader::read_rows;
 
 const PIECES: [&str; 30] = [
