@@ -14,6 +14,6 @@ Reading for the same mistake found a second way. A copy asked its node's directo
 
 **What is left.** A copy that starts from an unproven snapshot of the very last state still has no receipts to give. That takes a copy with no other snapshot, and then a restart between the end and the deletion. It is a part of KN-8.
 
-**Test.** The scenarios `ended_receiver_restarts_from_its_last_state` and `ended_receiver_is_replayed_before_the_directory`. Without their fixes they failed 8 seeds of 8, and 2 of 4.
+**Test.** The scenarios `ended_receiver_restarts_from_its_last_state` and `ended_receiver_is_replayed_before_the_directory`. Without their fixes they failed 8 seeds of 8, and 2 of 4. The first fix alone, applied to 38b04800, makes the original seed pass.
 
 **Cost.** Before revision 7, a deletion that meets a restart now waits for the replay too (reasoned).

@@ -12,6 +12,6 @@
 
 **Still open.** Two cases are left, and in both nothing that survives links the number to the name. A token is revoked before revision 7, when an older binary must still be able to run the directory. Or a world that never heard the name is restored into another cluster, whose directory never had the token. `late_retries::a_key_runs_once_although_its_older_token_was_last_used_before_revision_7` shows what such a world does.
 
-**Test.** `late_retries::an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name`, `late_retries::an_heir_with_an_older_tokens_bits_gets_its_receipts_and_passes_them_on` and `directory::the_heirs_of_an_earlier_releases_token_keep_its_bits_however_it_ends`. The gateway's part needs the last release's binary, so only `tests/known-bugs/keys-1/b3102_older_token_has_no_heir.py` tries it. The simulator has no such tokens.
+**Test.** `late_retries::an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name`, `late_retries::an_heir_with_an_older_tokens_bits_gets_its_receipts_and_passes_them_on` and `directory::the_heirs_of_an_earlier_releases_token_keep_its_bits_however_it_ends`. The gateway's part needs the last release's binary, so only `tests/known-bugs/keys-1/b3102_older_token_has_no_heir.py` tries it. That pays before the upgrade, and paid twice until heirs had their predecessor's bits. The simulator has no such tokens.
 
 **Cost.** One row of up to 4,096 names in a world, which is read for each of those tokens' keyed requests. Each keyed request of an issued token has its gateway hash the name. The directory has a row for each older token that has been revoked, and the heirs of those go on sending their names (reasoned).
