@@ -1,5 +1,6 @@
 """B4102: a loss is accepted while the archive is away. Once it is back, the writes that the world kept, and those that
-it took afterwards, must be restorable. In the control the archive works. With `defaults`, no setting is changed.
+it took afterwards, must be restorable. In the control the archive works. With `defaults`, no setting is changed,
+and the world writes more.
 """
 from rig import *
 
@@ -13,11 +14,19 @@ if not CONTROL:
     open(ARCHIVE, "w").close()
 
 
+def write():
+    time.sleep(0.03)
+    for _ in range(8 if "defaults" in WORDS else 0):
+        cluster.ask("POST", "/v1/worlds/vale/call/write", {"text": os.urandom(30_000).hex()})
+    return cluster.call("vale", "write", text=os.urandom(2000).hex())
+
+
 def play():
-    return [time.sleep(0.03) or cluster.call("vale", "write", text=os.urandom(2000).hex()) for _ in range(150)][::15]
+    return [write() for _ in range(150)][::15]
 
 
 kept = play()
+count = cluster.rows("vale", "SELECT count(*) FROM note")
 time.sleep(7)
 cluster.lose()
 [it.wipe() for it in cluster.nodes[1:]]
@@ -25,7 +34,7 @@ cluster.lose()
 need(until(lambda: "vale" in cluster.run("recover", "--dry-run")[1], pause=1), "the world has not stopped")
 cluster.show("recover", "--accept-loss")
 cluster.ready()
-need(len(cluster.notes("vale")) == 150, "the world has given up a write")
+need(cluster.rows("vale", "SELECT count(*) FROM note") == count, "the world has given up a write")
 later = play()
 if not CONTROL:
     os.remove(ARCHIVE)
