@@ -1,6 +1,7 @@
 """B4101: while the archive is away, idle worlds keep their memory, and a later world that sleeps cannot wake.
 
 The nodes hold more sleeping worlds than fit. Each is visited in turn, with one write. The control's archive works.
+With `restart`, no world is visited, and a node that is restarted must become ready.
 """
 from rig import *
 
@@ -30,6 +31,11 @@ def visit(world, seconds):
 if not CONTROL:
     os.rename(ARCHIVE, f"{ARCHIVE}-away")
     open(ARCHIVE, "w").close()
+if "restart" in WORDS:
+    node = cluster.nodes[0]
+    node.stop(); node.start()
+    is_ready = until(node.is_ready, 60)
+    verdict(not is_ready, f"a restarted node is not ready after a minute: {node.ask('GET', '/v1/ready')}")
 stuck = next((it for it in worlds if not visit(it, 90)), None)
 if stuck:
     cluster.show("status", "--world", stuck)
