@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""post.py SEED SECONDS NODES [loss] [long]: records messages, HTTP calls, deletions, forks and matches through faults, and checks the record.
+"""post.py SEED SECONDS NODES [loss] [long] [expiry]: records messages, HTTP calls, deletions, forks and matches through faults, and checks the record.
 
 `loss` has no deletions, forks or matches. It wipes two of a world's voters, and accepts the loss.
-With `long`, each fault outlasts the grace period.
+With `long`, each fault outlasts the grace period. With `expiry`, many matches are sent messages just as they expire.
 Each run ends by spoiling its record, to show that the checks can fail.
 """
 from machines import *
@@ -69,8 +69,12 @@ def bury(rig, world, is_forced=False):
         return code == 0 or (listed := rig.voters()) and world not in listed
     need(until(is_gone, 120, 0.3), f"{world} stays")
     is_forced and RECORD["forced"].add(world)
+    exhume(rig, world)
+
+
+def exhume(rig, world):
     code, text = rig.command("--json", "sql", "SELECT * FROM note ORDER BY id", "--world", world, "--at", "latest", "--archive", rig.archive)
-    code and say("    archive", world, is_forced, text)
+    code and say("    archive", world, text)
     lines = [json.loads(it) for it in text.splitlines() if it.startswith("{")]
     RECORD["worlds"][world, now()] = [row for it in lines for row in it.get("rows", [it]) if "op" in row]
 
@@ -97,6 +101,15 @@ def matcher(rig):
         insist(rig, "world", "match", "t", key), RECORD["copies"].append(("t", f"t--{key}", began))
         [send(rig, "s0", f"t--{key}") for _ in range(5)], send(rig, f"t--{key}", "s1")
         TARGETS.append(f"t--{key}"), time.sleep(1), bury(rig, f"t--{key}")
+
+
+def latecomer(rig):
+    while not OVER.is_set():
+        key = f"m{next(rig.numbers)}"
+        insist(rig, "world", "match", "t", key)
+        for pause in (0, 0, *(random.uniform(1.7, 2.6) for _ in range(3)), 0.02, 0.05, 0.2):
+            time.sleep(pause), send(rig, random.choice(SENDERS[:3]), f"t--{key}")
+        need(until(lambda: (listed := rig.voters()) and f"t--{key}" not in listed, 120, 2), f"t--{key} stays"), exhume(rig, f"t--{key}")
 
 
 def faults(rig):
@@ -226,8 +239,9 @@ def story(rig):
     threading.Thread(target=shop.serve_forever, daemon=True).start()
     rig.archive, url = f"{rig.folder}/archive", f"http://127.0.0.1:{shop.server_port}"
     rig.found(flags=["--archive", rig.archive, "--allow-http", url]), [rig.join(it) for it in "defgh"[:COUNT - 3]]
-    [create(rig, it) for it in (*TARGETS, "t")], rig.must("world", "template", "t", "--expire-after", 600), TARGETS.append(url + "/pay")
+    [create(rig, it) for it in (*TARGETS, "t")], rig.must("world", "template", "t", "--expire-after", 2 if "expiry" in WORDS else 600), TARGETS.append(url + "/pay")
     jobs = [(sender,)] * 10 + [(deleter, "r0"), (deleter, "r1"), (forker,), (matcher,)] * ("loss" not in WORDS)
+    jobs = [(sender,), (forker,)] + [(latecomer,)] * 16 if "expiry" in WORDS else jobs
     threads = [threading.Thread(target=job, args=(rig, *more), daemon=True) for job, *more in jobs]
     [it.start() for it in threads], time.sleep(3)
     try:

@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""everything.py BINARY LAST_RELEASE FOLDER [SEED] [AT_ONCE] [SCENE…]: runs every recorded storm of the core, and checks each record.
+
+It needs root, loop devices, nft and gcc, and `npm ci` for the scene `mixed`. Three at once take about 20 minutes.
+FOLDER gets each scene's log, and the record and nodes' logs of one that fails. It exits with 1 if a promise is broken, and 2 if a scene is.
+"""
+import concurrent.futures, glob, os, shutil, subprocess, sys
+
+SCENES = {
+    "three": "weather.py {} 150 3 usual",
+    "sleepers-eight": "sleepers.py {} 180 8",
+    "rolling-three": "rolling.py {} 60 3 usual",
+    "eight": "weather.py {} 150 8 usual fleet",
+    "sleepers-three": "sleepers.py {} 180 3 disks",
+    "post-eight": "post.py {} 120 8",
+    "disks-and-clocks": "weather.py {} 150 3",
+    "sleepers-wild": "sleepers.py {} 150 5 wild brisk",
+    "rolling-eight": "rolling.py {} 60 8 usual",
+    "wild": "weather.py {} 120 4 usual wild old",
+    "sleepers-rolling": "sleepers.py {} 150 4 rolling",
+    "post-three": "post.py {} 120 3",
+    "watchers-sleep": "../core-1/storm.py {} 150 4 sleep",
+    "grow": "../core-1/storm.py {} 60 3 wild grow",
+    "mixed": "../core-2/mixed_versions.py 30",
+    "expiry": "post.py {} 120 4 expiry",
+    "flicker": "flicker.py 60 lone",
+    "first-moments": "first_moments.py",
+    "spoilt": "weather.py {} 25 3 usual",
+    "loss": "post.py {} 60 5 loss",
+}
+HERE = os.path.dirname(os.path.abspath(__file__))
+NEW, OLD, FOLDER = map(os.path.abspath, sys.argv[1:4])
+SEED, AT_ONCE = map(int, (sys.argv[4:6] + [1, 3][len(sys.argv[4:6]):]))
+ENV = {"MODULES": f"{FOLDER}/modules", "PROJECT": os.path.abspath(f"{HERE}/../../.."), **os.environ, "REPRISE": NEW, "REPRISE_OLD": OLD,
+       "REPRISE_BEFORE": OLD, "CARGO_NET_OFFLINE": "true", "KEEP": "1", "PYTHONDONTWRITEBYTECODE": "1"}
+BUILD = """from machines import *
+def story(rig):
+    [rig.module(it) for it in (1, 2, 3)], [rig.module(1, f"./{it}") for it in ("post", "edition", "camp")]
+    return False, "built"
+del os.environ["KEEP"]
+run(story)"""
+
+
+def play(name):
+    home, words = f"{FOLDER}/{name}-{SEED}", SCENES[name].format(SEED + list(SCENES).index(name)).split()
+    os.makedirs(home)
+    with open(f"{home}.log", "w") as log:
+        run = lambda *words, **more: subprocess.run(["timeout", "-k5", "900", sys.executable, *words], cwd=HERE, env={**ENV, "TMPDIR": home, **more}, stdout=log, stderr=log).returncode
+        code = run(*words)
+        if name == "spoilt" and code == 0:
+            code = run("weather.py", SPOIL=glob.glob(f"{home}/*/record")[0])
+    for path in glob.glob(f"{home}/*/*"):
+        if not path.endswith((".log", "record")):
+            shutil.rmtree(path) if os.path.isdir(path) else os.remove(path)
+    code or shutil.rmtree(home)
+    last = open(f"{home}.log").read().splitlines()[-1]
+    code = code if code == 0 or last.startswith("BUG: ") else 2
+    print(f"{name}: {last[:300]}" if code != 1 else f"{last[:300]} in {name}", flush=True)
+    return code
+
+
+os.makedirs(ENV["MODULES"], exist_ok=True)
+subprocess.run([sys.executable, "-c", BUILD], cwd=HERE, env=ENV, check=True)
+codes = list(concurrent.futures.ThreadPoolExecutor(AT_ONCE).map(play, sys.argv[6:] or SCENES))
+sys.exit(1 if 1 in codes else max(codes))
