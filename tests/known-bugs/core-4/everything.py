@@ -22,6 +22,7 @@ SCENES = {
     "watchers-sleep": "../core-1/storm.py {} 150 4 sleep",
     "grow": "../core-1/storm.py {} 60 3 wild grow",
     "mixed": "../core-2/mixed_versions.py 30",
+    "sleepers-clocks": "sleepers.py {} 150 3 clocks",
     "expiry": "post.py {} 120 4 expiry",
     "flicker": "flicker.py 60 lone",
     "first-moments": "first_moments.py",

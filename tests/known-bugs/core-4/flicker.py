@@ -1,18 +1,18 @@
 #!/usr/bin/env python3
 """flicker.py SECONDS [lone]: reads while copies drop their states and load them again, which B1110 and B1113 are about.
 
-Worlds sleep at once, and a fourth node's read copies come and go. With `lone`, two voters keep pausing, so local reads wake
-copies whose syncs are answered late. No read may be stale or wrong, and no node may panic.
+Worlds sleep at once, and a fourth node's read copies come and go. With `lone`, one voter pauses and another reboots, so local reads
+wake copies whose syncs are answered late. No read may be stale or wrong, and no node may panic.
 """
 from machines import *
 import collections, random, threading
 
 WORLDS, ROWS, OVER = [f"w{it}" for it in range(10)], 30_000, threading.Event()
-COSTLY = "SELECT COUNT(*) AS n FROM purse WHERE gold <> 1 AND zone <> 9 AND id <> 99"
+COSTLY = "SELECT COUNT(*) AS n FROM purse WHERE gold <> 1 AND zone <> 9 AND id <> 99" + "".join(f" AND (gold <> {1000 + it} OR zone <> {it})" for it in range(10 * ("lone" in WORDS)))
 
 
 def story(rig):
-    nodes = rig.found(flags=["--sleep-after-ms", "1", "--gateways", "3", "--view-actors", "2", "--snapshot-log-bytes", "4096"])
+    nodes = rig.found(flags=["--sleep-after-ms", "300" if "lone" in WORDS else "1", "--gateways", "3", "--view-actors", "2", "--snapshot-log-bytes", "4096"])
     for world in WORLDS:
         rig.publish(world)
         need(nodes[0].ask("POST", f"/v1/worlds/{world}/import/purse", "".join(json.dumps(dict(id=it, zone=2, gold=0)) for it in range(100, 84 + ROWS)), 30)[0] == 200, "no import")
@@ -30,8 +30,8 @@ def story(rig):
         counts[kind, code] += 1
         if code == 200 and (kind != "local" and it["position"] < floor or it.get("rows", [{"n": ROWS}]) != [{"n": ROWS}]) or code not in (0, 200, 307, 429, 503, 504, 400 * (kind == "mistaken")):
             wrong.append((kind, node, world, floor, code, str(it)[:200]))
-        if code in (0, 503) and "lone" not in WORDS:
-            counts[node.name, str(it)[:150]] += 1
+        if code in (0, 503):
+            counts[kind, it["error"]["message"][:90]] += 1
         known[world] = max(known[world], it.get("position") or 0)
 
     def volley(world, at, kinds, span):
@@ -50,13 +50,13 @@ def story(rig):
     while time.monotonic() < end and all(it.is_running() for it in rig.nodes):
         time.sleep(1.5)
         if "lone" in WORDS:
-            x, *others = random.sample(nodes, 3)
-            [it.pause() for it in others], time.sleep(random.uniform(1.5, 3))
-            volleys = [threading.Thread(target=volley, args=(it, [x], ["local"] * 12 + ["mistaken", "latest"], 0.6)) for it in WORLDS]
-            [it.start() for it in volleys], time.sleep(random.uniform(0.1, 0.7)), [it.resume() for it in others], [it.join() for it in volleys]
-            [ask(it, x, "write") for it in WORLDS]
+            x, y, z = random.sample(nodes, 3)
+            time.sleep(1.5), y.pause(), z.power_off().start(), time.sleep(4)
+            volleys = [threading.Thread(target=volley, args=(it, [x], ["local"] * 6 + ["mistaken", "latest"], 0.05)) for it in WORLDS]
+            [it.start() for it in volleys], time.sleep(random.uniform(0, 0.7)), y.resume(), [it.join() for it in volleys]
+            rig.await_ready(), [ask(it, x, "write") for it in WORLDS]
     OVER.set(), [it.join() for it in threads]
-    say(sorted(counts.items(), key=str), [line for it in rig.nodes for line in it.metrics() if "wake" in line and line[0] != "#"][:8])
+    say(sorted(counts.items(), key=str))
     wrong += [line for it in rig.nodes for line in it.log().splitlines() if "panicked" in line]
     return wrong, f"{len(wrong)} wrong: {wrong[:5]}"
 

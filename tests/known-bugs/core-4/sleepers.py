@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""sleepers.py SEED SECONDS NODES [rolling] [wild] [disks] [brisk]: records worlds that sleep, and matches that expire, through faults.
+"""sleepers.py SEED SECONDS NODES [rolling] [wild] [disks] [clocks] [brisk]: records worlds that sleep, and matches that expire, through faults.
 
 It covers timers of every kind, messages, webhooks, read copies that come and go, and every kind of read that names a position.
 `rolling` begins on $REPRISE_OLD, `wild` overlaps faults, `disks` cuts power to real disks, and `brisk` has worlds sleep at once.
+`clocks` has one clock or all leap before each fault.
 Each run ends by spoiling its record, to show that the checks can fail.
 """
 from machines import *
@@ -112,9 +113,14 @@ def faults(rig):
             LULL.set(), time.sleep(3)
         RECORD["calm"].append((began, now()))
         x, y, z = dice.sample(rig.nodes, 3)
-        fault = dice.choice("kill stop reboot wipe old pause cut bridge kill-all blackout lone lone".split() + ["drain", "zone"] * (COUNT > 3) + ["stall", "power"] * ("disks" in WORDS))
+        fault = dice.choice("kill stop reboot wipe old pause cut bridge kill-all blackout lone lone".split() + ["drain", "zone"] * (COUNT > 3) + ["stall", "power"] * ("disks" in WORDS) + ["kill-all", "blackout"] * 3 * ("clocks" in WORDS))
         fault = "upgrade" if old else "wild" if "wild" in WORDS else fault
         say(fault, x, y, "after a lull" * is_lull, "asleep:", sum(int(line.split()[-1]) for it in rig.nodes for line in it.metrics() if line.startswith("reprise_world_asleep")))
+        if "clocks" in WORDS:
+            # Clocks that are all ahead at a reboot are KN-6.
+            are_all = fault in ("kill", "stop", "kill-all", "pause", "cut", "bridge") and dice.random() < 0.7
+            error = dice.choice([3600, 10**6] if are_all else [-10**6, -3600, 3600, 10**6])
+            [set_clock(it, error) for it in (rig.nodes if are_all else [x])], say("  clocks", error, "all" * are_all), time.sleep(dice.choice([0, 1]))
         match fault:
             case "upgrade":
                 old.pop().stop().program = rig.program
@@ -135,7 +141,7 @@ def faults(rig):
                 say(rig.command("node", "drain", x.name, seconds=60)[0], until(lambda: y.ask("DELETE", f"/v1/nodes/{x}/drain")[0] == 200, 30))
             case "lone":
                 # Local reads wake copies that have no quorum, which returns while they wait.
-                [getattr(it, dice.choice(["pause", "kill"]))() for it in rig.nodes if it is not x], time.sleep(3)
+                getattr(y, dice.choice(["pause", "kill"]))(), z.power_off().start(), time.sleep(4)
                 burst(rig, [x] * 3, lambda world, node: read(rig, world, "local", node))
             case "wild":
                 for node, step in zip(dice.choices(rig.nodes, k=10), dice.choices(["kill", "stop", "power_off", "cut"], k=10)):
@@ -148,6 +154,8 @@ def faults(rig):
         LULL.clear()
         if not recover(rig, fault):
             return
+        if "clocks" in WORDS:
+            time.sleep(4), [set_clock(it, 0) for it in rig.nodes]
     time.sleep(max(0, end - now()))
 
 
@@ -298,5 +306,5 @@ def story(rig):
 
 if __name__ == "__main__":
     isolate()
-    Node.__init__ = equip if "disks" in WORDS else Node.__init__
+    Node.__init__ = equip if {"disks", "clocks"} & set(WORDS) else Node.__init__
     run(story)
