@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """everything.py BINARY LAST_RELEASE FOLDER [SEED] [AT_ONCE] [SCENE…]: runs every recorded storm of the core, and checks each record.
 
-It needs root, loop devices, nft and gcc, and `npm ci` for the scene `mixed`. Three at once take about 20 minutes.
+It needs root, loop devices, nft and gcc, and `npm ci` for the scene `mixed`. Three at once take about 35 minutes on a busy machine.
 FOLDER gets each scene's log, and the record and nodes' logs of one that fails. It exits with 1 if a promise is broken, and 2 if a scene is.
 """
 import concurrent.futures, glob, os, shutil, subprocess, sys
@@ -25,6 +25,7 @@ SCENES = {
     "sleepers-clocks": "sleepers.py {} 150 3 clocks",
     "expiry": "post.py {} 120 4 expiry",
     "flicker": "flicker.py 60 lone",
+    "behind": "flicker.py 50 behind",
     "first-moments": "first_moments.py",
     "spoilt": "weather.py {} 25 3 usual",
     "loss": "post.py {} 60 5 loss",

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""flicker.py SECONDS [lone]: reads while copies drop their states and load them again, which B1110 and B1113 are about.
+"""flicker.py SECONDS [lone] [behind]: reads while copies drop their states and load them again, which B1110 and B1113 are about.
 
 Worlds sleep at once, and a fourth node's read copies come and go. With `lone`, one voter pauses and another reboots, so local reads
-wake copies whose syncs are answered late. No read may be stale or wrong, and no node may panic.
+wake copies whose syncs are answered late. With `behind`, a node keeps falling so far behind that it fetches snapshots
+while its reads wait. No read may be stale or wrong, and no node may panic.
 """
 from machines import *
 import collections, random, threading
@@ -12,7 +13,7 @@ COSTLY = "SELECT COUNT(*) AS n FROM purse WHERE gold <> 1 AND zone <> 9 AND id <
 
 
 def story(rig):
-    nodes = rig.found(flags=["--sleep-after-ms", "300" if "lone" in WORDS else "1", "--gateways", "3", "--view-actors", "2", "--snapshot-log-bytes", "4096"])
+    nodes = rig.found(flags=["--sleep-after-ms", "300" if WORDS[1:] else "1", "--gateways", "3", "--view-actors", "2", "--snapshot-log-bytes", "4096"])
     for world in WORLDS:
         rig.publish(world)
         need(nodes[0].ask("POST", f"/v1/worlds/{world}/import/purse", "".join(json.dumps(dict(id=it, zone=2, gold=0)) for it in range(100, 84 + ROWS)), 30)[0] == 200, "no import")
@@ -49,6 +50,15 @@ def story(rig):
     [it.start() for it in threads]
     while time.monotonic() < end and all(it.is_running() for it in rig.nodes):
         time.sleep(1.5)
+        if "behind" in WORDS:
+            x, y = random.sample(nodes, 2)
+            x = random.choice([x, reader])
+            x.pause() if random.random() < 0.5 else rig.cut([x])
+            for world in WORLDS[:3] * 12:
+                known[world] = max(known[world], y.act(next(rig.numbers), world=world, pad="x" * 300_000)[1].get("position") or 0)
+            time.sleep(1)
+            volleys = [threading.Thread(target=volley, args=(it, [x], "latest logs outside failed-timers".split() * 12, 0.8)) for it in WORLDS[:3]]
+            [it.start() for it in volleys], time.sleep(0.1), rig.cut(), x.resume(), [it.join() for it in volleys]
         if "lone" in WORDS:
             x, y, z = random.sample(nodes, 3)
             time.sleep(1.5), y.pause(), z.power_off().start(), time.sleep(4)

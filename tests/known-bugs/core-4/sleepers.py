@@ -10,7 +10,7 @@ from machines import *
 import bisect, collections, copy, hmac, pickle, random, re, threading, uuid
 
 SEED, SECONDS, COUNT = map(int, WORDS[:3] or (1, 60, 3))
-RECORD = dict(calls={}, reads=[], notes={}, plots={}, failed={}, matches={}, faults=[], calm=[], troubles=[], voters={}, began=0)
+RECORD = dict(calls={}, reads=[], notes={}, plots={}, failed={}, matches={}, faults=[], calm=[], troubles=[], voters={}, slow=[], began=0)
 WORLDS, EXPIRY, OVER, LULL, now = [f"w{it}" for it in range(16)], 5, threading.Event(), threading.Event(), time.time
 COUNTING, ANSWERED = "SELECT COUNT(*) AS n FROM note", (0, 200, 307, 429, 503, 504)
 
@@ -156,6 +156,7 @@ def faults(rig):
             return
         if "clocks" in WORDS:
             time.sleep(4), [set_clock(it, 0) for it in rig.nodes]
+            error < 0 and RECORD["slow"].append((RECORD["calm"][-1][1], now() + 1))
     time.sleep(max(0, end - now()))
 
 
@@ -186,13 +187,14 @@ def check(record):
             owe("ORD-5 what did not run has no effects", not rang and not notes[op, "got"], it)
             continue
         owe("ORD-6 after all that was seen", ran[0]["at"] > known(it), it, ran)
-        # The last release has B3503.
-        it["sent"] > record["began"] and owe("TIME-CALENDAR a call runs at the present time", it["sent"] - 1.5 < ran[0]["time"] / 1e6 < (done[0][3] if done else 1e12) + 1.5, it, ran)
+        # The last release has B3503, and one slow clock brings about B3903.
+        is_slowed = any(x < it["answers"][-1][3] and it["sent"] < y for x, y in record["slow"])
+        is_slowed or it["sent"] < record["began"] or owe("TIME-CALENDAR a call runs at the present time", it["sent"] - 1.5 < ran[0]["time"] / 1e6 < (done[0][3] if done else 1e12) + 1.5, it, ran)
         owe("TIME-4 a timer fires as often as it should", len(rang) == dict(plan=1, job=1, beat=3).get(it["kind"], 0), it, rang)
         for turn, ring in enumerate(rang, 1):
             due = ran[0]["time"] + it["ms"] * 1000 * turn
             owe("TIME-EARLY no timer is early", ring["time"] >= due, it, ran, rang)
-            turn == 1 and owe("TIME-LATE a timer wakes its world", all(min(y, ring["time"] / 1e6) - max(x, due / 1e6) < 4 for x, y in record["calm"]), it, ran, rang)
+            turn == 1 and not is_slowed and owe("TIME-LATE a timer wakes its world", all(min(y, ring["time"] / 1e6) - max(x, due / 1e6) < 4 for x, y in record["calm"]), it, ran, rang)
         if it["kind"] in ("post", "plan"):
             owe("OUT-1 a message runs once, and is confirmed", ([x["here"] for x in notes[op, "got"]], len(notes[op, "delivered"])) == ([it["to"]], 1), it, notes[op, "got"])
     for world, rows in record["notes"].items():
@@ -280,7 +282,10 @@ def story(rig):
     [it.join() for it in threads[:-1]], time.sleep(20)
     until(lambda: not any("--" in it for it in rig.voters()), 40, 1)
     RECORD["calm"].append((began, now()))
-    RECORD["voters"], rig.is_done = {world: {zone(x)[1] for x in it} for world, it in rig.voters().items()}, True
+    # A world that was repaired while a zone was away stays where it is for two minutes.
+    zones = lambda: {world: {zone(x)[1] for x in it} for world, it in rig.voters().items()}
+    say("zones apart after", until(lambda: all(len(it) == 3 for it in zones().values()), 180, 2))
+    RECORD["voters"], rig.is_done = zones(), True
     for world in (*WORLDS, "t", *RECORD["matches"]):
         if "--" in world:
             text = rig.command("--json", "sql", "SELECT * FROM note ORDER BY id", "--world", world, "--at", "latest", "--archive", archive)[1]
