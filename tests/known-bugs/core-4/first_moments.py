@@ -58,7 +58,7 @@ def story(rig):
         if not took:
             say([it.ask("GET", "/v1/ready") for it in rig.nodes], a.log()[-1500:])
             break
-    return wrong, f"the founder answered wrongly or did not return from images {wrong} of {len(images)}"
+    return wrong, f"of {len(images)} images, {len(wrong)} made the founder answer wrongly or stay away: {wrong}"
 
 
 isolate()

@@ -242,7 +242,7 @@ def spoil(honest):
         "TIME-CALENDAR": lambda r: [it.update(time=it["time"] - 10**8) for it in rows(r, "act")],
         "TIME-4": lambda r: rows(r, "rang")[0].update(op=0),
         "TIME-EARLY": lambda r: rows(r, "rang")[0].update(time=0),
-        "TIME-LATE": lambda r: rows(r, "rang")[0].update(time=1 << 60),
+        "TIME-LATE": lambda r: [it.update(time=1 << 60) for it in rows(r, "rang")],
         "TIME-7": lambda r: r["plots"]["w0"].add(-1),
         "TIME-13": lambda r: r["failed"].update(w0=-1),
         "OUT-1": lambda r: rows(r, "got")[0].update(op=0),
