@@ -339,6 +339,12 @@ impl Api<'_> {
         }
     }
 
+    /// It syncs again, since a new state that has yet to reach its module has sent no catalog to make itself known.
+    fn on_outdated(&mut self, ticket: Ticket, mut pending: PendingRequest) {
+        pending.synced = None;
+        self.proceed(ticket, pending);
+    }
+
     /// Another actor or a job has done what a request was waiting for.
     pub fn on_request_done(&mut self, ticket: Ticket, done: Done) {
         let Some(mut pending) = self.requests.pending.remove(&ticket) else {
@@ -368,11 +374,7 @@ impl Api<'_> {
                 pending.on_admitted();
                 self.proceed(ticket, pending);
             }
-            (Done::Outdated, _) => {
-                // A state that has yet to reach its module has sent no catalog to make itself known.
-                pending.synced = None;
-                self.proceed(ticket, pending);
-            }
+            (Done::Outdated, _) => self.on_outdated(ticket, pending),
             (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
                 self.fail(pending.requester, error)
             }

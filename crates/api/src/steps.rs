@@ -190,15 +190,21 @@ impl Api<'_> {
         Ok(is_match && self.host.route(world).catalog().is_none())
     }
 
+    /// Whether the request has synced with the world, and the state that answered still runs, as far as is known.
+    fn has_synced(&mut self, world: WorldId, pending: &PendingRequest) -> bool {
+        let route = self.host.route(world);
+        pending.synced == Some(world)
+            && pending.synced_state >= route.catalog_version().generation
+            && route.status().is_some_and(|status| status.has_state)
+    }
+
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let is_unfilled = self.visit_match(world, &pending.kind)?;
-        let state = self.host.route(world).catalog_version().generation;
+        let is_synced = self.has_synced(world, pending);
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let must_wake = status.is_some_and(|it| it.is_asleep && serves(it, &pending.kind));
         let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
-        let is_synced =
-            pending.synced == Some(world) && pending.synced_state >= state && is_running;
 
         let step = match &pending.kind {
             _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),
@@ -230,12 +236,10 @@ impl Api<'_> {
             &RequestKind::Logs { after } => {
                 Ok(self.read(world, ticket, pending, ToExecutor::Logs { ticket, after }))
             }
-            RequestKind::FailedTimers { table, after } => Ok(self.read(
-                world,
-                ticket,
-                pending,
-                ToExecutor::FailedTimers(ticket, table.clone(), *after),
-            )),
+            RequestKind::FailedTimers { table, after } => {
+                let page = ToExecutor::FailedTimers(ticket, table.clone(), *after);
+                Ok(self.read(world, ticket, pending, page))
+            }
             RequestKind::DisposeOfTimers { order, .. } => {
                 if order.disposal == Disposal::Drop {
                     self.require_nonce(pending, "drop its failed timers")?;
