@@ -11,7 +11,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{
     ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
 };
-use reprise_wal::{Record, Recovered};
+use reprise_wal::{Record, Recovered, WorldLog};
 use serde_json::Value as Json;
 
 use super::folder::Memory;
@@ -19,6 +19,7 @@ use super::game::{MODULE, RUNTIME, START};
 
 pub(crate) const WORLD: &str = "world";
 pub(crate) const ADMIN_TOKEN: &str = "admin";
+const FOUNDING: FoundingId = FoundingId(1);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// The least that time moves by, or a timer that is always due would make a wait take for ever.
 const TICK: Duration = Duration::from_millis(2);
@@ -244,8 +245,14 @@ impl Process {
             nonce: node.0 << 32,
             incarnation: 0,
         };
+        // As if it had been there for `cluster init`. No other founder may stand with an empty log.
+        let directory = WorldLog {
+            nonce: Some(FOUNDING.0),
+            ..WorldLog::default()
+        };
         let recovered = Recovered {
-            founding: Some(FoundingId(1)),
+            worlds: BTreeMap::from([(WorldId::DIRECTORY, directory)]),
+            founding: Some(FOUNDING),
             life,
             ..Recovered::default()
         };
