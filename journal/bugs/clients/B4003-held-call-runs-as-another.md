@@ -6,7 +6,7 @@
 
 **Cause.** When a function named the connected player, the hook sent the calls of every earlier function too.
 
-**Fix.** A function answers only for its own calls, and for those of the functions that the pause of 100 ms passed over just before it. Once a later function has answered,
+**Fix.** A function answers only for its own calls. Those of a function that the pause of 100 ms passes over need the answers of both its neighbours ([B4401](B4401-last-calls-go-to-the-next-player.md)). Once a later function has answered,
 the calls of one that failed are refused with `unauthenticated`. One that is still out gets three seconds more, and later calls wait behind it, since calls keep their order.
 
 Asking a failed function again was weighed. One that reads the page's present state would name whoever has signed in since.

@@ -18,9 +18,14 @@ const PATIENCE_MS = 3000;
 /** The calls that were made while one function was the newest. */
 interface Hold {
   release(refusal?: string): void;
-  /** The function whose answer says whose they are: that one, or if it was passed over, the next to be asked. */
-  asked?: number | undefined;
-  hasFailed?: boolean;
+  /**
+   * The functions that have yet to name the connected player: that one, or if it is passed over, those that are
+   * asked just before it and just after.
+   */
+  awaits: number[];
+  /** Whether that one has been asked or passed over. */
+  isChecked: boolean;
+  hasFailed: boolean;
 }
 
 export class SignIn {
@@ -134,7 +139,7 @@ export class SignIn {
     const { refresh, number } = this.#newest;
     if (!this.#isWatching || this.#isPausing || (this.#checked === number && !isRetry)) return;
     this.#checked = number;
-    for (const hold of this.#holds.values()) hold.asked ??= number;
+    this.#awaitAnswer(number);
     this.#isPausing = true;
     setTimeout(() => {
       this.#isPausing = false;
@@ -143,7 +148,7 @@ export class SignIn {
     const ask = async () => playerOf((await refresh?.()) ?? "");
     try {
       const player = await ask();
-      if (player === this.#player) this.#release((hold) => hold.asked === number);
+      if (player === this.#player) this.#affirm(number);
       if (!this.#isWatching) return;
       if (player === this.#player) this.#isMinted = false;
       if (player === (this.#player ?? "")) return this.#confirm(number);
@@ -154,7 +159,7 @@ export class SignIn {
       this.#onOtherPlayer(isMinted);
     } catch {
       // Its issuer may be out of reach, or the player may have signed out.
-      for (const hold of this.#holds.values()) hold.hasFailed ||= hold.asked === number;
+      for (const hold of this.#holds.values()) hold.hasFailed ||= hold.awaits.includes(number);
       if (this.#holds.has(number) && number > this.#confirmed)
         this.#doubt ??= setTimeout(() => this.#onDoubt(true), PATIENCE_MS);
       // A guest's function may fail until they sign in, and no call waits for it.
@@ -169,9 +174,32 @@ export class SignIn {
     const { number } = this.#newest;
     const isSignedIn = this.#player && !this.#isMinted;
     if (this.#isWatching && isSignedIn && this.#client && number > this.#confirmed) {
-      const asked = this.#checked === number ? number : undefined;
-      this.#holds.set(number, { release: this.#client.holdCalls(), asked });
+      const before = this.#holds.get(this.#checked);
+      this.#holds.set(number, {
+        release: this.#client.holdCalls(),
+        awaits: before ? [this.#checked] : [],
+        isChecked: false,
+        hasFailed: !!before?.hasFailed,
+      });
+      if (this.#checked === number) this.#awaitAnswer(number);
     }
+  }
+
+  /** This function is asked, and those since the last check are passed over. */
+  #awaitAnswer(number: number): void {
+    for (const [since, hold] of this.#holds) {
+      if (hold.isChecked || since > number) continue;
+      if (since === number) [hold.awaits, hold.hasFailed] = [[], false];
+      hold.awaits.push(number);
+      hold.isChecked = true;
+    }
+  }
+
+  /** This function has named the connected player. */
+  #affirm(number: number): void {
+    for (const hold of this.#holds.values())
+      hold.awaits = hold.awaits.filter((it) => it !== number);
+    this.#release((hold) => hold.isChecked && hold.awaits.length === 0);
   }
 
   #confirm(number: number): void {
@@ -179,11 +207,12 @@ export class SignIn {
     clearTimeout(this.#doubt);
     [this.#confirmed, this.#doubt] = [number, undefined];
     this.#onDoubt(false);
-    this.#release((hold, since) => since <= number && (hold.asked ?? number) === number);
+    this.#awaitAnswer(number);
+    this.#affirm(number);
 
     // An earlier function that has named no one may have been another player's, or that of a sign-out.
     const refusal = "it is not known who was signed in when the call was made";
-    this.#release((hold, since) => since < number && !!hold.hasFailed, refusal);
+    this.#release((hold, since) => since < number && hold.hasFailed, refusal);
     if ([...this.#holds.keys()].some((since) => since < number)) {
       setTimeout(() => this.#release((_, since) => since < number, refusal), PATIENCE_MS);
     }

@@ -203,6 +203,27 @@ test("a call is refused if its function names no one before the former player is
   }
 });
 
+test("so is one whose function was passed over, after one that named no one", async ({ mock }) => {
+  const [later, pauses] = [setTimeout, []];
+  for (const other of [() => new Promise(() => {}), () => assert.fail("login required")]) {
+    const render = mount();
+    const world = await render({ refreshToken: () => jwt("ann") });
+    const timers = mock.method(globalThis, "setTimeout", (callback, milliseconds) =>
+      milliseconds === 100 ? pauses.push(callback) : later(callback, milliseconds),
+    );
+    await render({ refreshToken: () => other() });
+    await render({ refreshToken: () => other() });
+    world.call();
+    await render({ refreshToken: () => jwt("ann") });
+    timers.mock.restore();
+    for (const end of pauses.splice(0)) end();
+
+    while (world.outcomes.length + world.sendCalls() === 0) await act(() => sleep(20));
+
+    assert.deepEqual(world.outcomes, ["refused"]);
+  }
+});
+
 /** The page goes back to Ann, whose function answers before the one under which the call was made. */
 async function annIsBack(render) {
   let isAsked = false;
