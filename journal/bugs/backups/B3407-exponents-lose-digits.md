@@ -9,6 +9,6 @@
 **Fix.** A float that is written with an exponent is long from its fourth digit, so it is marked or copied, and a rounding to three digits is asked about. That covers the rule of 20 decimals, which has gone.
 An `f32` is judged by what its column would store, so a rounding that changes nothing raises no question. Writing no exponents was not chosen: `1e300` would take 301 digits, and a spreadsheet brings the exponent back.
 
-**Tests.** `floats_with_an_exponent_outlast_being_saved_with_three_digits` and the next, in `cli/src/tables/round_trips.rs`.
+**Tests.** `floats_with_an_exponent_outlast_being_saved_with_three_digits` and the next, in `cli/src/tables/round_trips.rs`. Both were seen to fail with their rules taken out.
 
 **Cost.** More apostrophes and copies. A designer who rounds such a float to three digits in a plain export is asked whether that was meant. Excel was not tried.

@@ -10,6 +10,6 @@
 
 **Left.** The errors of other languages are still taken as text.
 
-**Test.** `text_that_a_spreadsheet_has_spoiled_is_refused` in `cli/src/tables/reader.rs`.
+**Test.** `text_that_a_spreadsheet_has_spoiled_is_refused` in `cli/src/tables/reader.rs`. It was seen to fail.
 
 **Cost.** An earlier export in which a cell is exactly such an error now needs an apostrophe there, as the message says.

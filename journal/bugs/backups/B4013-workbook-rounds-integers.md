@@ -11,6 +11,6 @@ A number inside a list or a struct is text to a spreadsheet already.
 
 **Left.** An export of an earlier release has neither sign, so its rounded times still look like edits.
 
-**Tests.** `times_and_long_ids_outlast_a_workbook` and the next, in `cli/src/tables/round_trips.rs`.
+**Tests.** `times_and_long_ids_outlast_a_workbook` and the next, in `cli/src/tables/round_trips.rs`. The first was seen to fail.
 
 **Cost.** Nearly every time in a stamped CSV export has an apostrophe, and nearly every plain one with times gains `@marked`. A formula cannot add to a marked time until its apostrophe is removed. That is reasoned.

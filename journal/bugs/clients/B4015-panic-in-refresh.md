@@ -8,6 +8,6 @@
 
 **Fix.** A panic counts as no answer yet, as a throw does in TypeScript. The client connects again, and asks at the next refusal.
 
-**Test.** `a_source_of_tokens_that_panics_is_asked_again` in `sdk/client/tests/core/failover.rs`.
+**Test.** `a_source_of_tokens_that_panics_is_asked_again` in `sdk/client/tests/core/failover.rs`. It was seen to fail.
 
 **Cost.** A client whose function always panics goes on trying its old token, at the pace of any other search for a node.

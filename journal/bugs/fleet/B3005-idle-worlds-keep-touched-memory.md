@@ -8,6 +8,7 @@
 
 **Fix.** It does so at the end of any turn, and a node that is short gives one to each world that has some. The outside script's world now reaches 1,060 MiB.
 
-**Test.** `tenants::memory::a_full_node_takes_back_the_memory_that_calls_have_used` now leaves its world idle. It still passes if the node gives no turns, and also if memory is freed only after an entry, so no test in the project fails without this fix. Only the outside script showed that it is in time.
+**Test.** `a_turn_with_no_entry_frees_the_memory_…` in `node/tests/executor.rs` was seen to fail if memory is freed only after an entry.
+`tenants::memory::a_full_node_takes_back_the_memory_that_calls_have_used` leaves its world idle, but passes either way. No test fails if the node gives no turns: only the outside script showed that they come in time.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ A period that a default, a migration function or an existing column gives is the
 
 Taking zero to mean "once" was weighed. It would change what existing rows do.
 
-**Test.** `a_period_is_added_only_if_the_waiting_timers_are_told_what_it_is` in `crates/types/src/upgrade/review/tests.rs`.
+**Test.** `a_period_is_added_only_if_the_waiting_timers_are_told_what_it_is` in `crates/types/src/upgrade/review/tests.rs`. It also shows that revision 6 lets the upgrade through.
 
 **Cost.** The default is asked for even if the table is empty, since a plan reads no rows.

@@ -20,4 +20,4 @@ The fault is the product's, and 38b04800 has the same code.
 Those three answers name a position, which promise 5 covers, and an old state could admit a player who has since been shut out. That was read in the code, and not shown on real nodes or by a seed.
 
 They now name the state that synced, and any other refuses them. Going by the catalog would not do, since a state has none until it reaches its module. So a sync's answer names its state, and a refusal always leads to another sync.
-That costs a query one more sync if an upgrade switches under it, which is reasoned. The tests are `so_does_one_that_is_no_query_…` in `greetings.rs`, and `a_read_that_follows_a_sync_…` in `views.rs`.
+That costs a query one more sync if an upgrade switches under it, which is reasoned. The tests are `so_does_one_that_is_no_query_…` in `greetings.rs`, and `a_read_that_follows_a_sync_…` in `views.rs`. Both were seen to fail with the new check taken out.
