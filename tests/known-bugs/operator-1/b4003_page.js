@@ -1,7 +1,9 @@
 // The page of B4003's script. It takes a node's URL, and who is signed in at the end.
+// For B4401, $FRAMES has it render and buy in each frame of Bob's stay.
 import { createHmac } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createElement } from "react";
+import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import WebSocket from "ws";
 import { Client } from "../../../sdk/typescript/dist/reprise.js";
@@ -21,7 +23,8 @@ const functions = { ann: () => signIn("ann"), bob: () => signIn("bob") };
 let world;
 
 function Page({ user }) {
-  const options = { nodes: [url], world: "vale", WebSocket, refreshToken: functions[user] };
+  const refreshToken = process.env.FRAMES === "inline" ? () => signIn(user) : functions[user];
+  const options = { nodes: [url], world: "vale", WebSocket, refreshToken };
   ({ world } = useWorld(Client, options));
   return null;
 }
@@ -36,9 +39,15 @@ async function play() {
   root.render(createElement(Page, { user: "bob" }));
   await sleep(300);
   const purchase = world.reducer("buy").attempt({});
-  await sleep(300);
-  root.render(createElement(Page, { user: last }));
-  console.log(JSON.stringify({ ann, outcome: (await purchase).outcome }));
+  const more = [];
+  for (let frame = 0; frame < 17; frame++) {
+    if (process.env.FRAMES) root.render(createElement(Page, { user: "bob" }));
+    await sleep(frame < 16 ? 20 : 2);
+    if (process.env.FRAMES) more.push(world.reducer("buy").attempt({}));
+  }
+  flushSync(() => root.render(createElement(Page, { user: last })));
+  const outcomes = (await Promise.all([purchase, ...more])).map((it) => it.outcome);
+  console.log(JSON.stringify({ ann, outcome: [...new Set(outcomes)].join(" or ") }));
   process.exit();
 }
 
