@@ -19,7 +19,9 @@ async function signIn(sub) {
   return `${body}.${createHmac("sha256", "7".repeat(33)).update(body).digest("base64url")}`;
 }
 
-const functions = { ann: () => signIn("ann"), bob: () => signIn("bob") };
+// For B4406, the first answer comes before Ann's session is restored.
+const answers = [process.env.FIRST ?? "ann"];
+const functions = { ann: () => signIn(answers.pop() ?? "ann"), bob: () => signIn("bob") };
 let world;
 
 function Page({ user }) {
