@@ -170,13 +170,12 @@ impl Api<'_> {
     fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> Result<bool, Error> {
         // An operator must be able to see to whatever keeps a match from ending, and to publish or import to all matches.
         use RequestKind::{
-            DisposeOfTimers, FailedTimers, Failover, Import, Logs, Outside, Publish, Schema,
-            SetQuota, Status,
+            DisposeOfTimers, FailedTimers, Import, Logs, Outside, Publish, Schema, SetQuota, Status,
         };
         let is_look = matches!(kind, Status | Schema | Logs { .. } | FailedTimers { .. });
         let is_upkeep = matches!(
             kind,
-            Outside { .. } | DisposeOfTimers { .. } | Failover | SetQuota { .. }
+            Outside { .. } | DisposeOfTimers { .. } | SetQuota { .. }
         );
         if !(is_look || is_upkeep || matches!(kind, Publish(_) | Import { .. })) {
             directory::check_entry(self.directory.tables(), world)?;

@@ -6,7 +6,7 @@
 
 **Cause.** The export's list of the words that a date may have had months and units, and no weekdays.
 
-**Fix.** It has the weekdays, in English and German like the months.
+**Fix.** It has the weekdays, in English and German like the months. The outside check of this fix found four German short forms missing, such as `Mrz` (B4403), and they were added.
 
 **Still open.** A spreadsheet that is set to another language converts `3 mars` or `5 ene`. A list cannot cover them all. Marking all text that has a digit would, but puts an apostrophe before every `sword2`. That was not built.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Three fixes had each mended a case. One `/` or `%` anywhere in a value made all its parameters whole, and only a division straight after arithmetic on one was refused.
 
-**Fix.** One rule replaces them. In a value for a float, a parameter with no type is always a float. The binder follows which terms are floats only for that reason, and refuses a division that a report would do in integers. A remainder is the same either way.
+**Fix.** One rule replaces them. In a value for a float, a parameter with no type is always a float. The binder follows which terms are floats only for that reason, and refuses a division that a report would do in integers. A remainder was thought to be the same either way, which [it is not](B4402-long-id-becomes-a-float.md).
 
 **Other ways,** not built. Refusing every parameter that would be taken as whole is simpler, but `rating / (1 + $1)` worked in 495c5681 and has only one meaning.
 

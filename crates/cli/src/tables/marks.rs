@@ -18,10 +18,10 @@ const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠
 const BOOLEANS: &str =
     "true false wahr falsch vrai faux verdadero falso vero waar onwaar истина ложь";
 /// The words that a number, a time or an amount may have.
-const UNITS: &str = "e t z a p am pm r kr zł chf 年 月 日";
+const UNITS: &str = "e t z a p am pm vorm nachm r kr zł chf 年 月 日";
 /// Three letters of one are enough for a date.
 const MONTHS: &str = "january february march april may june july august september october november december \
-                      märz mai juni juli oktober dezember";
+                      jänner märz mrz mai juni juli oktober dezember";
 /// Two letters of one are enough.
 const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday \
                         montag dienstag mittwoch donnerstag freitag samstag sonntag";

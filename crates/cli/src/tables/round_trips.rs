@@ -163,6 +163,9 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
         "Mon Jan 5",
         "Sunday, May 2, 2027",
         "Mo 1.2.27",
+        "5. Mrz 2027",
+        "Jän 5",
+        "3 vorm.",
         "true",
     ] {
         assert_eq!(cell(&json!(text), "string"), format!("'{text}"));

@@ -171,8 +171,9 @@ impl<'a> Binder<'a> {
                     ratio = (left.ratios(&right)).and_then(|it| it.0.arithmetic(*operator, it.1));
                     may_be_whole = left.may_be_whole_with(&right);
                     let term = arithmetic(*operator, self.operands(left, right)?)?;
-                    // Only a division tells 2 from 2.0.
-                    if may_be_whole && is_float(&term.field.ty) && *operator == Arithmetic::Divide {
+                    // A division tells 2 from 2.0, and a remainder shows the digits that a float lacks.
+                    let divides = matches!(operator, Arithmetic::Divide | Arithmetic::Remainder);
+                    if divides && may_be_whole && is_float(&term.field.ty) {
                         return Err(unclear_division());
                     }
                     term
@@ -312,7 +313,7 @@ fn check_dates(left: &Bound, operator: Arithmetic, right: &Bound) -> Result<(), 
 /// A driver that declares no types sends 50 and 50.0 alike.
 fn unclear_division() -> Error {
     bad_query(
-        "this division may or may not drop its fraction, since a parameter has no type; cast it, as in `$1::float8` or `$1::bigint`",
+        "this division or remainder may be of integers or of floats, since a parameter has no type; cast it, as in `$1::float8` or `$1::bigint`",
     )
 }
 

@@ -185,6 +185,7 @@ fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_st
         "gold / $1",
         "gold * $1 / 100",
         "COALESCE($1, 0) / 2",
+        "id % $1",
     ] {
         let refusal = plan(&format!("rating = {unclear}")).unwrap_err();
         assert!(refusal.message.contains("::float8"), "{refusal}");
@@ -214,7 +215,7 @@ fn nor_is_one_narrowed_in_any_other_value_for_a_float() {
         "rating / 2 + $1 * 2",
         "gold / 2 + $1",
         "gold * $1 / 100.0",
-        "$1 % 360",
+        "rating % $1",
     ] {
         for column in ["rating", "weight"] {
             let sql = format!("UPDATE t SET {column} = {value}");
@@ -240,6 +241,17 @@ fn nor_is_one_narrowed_in_any_other_value_for_a_float() {
             .unwrap();
         }
     }
+}
+
+#[test]
+#[should_panic = "a float lacks the id's digits"]
+fn a_parameter_that_is_taken_from_a_long_id_is_no_float() {
+    let sql = "UPDATE t SET rating = id - $1";
+
+    let told = game().catalog.outline(sql, &[], Identity::OWNER);
+
+    let is_float = told.is_ok_and(|it| it.parameters == [SqlType::Float8]);
+    assert!(!is_float, "a float lacks the id's digits");
 }
 
 #[test]
