@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use reprise_limits::{Class, MemoryPool, PoolPermit};
 use reprise_store::Tables;
@@ -20,6 +20,18 @@ use crate::limits::{FROZEN_LEFT_BY_ADMINISTRATORS_DIVISOR, NO_ROOM_WAIT, PLAYERS
 pub struct FrozenViews {
     pool: MemoryPool<()>,
     ledger: Arc<Mutex<Ledger>>,
+}
+
+/// Lets another actor see whether an actor's reads are over.
+#[derive(Clone, Debug, Default)]
+pub struct ReadJobs(Weak<Mutex<Ledger>>);
+
+impl ReadJobs {
+    /// Whether any waits or runs.
+    pub fn are_under_way(&self) -> bool {
+        // The actor has one reference, and each view another.
+        self.0.strong_count() > 1
+    }
 }
 
 struct Ledger {
@@ -50,6 +62,11 @@ impl FrozenViews {
             pool: pool.clone(),
             ledger: Arc::new(Mutex::new(ledger)),
         }
+    }
+
+    /// The jobs that hold these views, now or later.
+    pub fn jobs(&self) -> ReadJobs {
+        ReadJobs(Arc::downgrade(&self.ledger))
     }
 
     /// Fails if there is no room for another version. An actor may hold only a part of what the others leave, and its

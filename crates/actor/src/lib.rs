@@ -53,7 +53,7 @@ pub use directory_snapshot::{
 };
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
-pub use frozen_views::FrozenViews;
+pub use frozen_views::{FrozenViews, ReadJobs};
 pub use idempotency_key::{date_of_key, dated_key, hash_of_key};
 pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;

@@ -156,6 +156,8 @@ pub struct Progress {
     pub departures: DisconnectCosts,
     /// The processes that have sessions attached, and how many.
     pub processes: Vec<(NodeId, BootId, usize)>,
+    /// Its long queries, whose answers would be lost with its state.
+    pub queries: crate::ReadJobs,
     /// Whether some player without a connection has yet to be seen to leave.
     pub has_departures: bool,
     /// The upgrade that is under way.

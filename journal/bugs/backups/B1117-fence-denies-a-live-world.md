@@ -1,6 +1,6 @@
 # B1117. A node that had just started told a fence that its world did not exist
 
-**Found by** seed 940008501 of b27bd50b. It was not shown on real nodes.
+**Found by** seeds 940008501 and 940016251 of b27bd50b. It was not shown on real nodes.
 
 **How it showed.** Three milliseconds after a node's start, a rewind's request to fence a world got `unknown_world`. `reprise rewind` ignores such an answer and asks again, so only a direct caller was misled.
 

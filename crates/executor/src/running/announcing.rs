@@ -80,6 +80,7 @@ impl Running {
             timings: std::mem::take(&mut self.timings),
             departures: std::mem::take(&mut self.departures),
             processes: self.world.attached_processes().collect(),
+            queries: self.frozen_views.jobs(),
             has_departures: self.world.has_departures(),
             upgrade: (self.world.candidate())
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),

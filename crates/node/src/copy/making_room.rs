@@ -26,7 +26,14 @@ impl WorldCopy {
 
     /// Drops the state of an unused copy that cannot fall asleep, if a world before it in the queue needs the room.
     /// It is then loaded again in its turn, as after a restart.
+    ///
+    /// A copy with a long query counts as used, and so does not sleep either. The query holds the rows anyway.
     pub(super) fn make_room(&mut self, context: &mut Context<'_>) {
+        if self.sleep.unused_from().is_some() && self.delivery.progress().queries.are_under_way() {
+            // Nothing tells of its end.
+            context.wake_after(context.tuning().input_retry);
+            return self.stay_awake(context);
+        }
         let loads = &context.host.fullness.loads;
         let reason = match (loads.first(), self.has_work_pending()) {
             (Some(first), false) if first < context.world => Unloaded::Idle,

@@ -55,7 +55,12 @@ impl Simulation {
             ErrorCode::DiskFull => !self.storm.crowded.is_empty(),
             _ if says("upgrade") => {
                 let mut histories = [history].into_iter().chain(self.checker.sequels(realm));
+                // A player may greet a world that is made anew just before its first publish.
+                let is_anew = self.checker.histories[realm + 1..]
+                    .iter()
+                    .any(|it| it.name == history.name);
                 histories.any(|it| it.world().upgrade().is_some())
+                    || is_anew && says("changed `connect`")
             }
             _ if says("different hashes") => self.stray.is_some(),
             _ if says("was found wrong") => self.stray.is_some() || self.poison.is_some(),

@@ -68,7 +68,8 @@ impl Simulation {
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);
-                self.schedule(node, time, Internal::Job(job));
+                let delay = job.reader.map(|_| self.machine(node).slow_reads);
+                self.schedule(node, time + delay.unwrap_or_default(), Internal::Job(job));
             }
             Effect::Fetch(fetch) => self.fetch(node, *fetch)?,
             Effect::SendClient(connection, frame) => {

@@ -48,6 +48,8 @@ pub(crate) struct Machine {
     pub(crate) disk_stalled_until: Moment,
     /// A world whose state it cannot load until then, though its log is as fast as ever.
     pub(crate) slow_load: Option<(WorldId, Moment)>,
+    /// How much longer than other jobs its reads take.
+    pub(crate) slow_reads: Duration,
     /// How the process ends if the disk's fuse blows, and for how long.
     pub(crate) doom: (Ending, Duration),
     /// The files that were damaged, which may lie about long after the node has caught up.
@@ -121,6 +123,7 @@ impl Machine {
             serving: Vec::new(),
             reaches: Vec::new(),
             slow_load: None,
+            slow_reads: Duration::ZERO,
             address: None,
             has_forgotten_move: false,
             link_down_since: BTreeMap::new(),

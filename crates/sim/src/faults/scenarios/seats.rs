@@ -182,6 +182,7 @@ impl Simulation {
 mod tests {
     use super::super::play_unlisted;
     use super::*;
+    use crate::cluster::Address;
 
     /// The others lose power just after the order, and so only hear of the founding.
     fn only_the_first_founder_sees_the_order(simulation: &mut Simulation) -> Checked {
@@ -216,5 +217,40 @@ mod tests {
             it.finish()
         };
         play_unlisted(script, 3);
+    }
+
+    /// The directory gives up one founder's seat. Another's disk is then wiped, and the third reboots.
+    fn two_seats_meet_a_wipe(simulation: &mut Simulation, is_listed: bool) -> Checked {
+        let [absent, wiped, whole] = FOUNDERS;
+        simulation.start_newcomers()?;
+        if !is_listed {
+            for node in FOUNDERS {
+                (simulation.machine(node).hung).push(Address::Executor(WorldId::DIRECTORY));
+            }
+        }
+        simulation.run_for(ms(2000))?;
+        simulation.switch_off(absent);
+        simulation.until("two seats", |it| {
+            it.checker.ledger.members(WorldId::DIRECTORY).len() == 2
+        })?;
+        simulation.run_for(ms(100))?;
+        simulation.harm_regardless(Fault::Wipe, wiped);
+        simulation.reboot(whole, ms(100));
+        (FOUNDERS.into_iter()).for_each(|it| simulation.machine(it).hung.clear());
+        simulation.switch_on(absent)?;
+        simulation.play()?;
+        simulation.finish()
+    }
+
+    #[test]
+    fn a_directory_of_two_seats_outlives_a_wipe_and_a_reboot() {
+        play_unlisted(|it| two_seats_meet_a_wipe(it, true), 3);
+    }
+
+    /// B1120: the whole copy waits for the directory to say who its third voter is.
+    #[test]
+    #[should_panic(expected = "is not enough for a game")]
+    fn so_it_does_before_it_has_listed_its_founders() {
+        play_unlisted(|it| two_seats_meet_a_wipe(it, false), 3);
     }
 }

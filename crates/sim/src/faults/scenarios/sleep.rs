@@ -1,11 +1,13 @@
 //! Scenarios in which faults strike a world while it is asleep.
 
 use reprise_directory as directory;
-use reprise_node::{FleetRequest, ReplicatorEvent, ToReplicator};
+use reprise_node::{FleetRequest, ReplicatorEvent, RequestKind, ToReplicator};
 use reprise_types::input::Input;
+use reprise_types::protocol::Freshness;
 use reprise_types::{Position, WorldId};
 
 use super::script::ms;
+use crate::caravans::NAMES;
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Mail;
 use crate::faults::Fault;
@@ -137,6 +139,33 @@ impl Simulation {
         self.until("every copy to sleep", |it| {
             (it.voters(world).iter()).all(|&node| it.copy(node, world).is_none())
         })?;
+        self.finish()
+    }
+
+    /// A query of an idle world takes longer than the world may idle, and longer than a request may wait for it.
+    pub(super) fn query_outlasts_the_idle_time(&mut self) -> Checked {
+        self.settings.tuning.sleep_after = Some(ms(1000));
+        self.settings.tuning.inline_rows = 1;
+        let [world, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        let node = *self.dice.pick(&self.cast(world));
+        self.machine(node).slow_reads = ms(8000);
+        let query = RequestKind::Sql {
+            sql: "SELECT * FROM note".into(),
+            arguments: Vec::new(),
+            freshness: Freshness::Latest,
+        };
+        self.ask_caravan_at(node, NAMES[0], query);
+        self.run_for(ms(7500))?;
+
+        let answer = self.answer_once_released(node)?;
+        self.machine(node).slow_reads = ms(0);
+        require!(
+            Promise::Progress,
+            matches!(&answer, Some(Ok(it)) if it["rows"].is_array()),
+            "a long query is answered {answer:?}"
+        );
+        self.until("the copy to sleep", |it| it.copy(node, world).is_none())?;
         self.finish()
     }
 
