@@ -18,3 +18,8 @@ A later era ends the debt, as it does for a running copy.
 **Tests.** The scenarios `drained_voters_restart_in_debt` and `drained_voters_restart_with_spools`, for the planted bug `restart-forgives-a-debt`. The finder's script showed the gap on b27bd50b, and none with the fix.
 
 **Cost,** by reasoning. Three small records for each move of a copy that archives. An older binary cannot read the new one, so it is written only from revision 7. Until the revision has risen, a restart still drops the debt.
+
+## A restarted copy skipped to a snapshot
+
+One seed in sixteen still left a gap. The drained copies had fallen behind the primary's log while they were down, and each took a snapshot, which replaces the log.
+A copy that has no vote and is no longer listed now takes none while it is in debt. The scenario keeps the nodes down for long enough to meet that.

@@ -170,8 +170,8 @@ impl LogSender {
         self.has_lost.then_some(LOSS)
     }
 
-    /// Only a copy that `votes` comes to owe more.
-    pub(super) fn note(&mut self, copy: &Holdings<'_>, votes: bool) {
+    /// It comes to owe more only if it `is_liable`, as a voter is.
+    pub(super) fn note(&mut self, copy: &Holdings<'_>, is_liable: bool) {
         if copy.log.base().index < self.base {
             reached("node: entries that were lost can be archived after all");
             *self = Self::default();
@@ -179,7 +179,7 @@ impl LogSender {
         self.base = copy.log.base().index;
         self.cleared = copy
             .cleared()
-            .filter(|_| votes)
+            .filter(|_| is_liable)
             .map_or(self.cleared, |it| it.max(self.cleared));
         self.cleared.0 = self.cleared.0.max(copy.last.unwrap_or_default());
         self.forsake(self.base);

@@ -63,7 +63,7 @@ pub(crate) struct Archiver {
     known: Option<Archived>,
     /// Whether the copy's log says that it is in debt.
     has_logged_debt: bool,
-    /// The debt that an earlier process logged, until the directory has said which archive it is owed to.
+    /// What an earlier process may have owed, until the directory has said which archive it is owed to.
     inherited_debt: Option<EntryId>,
     log: LogSender,
     salvage: Salvage,
@@ -154,13 +154,18 @@ impl Archiver {
             .archiving
             .as_ref()
             .expect("it was just asked");
-        self.is_on_duty = true;
+        if !std::mem::replace(&mut self.is_on_duty, true) && !planted("forget-a-spool") {
+            // An earlier process may have left a spool, though it still had its vote when it ended.
+            let (epoch, index) = (copy.epoch, LogIndex(0));
+            self.inherited_debt = Some(EntryId { epoch, index });
+        }
         self.find_life(settings, copy, context);
         self.review_facts(copy, context);
 
-        self.log.note(copy, context.votes());
+        // One that has restarted may lose its vote before it has found its own snapshots.
+        self.log
+            .note(copy, context.votes() || self.log.has_spooled());
         if let Some(debt) = self.inherited_debt.take_if(|_| self.archive.is_some()) {
-            reached("node: a restarted copy still owes the archive");
             self.log.inherit(debt.index, copy);
         }
         // An idle world may not have looked for days, and after a deletion the archive is all that there is.

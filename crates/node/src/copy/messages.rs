@@ -176,6 +176,7 @@ impl WorldCopy {
             self.wake(context);
         }
         match need {
+            Some(Need::Snapshot(_)) if self.stays_only_for_the_archive(context) => {}
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
                 self.state_manager

@@ -327,12 +327,17 @@ impl WorldCopy {
             true => dispensable.max(self.state_manager.dispensable_for_sleep(held_by_all)),
             false => dispensable,
         };
+        self.sleep.dispensable = dispensable;
+        self.archive_and_trim(dispensable, context);
+        self.finish(context);
+    }
+
+    fn archive_and_trim(&mut self, dispensable: LogIndex, context: &mut Context<'_>) {
         let archived = self.archive(dispensable, context);
         self.trim(archived, context);
         if archived < dispensable && context.host.writes.is_full() {
             self.trim_disk(dispensable, context);
         }
-        self.finish(context);
     }
 
     /// Loads a state if it has none, and runs what is committed.
@@ -540,11 +545,21 @@ impl WorldCopy {
         self.reads.on_answers(group, context);
     }
 
+    /// Such a copy skips to no snapshot, which would take the place of the entries that it owes.
+    fn stays_only_for_the_archive(&self, context: &Context<'_>) -> bool {
+        self.archiver.is_on_duty()
+            && !context.votes()
+            && !(context.host.directory).is_here(context.world, context.config())
+    }
+
     fn keep_pace(&mut self, context: &mut Context<'_>) {
         self.apply_lag.review(&self.delivery, context);
         let commit = self.group.commit();
         let is_replica = self.group.primary().is_some() && !self.group.is_primary();
-        if is_replica && self.apply_lag.is_losing(&self.delivery, commit, context) {
+        if is_replica
+            && !self.stays_only_for_the_archive(context)
+            && self.apply_lag.is_losing(&self.delivery, commit, context)
+        {
             reached("node: a slow replica skips to a snapshot");
             self.state_manager
                 .on_behind(commit, &mut self.delivery, context);

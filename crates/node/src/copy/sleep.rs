@@ -1,7 +1,7 @@
 //! An idle copy lets go of its state, and loads it again when it is needed.
 //!
 //! Each copy decides for itself, and only its state sleeps. It goes on logging, voting and leading, lends its snapshot
-//! and scrubs it. So sleep is no part of the argument for replication's safety, and a sleeping world seats a new life
+//! and scrubs it, and finishes archiving if it had to make way. So sleep is no part of the argument for replication's safety, and a sleeping world seats a new life
 //! or elects a primary without loading a row. Waking is the same load that follows a restart.
 //!
 //! A client wakes the copy that it reaches, and the primary if it has an input. Whatever that logs wakes the others.
@@ -13,7 +13,7 @@ use reprise_replication::Log;
 use reprise_types::input::{Batch, Check};
 use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::membership::EntryId;
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_wal::{Asleep, Entry, RecordBody};
 
@@ -47,6 +47,8 @@ pub(crate) struct Sleep {
     wants_upkeep: bool,
     /// What other worlds have sent while it wakes, and from which nodes.
     mail: Vec<(NodeId, Mail)>,
+    /// The last entry that only the archive might need, when the copy was last awake.
+    pub(super) dispensable: LogIndex,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,6 +77,8 @@ struct Summary {
     free_bytes_to_lift: Option<u64>,
     /// When it wakes even if nothing has happened, for whatever upkeep has become due.
     until: Moment,
+    /// What it will log once the archive is done with it. Until then it goes on archiving, and a restart wakes it.
+    unlogged: Option<Asleep>,
 }
 
 impl Summary {
@@ -91,6 +95,7 @@ impl Summary {
             held_revision: None,
             free_bytes_to_lift: None,
             until: now,
+            unlogged: None,
         })
     }
 
@@ -280,9 +285,35 @@ impl WorldCopy {
         if is_upkeep_due {
             self.archiver.doubt();
         }
-        if has_entries || has_timer || is_upkeep_due || self.needs_state(context) {
+        let has_new_facts = summary.unlogged.is_none() && self.archiver.has_new_facts();
+        if has_entries || has_timer || is_upkeep_due || has_new_facts || self.needs_state(context) {
             self.wake(context);
+        } else {
+            self.finish_archiving(context);
         }
+    }
+
+    /// The archive needs only the log and the snapshots, so a copy that has made way for another can serve it asleep.
+    fn finish_archiving(&mut self, context: &mut Context<'_>) {
+        if !matches!(self.sleep.phase, Phase::Asleep(it) if it.unlogged.is_some()) {
+            return;
+        }
+        self.archive_and_trim(self.sleep.dispensable, context);
+        if self.is_archive_at_rest()
+            && self.group.log().base().index >= self.sleep.dispensable
+            && let Phase::Asleep(summary) = &mut self.sleep.phase
+            && let Some(record) = summary.unlogged.take()
+        {
+            context.write(RecordBody::Asleep(record));
+        }
+    }
+
+    fn is_archive_at_rest(&self) -> bool {
+        let snapshot = self.state_manager.proven();
+        !self.archiver.has_new_facts()
+            && self
+                .archiver
+                .is_at_rest(snapshot.filter(|_| self.group.is_primary()))
     }
 
     /// Whether the copy's upkeep calls for its state, however idle the world is.
@@ -293,7 +324,6 @@ impl WorldCopy {
             || lost_partner(self.configuration(), &context.host.peers).is_some()
             || self.group.is_primary() && self.removed_copies.has_uncleared()
             || self.sleep.has_secrets && self.courier.is_unprepared(&self.group)
-            || self.archiver.has_new_facts()
             || self.state_manager.has_damage()
     }
 
@@ -328,17 +358,24 @@ impl WorldCopy {
             // The next turn trims the log, or begins the snapshot.
             context.again();
         }
+        // Play never waits for the archive, and so neither does memory that another world needs.
+        let is_hurried = context.host.fullness.loads.first().is_some()
+            && self.archiver.is_on_duty()
+            && !planted("sleep-waits-for-the-archive");
+        let base = self.group.log().base().index;
+        let trimmed = match is_hurried {
+            true => base.max(self.sleep.dispensable),
+            false => base,
+        };
         let progress = self.delivery.progress();
         if self
             .state_manager
-            .prepare_to_sleep(self.group.log(), progress, context)
-            && self.archiver.is_at_rest(
-                self.state_manager
-                    .proven()
-                    .filter(|_| self.group.is_primary()),
-            )
+            .prepare_to_sleep(trimmed, progress, context)
         {
-            self.fall_asleep(context);
+            let is_done = self.is_archive_at_rest() && trimmed == base;
+            if is_done || is_hurried {
+                self.fall_asleep(is_done, context);
+            }
         }
     }
 
@@ -395,7 +432,7 @@ impl WorldCopy {
             && !self.intake.has_inputs()
     }
 
-    fn fall_asleep(&mut self, context: &mut Context<'_>) {
+    fn fall_asleep(&mut self, is_archived: bool, context: &mut Context<'_>) {
         // It is otherwise written only with the next entry. Without it, the log could not vouch for the snapshot.
         self.group.save_commit(context);
         reached("node: a copy falls asleep");
@@ -407,7 +444,10 @@ impl WorldCopy {
             next_timer: next_timer(progress),
             bytes: progress.bytes,
         };
-        context.write(RecordBody::Asleep(record));
+        match is_archived {
+            true => _ = context.write(RecordBody::Asleep(record)),
+            false => reached("node: a copy sleeps before the archive is done with it"),
+        }
         self.sleep.phase = Phase::Asleep(Summary {
             through: record.through,
             since: context.now(),
@@ -417,6 +457,7 @@ impl WorldCopy {
                 .filter(|&it| it < context.host.directory.revision()),
             free_bytes_to_lift: free_bytes_to_lift(progress),
             until: context.now() + context.jitter(LONGEST_SLEEP),
+            unlogged: (!is_archived).then_some(record),
         });
         self.state_manager.unload(&mut self.delivery, context);
         self.group.set_quiet(false);

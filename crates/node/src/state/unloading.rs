@@ -1,7 +1,6 @@
 //! Letting go of a sound state, so that its copy can sleep.
 
 use reprise_actor::Progress;
-use reprise_replication::Log;
 use reprise_types::LogIndex;
 
 use super::StateManager;
@@ -11,10 +10,10 @@ use crate::host::context::Context;
 
 impl StateManager {
     /// Asks for a snapshot of the present state if there is none. Returns whether the disk has one that is proven
-    /// and has been read back, the log has been trimmed for it, and nothing else is under way.
+    /// and has been read back, a log that is `trimmed` so far is short enough, and nothing else is under way.
     pub(crate) fn prepare_to_sleep(
         &mut self,
-        log: &Log,
+        trimmed: LogIndex,
         progress: &Progress,
         context: &mut Context<'_>,
     ) -> bool {
@@ -31,7 +30,7 @@ impl StateManager {
             }
             return false;
         }
-        log.base().index >= self.dispensable_for_sleep(progress.checks.held_by_all)
+        trimmed >= self.dispensable_for_sleep(progress.checks.held_by_all)
             && self.retraction.is_settled()
     }
 

@@ -32,6 +32,11 @@ const DIRECTED: &[(&str, &str)] = &[
         "new-disk-forgets-a-move",
         "two_moved_founders_get_new_disks",
     ),
+    ("forget-a-spool", "voters_with_spools_are_replaced_in_turn"),
+    (
+        "sleep-waits-for-the-archive",
+        "worlds_take_turns_while_the_archive_fails",
+    ),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),

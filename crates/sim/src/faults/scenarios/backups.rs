@@ -6,8 +6,9 @@ use reprise_types::{LogIndex, NodeId, WorldId};
 use super::script::ms;
 use crate::backups::Backups;
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::proven_snapshots;
+use crate::cluster::{Ending, proven_snapshots};
 use crate::faults::Fault;
+use crate::faults::lasting::NEVER;
 use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
@@ -65,7 +66,8 @@ impl Simulation {
 
     fn restart_in_debt(&mut self, backlog_bytes: u64) -> Checked {
         let (world, leavers) = self.drain_in_debt(backlog_bytes)?;
-        leavers.into_iter().for_each(|it| self.reboot(it, ms(100)));
+        // That is long enough for the world to have trimmed its log past theirs.
+        leavers.into_iter().for_each(|it| self.reboot(it, ms(2000)));
         self.run_for(ms(20_000))?;
 
         self.until_paid(world, leavers)
@@ -79,26 +81,51 @@ impl Simulation {
         self.until_paid(world, leavers)
     }
 
-    /// A world's voters cannot reach the archive, and are drained. Only they have what fills its gap.
+    /// Each is away until it has been replaced, and comes back believing that it votes.
+    pub(super) fn voters_with_spools_are_replaced_in_turn(&mut self) -> Checked {
+        let (world, leavers) = self.run_up_a_debt(1 << 10)?;
+        for node in leavers {
+            self.drain(node)?;
+            self.inflict(Fault::Stop(Ending::Crash), node, NEVER);
+            self.until_moved_from(world, &[node])?;
+            self.switch_on(node)?;
+            self.until_settled()?;
+        }
+        self.run_for(ms(15_000))?;
+
+        self.until_paid(world, leavers)
+    }
+
+    /// Only the drained voters have what fills the archive's gap.
     fn drain_in_debt(&mut self, backlog_bytes: u64) -> Checked<(WorldId, [NodeId; 3])> {
+        let (world, leavers) = self.run_up_a_debt(backlog_bytes)?;
+        leavers.into_iter().try_for_each(|it| self.drain(it))?;
+        self.until_moved_from(world, &leavers)?;
+        self.until("a gap", |it| it.has_archive_gap(world))?;
+        self.run_for(ms(1000))?;
+        Ok((world, leavers))
+    }
+
+    /// A world is played while its voters cannot reach the archive.
+    fn run_up_a_debt(&mut self, backlog_bytes: u64) -> Checked<(WorldId, [NodeId; 3])> {
         let backups = Backups::reliable(ms(100), self.dice.fork());
         self.backups = Some(backups.with_backlog(backlog_bytes, true));
         self.settings.tuning.snapshot_log_bytes = 1000;
         self.gather()?;
         let world = self.play_with_snapshots()?;
-        let leavers = self.cast(world);
-        leavers
+        let voters = self.cast(world);
+        voters
             .into_iter()
             .for_each(|it| self.backups().shut_out(it));
         self.run_for(ms(10_000))?;
+        Ok((world, voters))
+    }
 
-        leavers.into_iter().try_for_each(|it| self.drain(it))?;
+    fn until_moved_from(&mut self, world: WorldId, leavers: &[NodeId]) -> Checked {
         self.until("the moves", |it| {
-            (it.checker.ledger.members(world).iter()).all(|it| !leavers.contains(it))
-        })?;
-        self.until("a gap", |it| it.has_archive_gap(world))?;
-        self.run_for(ms(1000))?;
-        Ok((world, leavers))
+            let (members, voters) = (it.checker.ledger.members(world), it.voters(world));
+            voters.len() == 3 && members.iter().all(|it| !leavers.contains(it))
+        })
     }
 
     fn until_paid(&mut self, world: WorldId, leavers: [NodeId; 3]) -> Checked {

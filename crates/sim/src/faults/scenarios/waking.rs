@@ -2,10 +2,11 @@
 
 use reprise_node::{Publication, ReplicatorEvent, RequestKind, ToReplicator};
 use reprise_types::input::Input;
-use reprise_types::{NodeId, Revision, WorldId};
+use reprise_types::{LogIndex, NodeId, Revision, WorldId};
 use serde_json::json;
 
 use super::script::ms;
+use crate::backups::Backups;
 use crate::caravans::call;
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Ending, Mail};
@@ -117,6 +118,51 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// Each world is written to in turn while the archive fails, which must get every write once it works.
+    pub(super) fn worlds_take_turns_while_the_archive_fails(&mut self) -> Checked {
+        self.backups = Some(Backups::reliable(ms(100), self.dice.fork()));
+        let worlds = self.crowd_sleeping_worlds()?;
+        let nodes = self.settings.node_ids();
+        nodes.for_each(|node| self.backups().shut_out(node));
+        for world in worlds {
+            self.visit(world)?;
+            self.run_for(ms(5000))?;
+        }
+
+        let nodes = self.settings.node_ids();
+        nodes.for_each(|node| self.backups().let_back(node));
+        for world in worlds {
+            self.until("the archive to have every write", |it| {
+                it.is_archived(world) == Some(true)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Repeats an input until the world has run one, since a failover may lose it.
+    fn visit(&mut self, world: WorldId) -> Checked {
+        let before = self.checker.history(world)?.position();
+        for _ in 0..30 {
+            let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
+            self.deliver(
+                NodeId(1),
+                Mail::Replicator(ReplicatorEvent::Local(world, input)),
+            );
+            self.run_for(ms(1000))?;
+            if self.checker.history(world)?.position() > before {
+                return Ok(());
+            }
+        }
+        Err(Promise::Progress.broken(format!("world {world} does not wake")))
+    }
+
+    fn is_archived(&self, world: WorldId) -> Option<bool> {
+        let history = self.checker.history(world).ok()?;
+        let archive = self.backups.as_ref()?.archive_of(history)?;
+        let through = archive.coverage(LogIndex(0)).ok()?.through;
+        Some(history.position_after(through) >= history.position())
     }
 
     /// One node has room for only one of two worlds that the others go on running, and later gets room for both.
