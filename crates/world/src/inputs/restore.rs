@@ -5,15 +5,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError};
-use reprise_types::input::{Ancestor, Restoration};
-use reprise_types::limits::MAX_ACCOUNT_BYTES;
+use reprise_types::input::{Ancestor, Restoration, Succession};
+use reprise_types::limits::{MAX_ACCOUNT_BYTES, MAX_NAME_BYTES};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, Timestamp, probe,
 };
 
 use crate::game::in_steps;
 use crate::keys::Keys;
-use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
+use crate::limits::{
+    LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, MAX_TEMPLATE_TIMER_BYTES,
+    RESTORED_SESSION_BYTES,
+};
 use crate::receipt_room::room;
 use crate::sessions::{KeptAccount, Presence, Receipts, Session};
 use crate::{Output, World};
@@ -72,20 +75,21 @@ impl World {
         )
     }
 
-    /// The worlds whose place this one has taken, the latest last.
+    /// The worlds that this one comes from, the latest last.
     pub fn ancestors(&self) -> &[Ancestor] {
         &self.ancestors
     }
 
-    /// Prepares a replayed state for a world that takes the place of the one with this nonce. With `None` it is
-    /// for a copy, which takes no one's. `all_at` is as in [`Ancestor`].
-    pub fn bequeath(&mut self, nonce: Option<u64>, all_at: Option<reprise_types::Timestamp>) {
+    /// Prepares a replayed state for a world that is restored from the one with this name and nonce. With `None` it
+    /// is for a fork, which has no ancestors.
+    pub fn bequeath(&mut self, from: Option<(&str, u64)>, succession: Succession) {
         let position = self.position();
-        match nonce {
-            Some(nonce) => self.ancestors.push(Ancestor {
+        match from {
+            Some((name, nonce)) => self.ancestors.push(Ancestor {
                 nonce,
+                name: name.to_owned(),
                 position,
-                all_at,
+                succession,
             }),
             None => self.ancestors.clear(),
         }
@@ -103,7 +107,10 @@ impl World {
             present,
             state: self.game.outside.template_hash(self.game.hash()),
         };
-        let failed = self.game.failed_timer_steps(step_bytes);
+        let failed = match self.failed_timers().bytes() <= MAX_TEMPLATE_TIMER_BYTES {
+            true => self.game.failed_timer_steps(step_bytes),
+            false => Vec::new(),
+        };
         let outside = self.game.outside.template(step_bytes);
         let rows = self.game.filling(step_bytes)?;
         let is_readable = Features::at(self.revision()).restores_conversions;
@@ -165,6 +172,7 @@ impl World {
         if let Err(error) = self.check_restoration(step, caller) {
             return Ok(Answer::NeverRuns(error));
         }
+        let revision = self.clock.revision;
         let taken = match step {
             Restoration::Begin {
                 module,
@@ -181,19 +189,16 @@ impl World {
                 Err(LoadError::Invalid(problem)) => Err(problem),
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
-            Restoration::Rows { table, rows } => {
-                self.game
-                    .put_back(*table, rows, caller, self.clock.revision)
-            }
+            Restoration::Rows { table, rows } => self.game.put_back(*table, rows, caller, revision),
             Restoration::FailedTimers {
                 form,
                 timers,
                 discarded,
-            } => self.game.restore_failed_timers(form, timers, *discarded),
+            } => self
+                .game
+                .restore_failed_timers(form, timers, *discarded, revision),
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
-            Restoration::Ancestors(all) => self.game.check_restoring().map(|()| {
-                self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
-            }),
+            Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
             Restoration::Outside(pieces) => {
                 self.game
@@ -250,6 +255,15 @@ impl World {
         };
         self.is_carrying = true;
         (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes, retains)
+    }
+
+    fn carry_ancestors(&mut self, all: &[Ancestor]) -> Result<(), String> {
+        self.game.check_restoring()?;
+        if all.iter().any(|it| it.name.len() > MAX_NAME_BYTES) {
+            return Err("an ancestor's name is longer than any world's".into());
+        }
+        self.ancestors = all[all.len().saturating_sub(MAX_ANCESTORS)..].to_vec();
+        Ok(())
     }
 
     fn carry_accounts(&mut self, accounts: &[(SessionId, Bytes)]) -> Result<(), String> {
