@@ -10,6 +10,6 @@
 
 **Other ways.** The gateway could have asked for a sync at each sweep. That costs a quorum's read each time, and does nothing for an idle time that is shorter than a sweep.
 
-**Test.** The scenario `query_outlasts_the_idle_time`, which failed in every seed without the fix. Its first form passed without the fix, since it made reads fast again before it looked for the answer.
+**Test.** The scenario `query_outlasts_the_idle_time`, which failed in every seed without the fix. Its first form passed without the fix, since it made reads fast again before it looked for the answer. The finder's script now gets 200 three times of three.
 
 **Cost.** A world that waits for memory waits for another's query too. The query's frozen view held those rows anyway. That is reasoned.
