@@ -57,9 +57,7 @@ impl World {
             .date
             .map_or(Duration::ZERO, |it| self.excess_lead(it));
         let expires = self.clock.receipt_expiry() + lead;
-        if receipt.is_misfit() {
-            self.move_bar_aside(keyed, expires);
-        }
+        self.move_bar_aside(keyed, expires);
         self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
         receipt.answer
     }

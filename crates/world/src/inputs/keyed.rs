@@ -125,8 +125,8 @@ impl World {
         })
     }
 
-    /// A key has one row, and a second request that does not fit must not lift the bar on the first. So that moves to
-    /// a row of its own, which lasts as long as the new one.
+    /// A key has one row, and another request must not lift the bar on one that did not fit. So that moves to a row of
+    /// its own, which lasts as long as the new one.
     pub(super) fn move_bar_aside(&mut self, keyed: &Keyed, expires: Timestamp) {
         if Features::at(self.revision()).misfits_leave_receipts
             && let Some(bar) = self.keys.get(keyed.caller, keyed.key)

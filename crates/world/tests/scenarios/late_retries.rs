@@ -420,6 +420,16 @@ fn nor_does_one_that_came_under_a_token_of_the_same_name() {
 }
 
 #[test]
+fn a_corrected_request_lifts_no_bar_for_a_token_of_the_same_name() {
+    let mut stage = stage();
+    stage.apply([misfit(), fitting(8)]);
+    wait(&mut stage, HOUR);
+
+    let first = fitting(7).keyed().unwrap().action.clone();
+    assert!(is_barred(&mut stage, keyed(REISSUED, 1, first)));
+}
+
+#[test]
 fn a_refusal_hides_no_receipt_that_another_token_has_earned_since() {
     let mut stage = stage();
     stage.answer(misfit());
