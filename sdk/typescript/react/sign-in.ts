@@ -74,6 +74,8 @@ export class SignIn {
     if (this.#player === undefined) {
       // Any later function has only been found to agree with a guest.
       [this.#player, this.#checked, this.#confirmed] = [playerOf(token), number, number];
+      // A function that has made players may since have signed one in, which only another answer can tell.
+      if (this.#isMinted) this.#checked--;
     }
     void this.check();
     return token;

@@ -318,6 +318,20 @@ test("so it keeps its anonymous account, where guests are refused", async () => 
   assert.equal(await again(), await again());
 });
 
+test("a player whose session is restored as the page loads is not taken for anonymous", async () => {
+  for (const anonymous of [1, 2]) {
+    const render = mount();
+    let asked = 0;
+    const refreshToken = () => jwt(++asked <= anonymous ? `anonymous ${asked}` : "ann");
+    const world = await render({ refreshToken });
+    await render({ refreshToken: () => new Promise(() => {}) });
+
+    world.call();
+
+    assert.deepEqual([world.token.endsWith("ann"), world.sendCalls()], [true, 0]);
+  }
+});
+
 test("a guest's function that has failed for long is still asked every few seconds", async ({
   mock,
 }) => {
