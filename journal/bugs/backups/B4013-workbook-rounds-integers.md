@@ -6,7 +6,7 @@
 
 **Cause.** [B1203's fix](B1203-spreadsheet-rounds-ids.md) relied on a rounded integer having an exponent. A workbook keeps 15 digits, and LibreOffice writes any integer below 2⁵³ without one. A time in microseconds has 16.
 
-**Fix.** An integer of more than 15 significant digits is treated as a long float is. A stamped export marks it as text, and a plain one copies it to `@marked`, so that an import refuses its rounding and offers `--rounded`.
+**Fix.** An integer of more than 15 digits ([B4407](B4407-round-id-is-not-marked.md)) is treated as a long float is. A stamped export marks it as text, and a plain one copies it to `@marked`, so that an import refuses its rounding and offers `--rounded`.
 A number inside a list or a struct is text to a spreadsheet already.
 
 **Left.** An export of an earlier release has neither sign, so its rounded times still look like edits.

@@ -30,7 +30,7 @@ pub(super) enum Rounded {
 
 pub(super) fn is_long(value: &Value, ty: &Type) -> bool {
     let Some(float) = value.as_f64().filter(|_| is_float(ty)) else {
-        return integer(value).is_some_and(|it| it % last_place_kept(it) != 0);
+        return integer(value).is_some_and(|it| last_place_kept(it) > 1);
     };
     !rounded(float, digits_kept(float, MOST_DIGITS)).is_some_and(|it| are_alike(it, float, ty))
 }

@@ -305,9 +305,11 @@ fn times_and_long_ids_outlast_a_workbook() {
 
 #[test]
 fn only_a_long_integer_is_marked_and_an_edit_of_one_goes_in() {
-    for short in [0, 999_999_999_999_999, 1_800_835_351_532_920_u64] {
+    for short in [0, 999_999_999_999_999_u64] {
         assert_eq!(cell(&json!(short), "u64"), short.to_string());
     }
+    let round = 76_561_198_000_000_100_u64;
+    assert_eq!(cell(&json!(round), "u64"), format!("'{round}"));
     assert_comes_back(&["u64", "i64"], &[vec![json!(u64::MAX), json!(i64::MIN)]]);
 
     for edit in [4_503_599_627_370_498_u64, 4_503_599_627_370_510, 7] {
