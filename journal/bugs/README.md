@@ -79,6 +79,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [WEAK-12](replication/WEAK-12-power-cut-beside-a-seated-absentee.md) | A world waits if one voter loses power while another is away with its seat |
 | [B1106](replication/B1106-founder-does-not-wait-to-be-called.md) | A founder that was put back to its first moments led at once, with its peers in reach |
 | [B3503](replication/B3503-waking-primary-stamps-an-old-time.md) | After a restart, a slow waking primary gave calls the world's old time |
+| [B1120](replication/B1120-two-seats-before-the-listing.md) | A new cluster never begins if its directory loses a seat and a disk before it lists its founders |
+| [B3903](replication/B3903-slow-clock-hurries-a-timer.md) | One slow clock and a rolling restart make a call run in the past, and its timer fire early |
 
 ## Storage and corruption
 
@@ -298,6 +300,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3807](backups/B3807-undone-world-returns-after-a-rename.md) | An undone world returns if its peer has been renamed |
 | [B3808](backups/B3808-copy-counts-as-an-heir.md) | A closed copy of a passing world gets its peer's restore refused |
 | [B3810](backups/B3810-first-step-is-forgotten.md) | The second step of a restore forgets a world of the first that has been deleted |
+| [B1117](backups/B1117-fence-denies-a-live-world.md) | A node that had just started told a fence that its world did not exist |
+| [B1118](backups/B1118-page-refused-for-good-too-soon.md) | A page of history was refused for good while the node's peers were out of reach |
+| [B4004](backups/B4004-three-decimals-become-thousands.md) | An export that a German spreadsheet had saved multiplied some floats by a thousand |
+| [B4005](backups/B4005-dates-in-words-are-converted.md) | A spreadsheet rewrote text that names a weekday as a date |
+| [B4011](backups/B4011-slowly-emptied-archive.md) | An archive that is emptied slowly is not sent a sleeping world again |
+| [B4012](backups/B4012-failed-formulas.md) | Some failed formulas were imported as text |
+| [B4013](backups/B4013-workbook-rounds-integers.md) | An export that was kept as a workbook came back with its times and long ids rounded |
+| [B4014](backups/B4014-text-loses-its-carriage-returns.md) | A spreadsheet changes text with a carriage return, a NUL or over 64 KiB, and the import stores that |
+| [B4102](backups/B4102-loss-accepted-in-an-outage.md) | A loss that is accepted while the archive is away leaves a gap, with no alarm |
+| [B4103](backups/B4103-restore-crashes.md) | `reprise restore` now and then died of a segmentation fault |
+| [B4108](backups/B4108-old-archive-has-no-terms.md) | A template from an archive of revision 6 comes back as no template |
+| [B4109](backups/B4109-quiet-feed-cannot-resume.md) | A feed of a quiet table cannot resume past the retention |
+| [B4110](backups/B4110-replaced-copy-drops-its-spool.md) | A copy that was replaced while its node was down dropped its spool |
+| [B4407](backups/B4407-round-id-is-not-marked.md) | One long id in a hundred was left unmarked, and the saved export was refused |
 
 ## The fleet
 
@@ -372,6 +388,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3501](fleet/B3501-moved-founder-gets-a-new-disk.md) | A founder that had once moved did not rejoin with a new disk |
 | [B3502](fleet/B3502-status-keeps-a-sleeping-match.md) | Asking for a sleeping match's status kept it from expiring |
 | [B3809](fleet/B3809-two-moved-founders-stay-apart.md) | Two founders that have moved and had new disks never link |
+| [B1114](fleet/B1114-drain-waits-for-a-stalled-disk.md) | A drain never ends beside a voter that has rebooted onto a stalled disk |
+| [B3901](fleet/B3901-world-sleeps-under-a-query.md) | A world fell asleep under a long query, which was then never answered |
+| [B3902](fleet/B3902-sleeper-refuses-its-first-local-read.md) | A sleeping copy still refused the local read that woke it, while its world waited |
+| [B4101](fleet/B4101-outage-keeps-a-world-asleep.md) | While the archive was away, idle worlds kept their memory, and a sleeping one could not wake |
+| [PORT-1](fleet/PORT-1-no-build-for-other-systems.md) | The node did not compile for macOS or Windows |
 
 ## Messages and calls
 
@@ -408,6 +429,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [KN-21](messages/KN-21-players-behind-a-cut-link.md) | A node that could not reach its primary was thought to leave its players present |
 | [B1111](messages/B1111-expired-match-leaves-no-receipts.md) | A message to a match that had expired got `Unknown`, with no loss to explain it |
 | [B1112](messages/B1112-hung-directory-holds-messages.md) | Messages to no world stay in the outbox, if the directory's executor hangs on a node |
+| [B4301](messages/B4301-correction-lifts-a-refusal.md) | A corrected request lifted the refusal of the first, for a token that was issued again |
 
 ## Matches
 
@@ -436,6 +458,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3106](matches/B3106-namesake-gives-an-old-match.md) | A new template handed out the match of an earlier one with its name |
 | [B3107](matches/B3107-overdue-matches-pass-the-limit.md) | More matches can be in play than `--max-matches`, after an outage of the archive |
 | [B3706](matches/B3706-overdue-match-stops-a-publish.md) | One overdue match stopped a publish to its template and all its matches |
+| [B4105](matches/B4105-overdue-match-stops-an-import.md) | One overdue match stopped an import to a pattern |
+| [B4404](matches/B4404-piecemeal-import-stops-at-an-overdue-match.md) | `import --piecemeal` of an export still stops at an overdue match |
 
 ## Modules and upgrades
 
@@ -492,6 +516,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [LESS-5](modules/LESS-5-timers-pass-each-other.md) | Any timer could pass a table that had over 1,024 due |
 | [U12](modules/U12-upgrade-past-the-quota.md) | An upgrade that would pass the quota is refused |
 | [B3606](modules/B3606-job-starves-an-upgrade.md) | A repeating job that was behind kept an upgrade of its table's key from switching |
+| [B4006](modules/B4006-added-period-of-zero.md) | Adding an `every` column made each waiting timer fire a thousand times a second |
+| [B4007](modules/B4007-disconnect-without-connect.md) | After an upgrade that adds both hooks, `disconnect` runs with no `connect` |
+| [B4009](modules/B4009-early-typed-error-has-two-types.md) | A typed error that is named while its module loads reads as another enum's too |
 
 ## Queries
 
@@ -561,6 +588,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1110](queries/B1110-late-sync-panics-a-gateway.md) | A local read of a sleeping world could panic its gateway |
 | [GUESS-1](queries/GUESS-1-whole-default-cuts-an-argument.md) | `SET rating = COALESCE($1, 0)` with 0.25 stored 0 |
 | [B1113](queries/B1113-sync-outlives-its-state.md) | A query could miss confirmed writes if its copy was rebuilt under it |
+| [B4001](queries/B4001-parameter-is-rounded-for-its-target.md) | A parameter was rounded to an `f32` because the result went to one |
+| [B4002](queries/B4002-two-parameters-are-taken-as-whole.md) | A parameter for a float still lost its fraction, beside another or near a division |
+| [B4402](queries/B4402-long-id-becomes-a-float.md) | A parameter with no type makes a float of a long id |
 
 ## Clients
 
@@ -660,6 +690,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3704, B3707](clients/B3704-loading-page-and-its-guest.md) | A guest's React page lost its guest, or asked for a token every second |
 | | [A local cluster could be given a port that browsers refuse](clients/a-port-that-browsers-refuse.md) |
 | [B3709](clients/B3709-sign-out-while-loading.md) | A React page that signed out as it loaded made its next call as the former player |
+| [B4003](clients/B4003-held-call-runs-as-another.md) | A React page ran one player's held call as another |
+| [B4008](clients/B4008-steps-after-a-limit-come-before-it.md) | A typed query's steps after `limit` are applied before it |
+| [B4010](clients/B4010-conversion-is-lost-on-the-way-back.md) | An old client reads a converted column once its name or type has come back |
+| [B4015](clients/B4015-panic-in-refresh.md) | One panic in a Rust client's `refresh_token` stopped the client for good |
+| [B4106, B4107](clients/B4106-page-and-its-issuer.md) | A React page stayed a guest after its issuer was back, or lost its anonymous account |
+| [B4401](clients/B4401-last-calls-go-to-the-next-player.md) | With an inline function, one player's last calls still ran as the next |
+| [B4406](clients/B4406-restored-player-is-taken-for-anonymous.md) | A page that first got an anonymous account held no calls for its real player |
 
 ## Abuse and overload
 
@@ -759,3 +796,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [T4](checks/T4-init-before-a-death-is-noticed.md) | The test of `cluster init` gave its order before a death could be noticed |
 | [B1107](checks/B1107-cap-of-a-disk-that-still-logs.md) | The simulator owed the end of a cap that a full disk rightly kept |
 | [B1108](checks/B1108-snapshot-that-is-set-aside.md) | The simulator took a snapshot that had been set aside for a lost one |
+| [B1115](checks/B1115-operator-wipes-the-wrong-founder.md) | The simulator's operator wiped the first founder, whoever was refused |
+| [B1116](checks/B1116-copy-owed-without-the-directory.md) | The simulator wanted a new copy from a node that could not know of it |
+| [B1119](checks/B1119-first-publish-is-called-an-upgrade.md) | A refusal that calls a first publish an upgrade failed a seed |
+| [FUZZ-1](checks/FUZZ-1-rig-never-began.md) | `./x fuzz` could not start |
