@@ -20,7 +20,7 @@ These describe the present design, unless they are listed as replaced.
 | Serving | [Parsing SQL](decisions/parsing-sql.md), [live queries](decisions/live-queries.md), [subqueries, limits and totals kept live](decisions/derived-queries.md), [boxes](decisions/boxes.md), [view actors](decisions/view-actors.md), [paced lanes](decisions/paced-lanes.md), [dividing live queries](decisions/dividing-views.md), [cheap lists and counts](decisions/cheap-lists-and-counts.md), [vouching for a view](decisions/vouching-for-views.md), [a crate for each actor](decisions/actor-crates.md), [threads](decisions/threads.md), [a core for a busy world](decisions/a-core-for-a-busy-world.md), [gateways](decisions/gateways.md), [the write delay](decisions/write-delay.md), [slow readers](decisions/slow-readers.md), [the client](decisions/client.md), [three clients](decisions/three-clients.md), [who is there](decisions/presence.md), [keeping players spread](decisions/spreading.md), [values in typed queries](decisions/values-in-typed-queries-and-calls.md), [clients without a minor version](decisions/clients-without-a-minor-version.md), [indexes that rules need](decisions/indexes-that-rules-need.md), [memory for visible rows](decisions/reserve-for-visible-rows.md) |
 | The fleet | [Placement and scale](decisions/placement.md), [simulating one](decisions/simulating-a-fleet.md), [shards](decisions/shards.md), [small worlds](decisions/small-worlds.md), [cores for three stages](decisions/cores-for-three-stages.md), [and for every stage](decisions/cores-for-every-stage.md), [a lean heap](decisions/lean-heap.md), [calm moves](decisions/calm-moves.md), [matches](decisions/matches.md), [sleep](decisions/sleep.md), [the launch night](decisions/launch-night.md), [where an action's time goes](decisions/fleet-account.md), [a fleet's memory](decisions/fleet-memory.md) |
 | Too much work | [Fair queueing](decisions/fair-queueing.md), [pacing by the fullest stage](decisions/pacing-by-the-fullest-stage.md), [overload](decisions/overload.md), [deep pipelines](decisions/deep-pipelines.md), [a share for timers](decisions/timers-share.md), [neighbours and idle worlds](decisions/neighbours.md), [players and tenants who spoil it for others](decisions/tenants.md), [ten more attacks](decisions/ten-attacks.md) |
-| Running it | [Security](decisions/security.md), [metrics](decisions/metrics.md), [the console](decisions/console.md), [the archive](decisions/archive.md), [time travel](decisions/time-travel.md), [upgrading Reprise](decisions/rolling-upgrades.md), [PostgreSQL's protocol](decisions/postgres.md), [PostgreSQL's settings](decisions/postgres-settings.md), [HTTP options](decisions/http-options.md), [imports](decisions/imports.md), [the user's files](decisions/the-users-files.md), [what the console shows](decisions/what-the-console-shows.md), [listing a bucket](decisions/listing-a-bucket.md), [full disks and the archive](decisions/full-disks-and-the-archive.md), [the claim of worlds](decisions/claim-of-worlds.md), [closed worlds](decisions/closed-worlds.md), [metrics in an outage](decisions/metrics-in-an-outage.md), [the agreed revision](decisions/agreed-revision.md), [something to install](decisions/packages.md), [a developer's laptop](decisions/other-systems.md) |
+| Running it | [Security](decisions/security.md), [metrics](decisions/metrics.md), [the console](decisions/console.md), [the archive](decisions/archive.md), [copies and successors](decisions/copies-and-successors.md), [time travel](decisions/time-travel.md), [upgrading Reprise](decisions/rolling-upgrades.md), [PostgreSQL's protocol](decisions/postgres.md), [PostgreSQL's settings](decisions/postgres-settings.md), [HTTP options](decisions/http-options.md), [imports](decisions/imports.md), [the user's files](decisions/the-users-files.md), [what the console shows](decisions/what-the-console-shows.md), [listing a bucket](decisions/listing-a-bucket.md), [full disks and the archive](decisions/full-disks-and-the-archive.md), [the claim of worlds](decisions/claim-of-worlds.md), [closed worlds](decisions/closed-worlds.md), [metrics in an outage](decisions/metrics-in-an-outage.md), [the agreed revision](decisions/agreed-revision.md), [something to install](decisions/packages.md), [a developer's laptop](decisions/other-systems.md) |
 | A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md), [analysts' tools](decisions/analysts.md), [typed arguments](decisions/typed-arguments.md) |
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Proof | [The simulator](decisions/simulator.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
@@ -44,6 +44,7 @@ Measurements and checks, each of its own day.
 | Outside checks | At 495c5681, [the core](runs/outside-check-of-the-core-at-495c5681.md) and [clients](runs/outside-check-of-clients-at-495c5681.md). Then the fixes to [seats and messages](runs/outside-check-of-seats-and-messages-at-ba7f61de.md), [restores and SQL](runs/outside-check-of-restores-and-sql-at-ba7f61de.md), [modules and clients](runs/outside-check-of-modules-and-clients-at-fe80f595.md), [memory and access](runs/outside-check-of-memory-and-access-at-fe80f595.md), [stops and guards](runs/outside-check-of-stops-and-guards-at-fa74359a.md), [the core again](runs/outside-check-of-the-core-at-fa74359a.md) |
 | Later outside checks | At e74c00ea, [the core](runs/outside-check-of-the-core-at-e74c00ea.md), [clients](runs/outside-check-of-clients-at-e74c00ea.md) and [the operator's tools](runs/outside-check-of-the-operators-tools-at-e74c00ea.md). Then the fixes to [disks and memory](runs/outside-check-of-disks-and-memory-at-0d10b61e.md), [keys and matches](runs/outside-check-of-keys-and-matches-at-375fe0fc.md), [backups](runs/outside-check-of-the-fixes-to-backups-at-b3f7bb81.md), [access](runs/outside-check-of-access-changes-at-102d98bd.md) |
 | Checks at 38b04800 and after | [The core](runs/outside-check-of-the-core-at-38b04800.md), [clients and access](runs/outside-check-of-clients-and-access-at-38b04800.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-38b04800.md). Then the fixes to [spools, clocks and clients](runs/outside-check-of-spools-clocks-and-clients-at-8c3baee4.md), and [to restores](runs/outside-check-of-the-latest-fixes-at-aa8f46cd.md). [Fresh seeds](runs/seeds-from-930000000.md), [tests that failed by chance](runs/tests-that-failed-by-chance.md) |
+| Checks at b27bd50b and after | [The core](runs/outside-check-of-the-core-at-b27bd50b.md), [clients](runs/outside-check-of-clients-at-b27bd50b.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-b27bd50b.md) and [fresh seeds](runs/seeds-from-940000000.md). Then the fixes to [restores](runs/outside-check-of-restores-at-b08c5a47.md), [nodes](runs/outside-check-of-the-nodes-fixes-at-b08c5a47.md) and [clients and files](runs/outside-check-of-client-and-file-fixes-at-b08c5a47.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
 | Releases | [Every change up to efa92482](runs/changes-before-revision-6.md), [its known issues](runs/known-issues-at-efa92482.md), [its simulator](runs/simulator-at-efa92482.md), [its fault test](runs/fault-test-at-efa92482.md) |
