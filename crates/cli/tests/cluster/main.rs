@@ -75,6 +75,8 @@ mod restore_plans;
 #[cfg(debug_assertions)]
 mod restore_seeds;
 mod restore_sequels;
+mod restore_steps;
+mod restored_copies;
 mod restored_machines;
 #[cfg(debug_assertions)]
 mod restored_settings;

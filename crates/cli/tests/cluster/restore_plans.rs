@@ -71,7 +71,7 @@ pub(crate) fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
     cut
 }
 
-fn assert_each_crate_is_in_one_place(stage: &Stage) {
+pub(crate) fn assert_each_crate_is_in_one_place(stage: &Stage) {
     stage.order("outbox release --world west");
     wait_for_outbox(stage);
     let all = [crates(stage, "east"), crates(stage, "west")].concat();
@@ -147,8 +147,8 @@ fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
     assert_says(third.order("setting list --world west"), "played");
 }
 
-#[test]
-fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_soon() {
+/// A pair whose nodes are dead, an archive from before their one message, and a time after that.
+fn lost_after_an_unarchived_message() -> (Stage, TempDir, String) {
     let (mut old, folder, _) = trading_pair();
     let stale = TempDir::new().unwrap();
     wait_for_archives(&mut old);
@@ -158,6 +158,12 @@ fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_
     let time = now();
     old.settle();
     old.kill_together(&NODES);
+    (old, stale, time)
+}
+
+#[test]
+fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_soon() {
+    let (_old, stale, time) = lost_after_an_unarchived_message();
     let new = Stage::start("caravan", &[], &[]);
     let restore = format!("restore --world west --with east {}", flag(&stale));
 
@@ -170,14 +176,7 @@ fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_
 
 #[test]
 fn worlds_are_restored_together_from_a_folder_although_an_archive_is_named() {
-    let (mut old, folder, _) = trading_pair();
-    let stale = TempDir::new().unwrap();
-    wait_for_archives(&mut old);
-    copy_world(".", folder.path(), stale.path());
-    ship(&old, "east");
-    wait_for_outbox(&old);
-    old.settle();
-    old.kill_together(&NODES);
+    let (old, stale, _) = lost_after_an_unarchived_message();
     let new = Stage::start("caravan", &[], &[]);
 
     let (archive, data) = (flag(&stale), old.data(0).display());

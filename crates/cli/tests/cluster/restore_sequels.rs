@@ -10,6 +10,7 @@ use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{
     attempt, copy_world, cut_at_the_first_message, flag, now, publish, wait_for_archives,
 };
+use crate::restore_steps::{cut_before_a_restored_sender, lose, lose_and_go_on};
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
 
@@ -51,16 +52,26 @@ fn a_world_that_was_deleted_comes_back_if_its_peers_archive_lacks_its_last_messa
     );
 }
 
+#[cfg(debug_assertions)]
+fn skew_all(stage: &Stage, seconds: i64) {
+    (NODES.iter()).for_each(|&node| crate::clocks::skew(stage, node, seconds));
+}
+
+/// A trading pair in its second cluster, whose clocks are ten minutes behind the worlds' time.
+#[cfg(debug_assertions)]
+fn restored_under_slow_clocks() -> (Stage, TempDir, String) {
+    let (first, folder, archive) = trading_pair();
+    let mut second = lose_and_go_on(first, &archive);
+    skew_all(&second, -600);
+    crate::clocks::allow_skew(&mut second);
+    second.order(&format!("restore --all {archive}"));
+    (second, folder, archive)
+}
+
 #[test]
 #[cfg(debug_assertions)]
 fn so_it_does_if_the_clocks_were_behind_the_worlds_time_however_long_that_archive_lags() {
-    let (mut first, folder, archive) = trading_pair();
-    wait_for_archives(&mut first);
-    drop(first);
-    let mut old = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
-    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -600));
-    crate::clocks::allow_skew(&mut old);
-    old.order(&format!("restore --all {archive}"));
+    let (mut old, folder, _) = restored_under_slow_clocks();
     old.order("outbox release --world west");
     old.worlds = vec!["west", "east"];
     wait_for_archives(&mut old);
@@ -82,7 +93,7 @@ fn so_it_does_if_the_clocks_were_behind_the_worlds_time_however_long_that_archiv
     assert_eq!(old.order(&drill)["worlds"], both);
 
     let later = west.deletion().unwrap().unwrap().time + Duration::from_secs(40);
-    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -555));
+    skew_all(&old, -555);
     wait_until("a later heartbeat", || copy_heartbeats() > Some(later));
 
     assert_eq!(old.order(&drill)["worlds"], both);
@@ -91,13 +102,7 @@ fn so_it_does_if_the_clocks_were_behind_the_worlds_time_however_long_that_archiv
 #[test]
 #[cfg(debug_assertions)]
 fn so_it_does_for_a_time_that_its_peer_reached_long_before_the_clocks() {
-    let (mut first, folder, archive) = trading_pair();
-    wait_for_archives(&mut first);
-    drop(first);
-    let mut old = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
-    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -600));
-    crate::clocks::allow_skew(&mut old);
-    old.order(&format!("restore --all {archive}"));
+    let (mut old, folder, archive) = restored_under_slow_clocks();
     publish(&old, "caravan", "wee");
     old.worlds = vec!["wee", "east", "west"];
     old.run("stock", json!({"first": 7, "count": 1}));
@@ -117,7 +122,7 @@ fn so_it_does_for_a_time_that_its_peer_reached_long_before_the_clocks() {
     let wee = life_in(&folder, &old, "wee");
     old.order("world delete wee --yes");
     let later = wee.deletion().unwrap().unwrap().time + Duration::from_secs(40);
-    (NODES.iter()).for_each(|&node| crate::clocks::skew(&old, node, -555));
+    skew_all(&old, -555);
     wait_until("later heartbeats", || {
         life_in(&folder, &old, "east").whole_until().unwrap() > Some(later)
     });
@@ -136,9 +141,7 @@ fn a_world_that_one_restore_has_undone_stays_so_though_it_heard_from_no_other() 
     let time = now();
     publish(&first, "caravan", "young");
     first.worlds.extend(["put-off", "young"]);
-    wait_for_archives(&mut first);
-    drop(first);
-    let mut second = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    let mut second = lose_and_go_on(first, &archive);
     second.order(&format!(
         "restore --all --except put-off --at {time} --assume-idle {archive}"
     ));
@@ -166,9 +169,7 @@ fn a_world_that_one_restore_has_undone_is_not_brought_back_by_the_next() {
     ship(&first, "young");
     wait_for_outbox(&first);
     first.worlds.push("young");
-    wait_for_archives(&mut first);
-    drop(first);
-    let mut second = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    let mut second = lose_and_go_on(first, &archive);
     second.order(&format!(
         "restore --all --at {time} --assume-idle {archive}"
     ));
@@ -214,7 +215,7 @@ fn a_world_that_an_unfinished_restore_has_yet_to_open_is_not_left_behind() {
 
 #[test]
 fn a_world_that_was_played_on_beside_a_lone_restore_is_not_left_behind() {
-    let (mut old, _folder, archive) = trading_pair();
+    let (old, _folder, archive) = trading_pair();
     let before = now();
     ship(&old, "east");
     wait_for_outbox(&old);
@@ -222,9 +223,7 @@ fn a_world_that_was_played_on_beside_a_lone_restore_is_not_left_behind() {
     old.order(&format!(
         "restore --world west --at {before} --accept-loss {archive}"
     ));
-    wait_for_archives(&mut old);
-    drop(old);
-    let new = Stage::start("caravan", &[], &[]);
+    let new = lose(old);
     new.order(&format!("restore --all --except east {archive}"));
 
     new.order(&format!("restore --all {archive}"));
@@ -234,12 +233,10 @@ fn a_world_that_was_played_on_beside_a_lone_restore_is_not_left_behind() {
 
 #[test]
 fn a_restore_that_is_cut_short_once_a_sender_is_finished_finishes_its_receiver() {
-    let (mut old, _folder, archive) = trading_pair();
+    let (old, _folder, archive) = trading_pair();
     old.order("outbox hold --world west");
     ship(&old, "east");
-    wait_for_archives(&mut old);
-    drop(old);
-    let new = Stage::start("caravan", &[], &[]);
+    let new = lose(old);
     let (restore, broken) = (
         ["restore", "--all", &archive],
         refusing("east/settings", &new.urls[0]),
@@ -434,20 +431,7 @@ fn a_second_run_to_a_time_does_not_bring_back_what_was_played_and_deleted_since_
 #[test]
 fn a_sender_that_was_restored_since_its_receivers_archive_ends_loses_no_message_unnoticed() {
     for name in ["west", "weald"] {
-        let (mut old, folder, archive) = trading_pair();
-        let cut = TempDir::new().unwrap();
-        wait_for_archives(&mut old);
-        copy_world("east", folder.path(), cut.path());
-        ship(&old, "east");
-        wait_for_outbox(&old);
-        old.order("world delete west --yes");
-        old.order(&format!("restore --world west --as {name} {archive}"));
-        old.worlds = vec![name];
-        old.wait_for_archive();
-        for world in ["west", name] {
-            copy_world(world, folder.path(), cut.path());
-        }
-        drop(old);
+        let (cut, _) = cut_before_a_restored_sender(name);
         let (new, restore) = (
             Stage::start("caravan", &[], &[]),
             format!("restore --all {}", flag(&cut)),

@@ -120,15 +120,17 @@ fn a_rewound_template_is_a_template_and_its_copies_are_paused_as_it_is() {
     );
 }
 
+/// Runs a rewind as far as its first request with those words.
+fn cut_rewind_at(poisoning: &Poisoning, words: &'static str) {
+    let url = &poisoning.stage.urls[0];
+    held_request(&mut poisoning.rewind_command(0), url, words);
+}
+
 #[test]
 fn a_rewind_that_has_deleted_the_world_cannot_be_cancelled() {
     let poisoning = Poisoning::by("panic");
     let stage = &poisoning.stage;
-    held_request(
-        &mut poisoning.rewind_command(0),
-        &stage.urls[0],
-        "poisoned/restore",
-    );
+    cut_rewind_at(&poisoning, "poisoned/restore");
 
     let refusal = attempt(stage, "rewind --cancel --world poisoned").unwrap_err();
 
@@ -139,14 +141,10 @@ fn a_rewind_that_has_deleted_the_world_cannot_be_cancelled() {
 fn a_rewind_that_is_cut_short_once_the_world_has_opened_finishes() {
     let poisoning = Poisoning::by("panic");
     let stage = &poisoning.stage;
-    held_request(
-        &mut poisoning.rewind_command(0),
-        &stage.urls[0],
-        "poisoned/restore",
-    );
+    cut_rewind_at(&poisoning, "poisoned/restore");
     let file = stage.data(0).join("rewind-poisoned");
     let saved = fs::read(&file).unwrap();
-    held_request(&mut poisoning.rewind_command(0), &stage.urls[0], "/rewind-");
+    cut_rewind_at(&poisoning, "/rewind-");
     fs::write(&file, saved).unwrap();
 
     poisoning.rewind(0, &[]).unwrap();
@@ -177,11 +175,7 @@ fn a_world_whose_rewind_is_unfinished_does_not_pass_for_deleted() {
     let stage = Stage::sabotaged_with(&[WORLD], &flags, |_| "panic".to_owned());
     let poisoning = Poisoning::of(stage, "panic");
     let stage = &poisoning.stage;
-    held_request(
-        &mut poisoning.rewind_command(0),
-        &stage.urls[0],
-        "poisoned/restore",
-    );
+    cut_rewind_at(&poisoning, "poisoned/restore");
 
     let drill = format!("restore --all --dry-run {}", flag(&archive));
     wait_until("the spare to be archived", || {

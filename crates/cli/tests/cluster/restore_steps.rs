@@ -1,0 +1,186 @@
+//! A lost cluster that is restored in several steps loses and doubles nothing, or the step that would is refused.
+
+use reprise_harness::Shop;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::lone_restores::assert_refused_for;
+use crate::outside::{crates, set_secret, ship, trading_pair, wait_for_outbox};
+use crate::restore_plans::{
+    assert_each_crate_is_in_one_place, attempt, copy_world, cut_at_the_first_message, flag, now,
+    publish, wait_for_archives,
+};
+use crate::restore_sequels::life_in;
+use crate::rig::{Stage, assert_says, wait_until};
+
+/// A trading pair whose west has shipped its first crate since that time.
+pub(crate) fn traded_since() -> (Stage, TempDir, String) {
+    let (stage, folder, _) = trading_pair();
+    let time = now();
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    (stage, folder, time)
+}
+
+/// Loses a cluster once its worlds are archived, and starts an empty one with no archive.
+pub(crate) fn lose(old: Stage) -> Stage {
+    replace(old, &[])
+}
+
+/// The same, but the new one goes on with that archive.
+pub(crate) fn lose_and_go_on(old: Stage, archive: &str) -> Stage {
+    replace(old, &[archive, "--archive-interval=100ms"])
+}
+
+fn replace(mut old: Stage, flags: &[&str]) -> Stage {
+    wait_for_archives(&mut old);
+    drop(old);
+    Stage::start("caravan", &[], flags)
+}
+
+/// An archive whose east ends before its first crate. The west had shipped that, and was then restored under `name`.
+/// Also the life that it began.
+pub(crate) fn cut_before_a_restored_sender(name: &'static str) -> (TempDir, String) {
+    let (mut old, folder, archive) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    wait_for_archives(&mut old);
+    copy_world("east", folder.path(), cut.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    old.order("world delete west --yes");
+    old.order(&format!("restore --world west --as {name} {archive}"));
+    old.worlds = vec![name];
+    let life = wait_for_birth(&mut old, &folder, name);
+    for world in ["west", name] {
+        copy_world(world, folder.path(), cut.path());
+    }
+    (cut, life)
+}
+
+/// Waits until the archive has the worlds' logs, and knows that one's cluster. Returns its life.
+fn wait_for_birth(stage: &mut Stage, folder: &TempDir, world: &str) -> String {
+    wait_for_archives(stage);
+    let life = life_in(folder, stage, world);
+    wait_until("a birth", || life.birth().unwrap().is_some());
+    life.life().to_string()
+}
+
+#[test]
+fn a_sender_that_was_once_restored_is_compared_with_its_receiver_however_the_two_come_back() {
+    let (cut, life) = cut_before_a_restored_sender("west");
+    let (new, archive) = (Stage::start("caravan", &[], &[]), flag(&cut));
+
+    let both = attempt(&new, &format!("restore --world east --with west {archive}"));
+    assert_says(both.unwrap_err(), "an earlier world named west");
+
+    new.order(&format!("restore --all --except west {archive}"));
+    for worlds in ["--all".to_owned(), format!("--world west --life {life}")] {
+        assert_refused_for("east", &new, &format!("restore {worlds} {archive}"));
+    }
+}
+
+#[test]
+fn a_waiting_message_goes_to_a_receiver_that_was_restored_first() {
+    for second_step in ["--all", "--all --except east"] {
+        let cut = cut_at_the_first_message("east", "west");
+        let (new, archive) = (Stage::start("caravan", &[], &[]), flag(&cut));
+        new.order(&format!("restore --all --except west {archive}"));
+
+        new.order(&format!(
+            "restore {second_step} --max-rollback=1h {archive}"
+        ));
+
+        assert_each_crate_is_in_one_place(&new);
+    }
+}
+
+#[test]
+fn a_receiver_is_refused_if_a_sender_that_was_restored_first_has_a_message_for_its_old_self() {
+    let (old, folder, _) = traded_since();
+    let (new, archive) = (lose(old), flag(&folder));
+    let outcome = new.order(&format!(
+        "history --world west --reducer shipped -n 1 {archive}"
+    ));
+    let on_its_way = outcome["position"].as_u64().unwrap() - 1;
+    new.order(&format!(
+        "restore --world west --at {on_its_way} --closed {archive}"
+    ));
+
+    for worlds in ["--all", "--world east"] {
+        assert_refused_for("west", &new, &format!("restore {worlds} {archive}"));
+    }
+}
+
+#[test]
+fn a_world_of_the_first_step_counts_although_it_has_passed_its_crate_on_and_gone() {
+    let (old, folder, time) = traded_since();
+    let archive = flag(&folder);
+    let mut new = lose_and_go_on(old, &archive);
+    new.order(&format!(
+        "restore --all --except east --at {time} {archive}"
+    ));
+    publish(&new, "caravan", "north");
+    new.order("messages accept west --world north");
+    new.order("outbox release --world west");
+    new.worlds = vec!["west"];
+    ship(&new, "north");
+    wait_for_outbox(&new);
+    new.order("world delete west --yes");
+
+    assert_refused_for("west", &new, &format!("restore --world east {archive}"));
+    let restore = format!("restore --all --max-rollback=1h {archive}");
+    assert_refused_for("north", &new, &restore);
+    new.order(&(restore + " --accept-loss"));
+
+    assert_eq!([crates(&new, "east"), crates(&new, "north")].concat(), [1]);
+}
+
+#[test]
+fn a_second_run_does_not_bring_back_a_world_that_has_called_a_service_and_gone_since_the_first() {
+    let (old, _folder, archive) = trading_pair();
+    let times = [now(), now()];
+    let restore = |time| format!("restore --all --assume-idle --at {time} {archive}");
+    let shop = Shop::open().unwrap();
+    let allowed = format!("--allow-http={}", shop.url);
+    let mut new = replace(old, &[&archive, "--archive-interval=100ms", &allowed]);
+    new.order(&restore(&times[0]));
+    new.order("outbox release --world west");
+    new.worlds = vec!["west", "east"];
+    set_secret(&new, "shop", "hush");
+    new.run("buy", json!({"url": format!("{}/buy", shop.url)}));
+    wait_for_outbox(&new);
+    wait_for_archives(&mut new);
+    new.order("world delete west --yes");
+
+    for time in &times {
+        let refusal = attempt(&new, &restore(time)).unwrap_err();
+        assert_says(refusal, "west would come back a second time");
+    }
+}
+
+#[test]
+fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
+    let (mut first, folder, archive) = trading_pair();
+    first.order("world delete east --yes");
+    let time = now();
+    publish(&first, "caravan", "young");
+    first.order("messages accept west --world young");
+    ship(&first, "young");
+    wait_for_outbox(&first);
+    first.worlds = vec!["west", "young"];
+    let mut second = lose_and_go_on(first, &archive);
+    second.order(&format!(
+        "restore --all --at {time} --assume-idle {archive}"
+    ));
+    let life = life_in(&folder, &second, "west").life();
+    second.order("world delete west --yes");
+    second.order(&format!(
+        "restore --world west --life {life} --as weald {archive}"
+    ));
+    second.worlds = vec!["weald"];
+    wait_for_birth(&mut second, &folder, "weald");
+
+    let drill = second.order(&format!("restore --all --dry-run {archive}"));
+
+    assert_eq!(drill["worlds"]["left_behind"], json!(["young"]));
+}
