@@ -3,6 +3,7 @@
 //! A log that ends at noon may be of a world that has been idle since, or of one whose archive has fallen behind.
 //! Only its voters can tell which. Each node says so for all of its worlds in one file, so an idle world costs no request.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
@@ -11,6 +12,7 @@ use reprise_types::{FoundingId, LogIndex, NodeId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::error::at;
+use crate::limits::MAX_REPEATED_LULLS;
 use crate::{Archive, ArchiveError, Bucket, Result, Timeline, envelope};
 
 /// No world can have this name.
@@ -19,12 +21,12 @@ pub(crate) const HEARTBEATS: &str = ".heartbeats";
 /// would hide that the archive had been emptied just before it.
 const FIRST: &str = "_first";
 
-/// One node's word. Each replaces the last, which stays true.
+/// One node's word. Each replaces the last, which stays true, and so [repeats](Self::repeat) what it would withdraw.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// How often the node archives a log.
     pub interval: std::time::Duration,
-    /// One or two for each world that it votes in.
+    /// A few for each world that it votes in.
     pub lulls: Vec<Lull>,
 }
 
@@ -129,6 +131,39 @@ impl Heartbeat {
         }
     }
 
+    /// The one that the archive has of this node's. If that is damaged, it says nothing.
+    pub fn last(bucket: &dyn Bucket, cluster: FoundingId, node: NodeId) -> Result<Self> {
+        Self::read(
+            bucket,
+            &format!("{HEARTBEATS}/{}", file_name(cluster, node)),
+        )
+        .or_else(ArchiveError::or_default_if_damaged)
+    }
+
+    /// Adds the `earlier` lulls that this one does not imply, so that a time which could be restored still can. They
+    /// are of the lives that it speaks of, and of the worlds whose copies are `silent`, by their nonces. One that
+    /// reaches beyond `now` was by a wrong clock.
+    pub fn repeat(&mut self, earlier: &[Lull], silent: &BTreeSet<u64>, now: Timestamp) {
+        let mut lives = BTreeMap::<_, (Vec<Lull>, Vec<Lull>)>::new();
+        for &lull in &self.lulls {
+            lives.entry(lull.life).or_default().0.push(lull);
+        }
+        for &lull in earlier.iter().filter(|it| it.until <= now) {
+            let is_archived = false;
+            lives.entry(lull.life).or_default().1.push(Lull {
+                is_archived,
+                ..lull
+            });
+        }
+        for (life, (new, old)) in lives {
+            if !new.is_empty() {
+                self.lulls.extend(unsaid(old, &new));
+            } else if silent.contains(&life.nonce) {
+                self.lulls.extend(old);
+            }
+        }
+    }
+
     fn read(bucket: &dyn Bucket, path: &str) -> Result<Self> {
         let body = match bucket.get(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
@@ -136,6 +171,25 @@ impl Heartbeat {
         };
         wire::decode(&body).map_err(|it| ArchiveError::damaged(path, it))
     }
+}
+
+/// Those of a life's `old` lulls that say more than the `new` do. The archive ends at or just beyond where the voter
+/// has seen it, so one will do for all that are within that, and the first few of the rest.
+fn unsaid(mut old: Vec<Lull>, new: &[Lull]) -> Vec<Lull> {
+    let archived = new
+        .iter()
+        .filter(|it| it.is_archived)
+        .map(|it| it.after)
+        .max();
+    let reach = |it: &Lull| it.after.max(archived.unwrap_or_default());
+    old.retain(|it| {
+        !new.iter()
+            .any(|other| other.after <= reach(it) && other.until >= it.until)
+    });
+    old.sort_by_key(|it| (reach(it), Reverse(it.until)));
+    old.dedup_by_key(|it| reach(it));
+    old.truncate(MAX_REPEATED_LULLS);
+    old
 }
 
 fn file_name(cluster: FoundingId, node: NodeId) -> String {
@@ -183,6 +237,53 @@ impl Heartbeats {
 mod tests {
     use super::*;
     use crate::MemoryBucket;
+
+    /// The heartbeat that follows the `earlier` lulls. Its voter has seen the archive reach the first of the `new`.
+    fn next(earlier: &[Lull], new: &[(u64, i64)], now: i64) -> Vec<Lull> {
+        let lull = |(place, &(after, until))| Lull {
+            life: Timeline::first(7),
+            after: LogIndex(after),
+            until: Timestamp(until),
+            quorum: 2,
+            is_archived: place == 0,
+        };
+        let mut heartbeat = Heartbeat {
+            lulls: new.iter().enumerate().map(lull).collect(),
+            ..Heartbeat::default()
+        };
+        heartbeat.repeat(earlier, &BTreeSet::from([7]), Timestamp(now));
+        heartbeat.lulls
+    }
+
+    fn idle_until(lulls: &[Lull], end: u64) -> Option<i64> {
+        lulls
+            .iter()
+            .filter(|it| it.after.0 <= end)
+            .map(|it| it.until.0)
+            .max()
+    }
+
+    #[test]
+    fn a_lull_is_not_withdrawn_when_the_world_goes_on_and_its_archive_does_not() {
+        let mut lulls = next(&[], &[(3, 10), (5, 100)], 100);
+        for step in 1..50 {
+            let (archived, now) = (if step < 9 { 3 } else { 5 }, 100 + step as i64);
+            lulls = next(&lulls, &[(archived, 10), (5 + step, now)], now);
+
+            assert_eq!(idle_until(&lulls, 5), Some(100));
+            assert!(lulls.len() <= 2 + MAX_REPEATED_LULLS);
+        }
+
+        assert_eq!(next(&lulls, &[(54, 200)], 200).len(), 1);
+    }
+
+    #[test]
+    fn nor_when_its_copy_falls_silent_unless_the_clock_has_been_put_back() {
+        let lulls = next(&[], &[(5, 100)], 100);
+
+        assert_eq!(idle_until(&next(&lulls, &[], 101), 5), Some(100));
+        assert_eq!(idle_until(&next(&lulls, &[], 99), 5), None);
+    }
 
     #[test]
     fn a_heartbeat_that_is_on_its_way_does_not_hide_that_the_archive_was_emptied() {

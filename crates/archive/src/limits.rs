@@ -14,3 +14,6 @@ pub(crate) const CACHED_PIECES: usize = 256;
 pub(crate) const COMPARED_ENTRIES: u64 = 4;
 /// The earlier lives of its name that a new one looks at. A match's key may be used again without end.
 pub(crate) const MAX_NAMESAKES: usize = 64;
+
+/// The earlier lulls of one world that a heartbeat repeats.
+pub(crate) const MAX_REPEATED_LULLS: usize = 8;

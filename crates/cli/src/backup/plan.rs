@@ -326,6 +326,18 @@ impl Planner<'_> {
         Ok(self.source.with_heartbeats(life))
     }
 
+    /// A life with no record of its birth is from before revision 7, and has none of its terms either.
+    pub(super) fn note_missing_terms(&self, plan: &Plan) {
+        let worlds = plan.worlds().filter(|_| !self.source.is_folder());
+        let clusters = side_by_side(worlds, self.jobs, |it| self.cluster_of(it));
+        if clusters.is_ok_and(|it| it.contains(&None)) {
+            eprintln!(
+                "note: an archive from before revision 7 does not say which worlds were templates or matches. Run \
+                 `reprise world template` for each template, and delete its old matches when they are over"
+            );
+        }
+    }
+
     pub(super) fn usual_lag(&self) -> Result<Duration> {
         Ok((self.source.interval()? * USUAL_LAG_INTERVALS).max(LEAST_USUAL_LAG))
     }

@@ -133,6 +133,7 @@ impl Restore {
                 planner.check_outsiders(&plan, &planned)
             })?;
         }
+        planner.note_missing_terms(&plan);
         outcomes.append(&mut plan.left_out);
         let failure = |name| (name, anyhow::anyhow!(STRANGER));
         plan.failed.extend(strangers.into_iter().map(failure));

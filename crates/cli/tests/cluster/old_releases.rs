@@ -9,7 +9,7 @@ use reprise_types::Revision;
 use serde_json::Value as Json;
 
 use self::release::{Release, WORLD};
-use crate::rig::{NODES, Stage, run, wait_until};
+use crate::rig::{NODES, Stage, assert_says, run, wait_until};
 
 /// Puts a release's folders and secrets in the place of a new cluster's. Every run of this test has the
 /// same cluster id, so the nodes keep no marks, which they would share.
@@ -89,5 +89,17 @@ fn nodes_start_on_each_releases_folders_and_restore_its_archive() {
         restore.args(["restore", "--world", WORLD, "--as", "restored", "--archive"]);
         run(restore.arg(release.path("archive")));
         assert_whole(&stage, "restored", &release);
+    }
+}
+
+#[test]
+fn a_restore_says_that_a_releases_archive_does_not_know_its_templates() {
+    for release in Release::all() {
+        let mut drill = std::process::Command::new(env!("CARGO_BIN_EXE_reprise"));
+        drill.args(["restore", "--world", WORLD, "--dry-run", "--archive"]);
+
+        let done = drill.arg(release.path("archive")).output().unwrap();
+
+        assert_says(String::from_utf8_lossy(&done.stderr), "world template");
     }
 }

@@ -21,6 +21,12 @@ pub(crate) fn attempt(stage: &Stage, words: &str) -> Result<String, String> {
     output(stage.command().args(words.split(' ')))
 }
 
+/// Runs a restore dry. It is given no cluster, since a live world would vouch for itself.
+pub(crate) fn drill(words: &str) -> Result<String, String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    output(command.args(words.split(' ')).arg("--dry-run"))
+}
+
 pub(crate) fn wait_for_archives(stage: &mut Stage) {
     for _ in 0..stage.worlds.len() {
         stage.wait_for_archive();
@@ -199,11 +205,8 @@ fn a_time_gives_the_worlds_of_that_time_whether_they_were_idle_or_have_come_or_g
     old.worlds.push("young");
     wait_for_archives(&mut old);
     let restore = format!("restore --all --at {time} {archive}");
-    // It is given no cluster, since a live world would vouch for itself.
-    let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
-    drill.args(restore.split(' ')).arg("--dry-run");
     wait_until("the nodes to vouch for the idle worlds", || {
-        output(&mut drill).is_ok()
+        drill(&restore).is_ok()
     });
     drop(old);
 
@@ -581,4 +584,28 @@ fn a_restore_from_a_folder_does_without_the_archive() {
     ));
 
     assert_eq!(crates(&new, "west").len(), 6);
+}
+
+#[test]
+fn a_time_that_has_passed_a_drill_still_does_once_the_last_node_has_stopped_serving() {
+    let (mut stage, folder, archive) = trading_pair();
+    stage.kill_together(&[2]);
+    let restore = format!("restore --all --at {} {archive}", now());
+    wait_until("a drill to pass", || drill(&restore).is_ok());
+    let last_heartbeat = || {
+        let files = fs::read_dir(folder.path().join(".heartbeats")).unwrap();
+        let times = files.filter_map(|it| it.ok()?.metadata().ok()?.modified().ok());
+        times.max()
+    };
+
+    stage.kill_together(&[1]);
+    wait_until("the last node to stop serving", || {
+        stage.copy(0, "west")["serving"] == false
+    });
+    for _ in 0..3 {
+        let before = last_heartbeat();
+        wait_until("another heartbeat", || last_heartbeat() > before);
+    }
+
+    drill(&restore).unwrap();
 }

@@ -1,7 +1,7 @@
 //! Worlds trade while their cluster is lost again and again, and each new cluster is filled by `restore --all`.
 //!
 //! A seed chooses what the operator does, whose clocks are wrong, how far back a restore goes, and where it is cut
-//! short. Where each archive ends is left to the real nodes. `RESTORE_SEEDS=100..150` plays other seeds.
+//! short. Every third also tries each restore in two steps. Where each archive ends is left to the real nodes. `RESTORE_SEEDS=100..150` plays other seeds.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,12 +9,13 @@ use std::ops::Range;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use reprise_archive::Timeline;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::clocks::{allow_skew, skew};
 use crate::outside::crates;
-use crate::restore_plans::{flag, now, publish, wait_for_archives};
+use crate::restore_plans::{attempt, drill, flag, now, publish, wait_for_archives};
 use crate::restore_sequels::life_in;
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
@@ -22,6 +23,8 @@ use crate::sites::refusing;
 const TRADERS: [&str; 3] = ["ash", "birch", "elm"];
 /// These come and go, and trade with no one.
 const OTHERS: [&str; 2] = ["annex", "staging"];
+/// A closed copy of a trader, which is there during some restores.
+const COPY: &str = "look";
 /// It is idle, and so falls asleep.
 const TEMPLATE: &str = "fair";
 /// One may be played before each loss.
@@ -38,9 +41,13 @@ const CRATES_EACH: u64 = 10;
 
 struct Story {
     dice: StdRng,
+    /// Chooses the copies that are made and the worlds that are put off, which must change nothing.
+    whims: StdRng,
     archive: TempDir,
     /// Every world but the matches, which a restore may undo or bring back.
     expected: BTreeMap<&'static str, Expected>,
+    /// The traders' lives so far.
+    lives: Vec<(&'static str, Timeline)>,
     /// From then on the worlds' times differ, and no time names one moment.
     has_had_wrong_clocks: bool,
 }
@@ -224,6 +231,8 @@ impl Story {
         for (world, expected) in &self.expected {
             self.wait_for_archive(&mut stage, world, expected);
         }
+        let lives = TRADERS.map(|it| (it, life_in(&self.archive, &stage, it).life()));
+        self.lives.extend(lives);
         if self.dice.random_ratio(1, 3) {
             wait_until("a world to sleep", || {
                 NODES
@@ -236,7 +245,7 @@ impl Story {
         if self.dice.random() && !self.has_had_wrong_clocks {
             point = now();
             wait_until("the archive to reach that time", || {
-                self.drill(&point).is_ok()
+                drill(&self.command(&point)).is_ok()
             });
         }
         let goal = outbox(&stage, "ash", "delivered") + self.dice.random_range(1..10);
@@ -245,29 +254,7 @@ impl Story {
             self.play_match(&mut stage, round);
         }
         stage.kill_together(&NODES);
-        // A copy that is between primaries at its node's last heartbeat vouches for nothing, and a refusal is then right.
-        if self
-            .drill(&point)
-            .is_err_and(|it| it.contains("nothing shows that the world was idle"))
-        {
-            eprintln!("the last heartbeats do not vouch for {point}");
-            point += " --assume-idle";
-        }
         point
-    }
-
-    /// It is given no cluster, since a live world would vouch for itself.
-    fn drill(&self, point: &str) -> Result<(), String> {
-        let mut drill = std::process::Command::new(env!("CARGO_BIN_EXE_reprise"));
-        let done = drill
-            .args(self.command(point).split(' '))
-            .arg("--dry-run")
-            .output()
-            .unwrap();
-        done.status
-            .success()
-            .then_some(())
-            .ok_or_else(|| String::from_utf8_lossy(&done.stdout).into())
     }
 
     /// On a busy machine one world's archive may be any way behind another's.
@@ -280,6 +267,10 @@ impl Story {
 
     fn restore(&mut self, point: &str) -> Stage {
         let (stage, restore) = (self.cluster(), self.command(point));
+        let has_copy = self.whims.random();
+        if has_copy {
+            self.copy_a_trader(&stage);
+        }
         if let Some(cut) = CUTS.get(self.dice.random_range(0..=CUTS.len())) {
             eprintln!("the restore is cut short at {cut}");
             let broken = refusing(cut, &stage.urls[0]);
@@ -301,7 +292,34 @@ impl Story {
             }
         }
         eprintln!("to {point}: {}", stage.order(&restore));
+        if has_copy {
+            stage.order(&format!("world delete {COPY} --yes"));
+        }
         stage
+    }
+
+    /// It may be of any life, and so be ahead of the restore or far behind.
+    fn copy_a_trader(&mut self, stage: &Stage) {
+        let (world, life) = self.lives.choose(&mut self.whims).unwrap();
+        eprintln!("a copy is made of life {life} of {world}");
+        stage.order(&format!(
+            "restore --world {world} --life {life} --as {COPY} --closed {}",
+            flag(&self.archive)
+        ));
+    }
+
+    /// Restores one trader after the others, in a cluster that archives nothing. That may be refused, but not go wrong.
+    fn rehearse_steps(&mut self, point: &str) {
+        let (mut stage, restore) = (Stage::start("caravan", &[], &[]), self.command(point));
+        let late = TRADERS.choose(&mut self.whims).unwrap();
+        let steps = [format!("{restore} --except {late}"), restore];
+        match steps
+            .iter()
+            .try_for_each(|it| attempt(&stage, it).map(drop))
+        {
+            Ok(()) => check_crates(&mut stage),
+            Err(refusal) => assert_says(refusal, "--accept-loss"),
+        }
     }
 
     fn check_writes_and_settings(&self, stage: &Stage) {
@@ -349,13 +367,18 @@ fn no_crate_write_or_setting_is_lost_however_often_the_cluster_is() {
         eprintln!("seed {seed}");
         let mut story = Story {
             dice: StdRng::seed_from_u64(seed),
+            whims: StdRng::seed_from_u64(!seed),
             archive: TempDir::new().unwrap(),
             expected: BTreeMap::new(),
+            lives: Vec::new(),
             has_had_wrong_clocks: false,
         };
         let mut stage = story.begin();
         for round in 0..MATCHES.len() {
             let point = story.play(stage, round);
+            if seed % 3 == 2 {
+                story.rehearse_steps(&point);
+            }
             stage = story.restore(&point);
             story.check_writes_and_settings(&stage);
             check_crates(&mut stage);

@@ -121,7 +121,7 @@ fn a_rewound_template_is_a_template_and_its_copies_are_paused_as_it_is() {
 }
 
 /// Runs a rewind as far as its first request with those words.
-fn cut_rewind_at(poisoning: &Poisoning, words: &'static str) {
+fn cut_rewind_at(poisoning: &Poisoning, words: &str) {
     let url = &poisoning.stage.urls[0];
     held_request(&mut poisoning.rewind_command(0), url, words);
 }
@@ -157,11 +157,7 @@ fn a_rewind_that_is_cut_short_once_the_world_has_opened_finishes() {
 fn the_file_of_a_cancelled_rewind_brings_back_no_old_state() {
     let poisoning = Poisoning::by("panic");
     let stage = &poisoning.stage;
-    held_request(
-        &mut poisoning.rewind_command(0),
-        &stage.urls[0],
-        "DELETE /v1/worlds/poisoned/?",
-    );
+    cut_rewind_at(&poisoning, "DELETE /v1/worlds/poisoned/?");
     stage.order("rewind --cancel --world poisoned");
     stage.order("world delete poisoned --yes --force");
 

@@ -2,8 +2,10 @@
 //!
 //! It also shows when the archive has been emptied, which no sleeping copy would notice for itself.
 
+use std::collections::BTreeSet;
+
 use reprise_actor::{Effect, Now, Pending};
-use reprise_archive::Heartbeat;
+use reprise_archive::{Heartbeat, Lull};
 use reprise_types::{Features, Moment, WorldId};
 
 use super::Replicator;
@@ -16,11 +18,13 @@ pub(super) struct HeartbeatSender {
     job: Option<Pending<Beat>>,
     /// Whether the archive was last known to have one.
     is_there: bool,
+    /// What that says, if this process has just written it.
+    said: Option<Vec<Lull>>,
 }
 
 struct Beat {
     was_missing: bool,
-    is_written: bool,
+    written: Option<Vec<Lull>>,
 }
 
 impl Replicator {
@@ -35,7 +39,8 @@ impl Replicator {
                 self.copies.values_mut().for_each(|it| it.doubt_archive());
                 self.woken.extend(self.copies.keys());
             }
-            sender.is_there |= beat.is_written;
+            sender.is_there |= beat.written.is_some();
+            sender.said = beat.written;
             self.host.heartbeats = Default::default();
             let interval = archiving.interval.max(LEAST_HEARTBEAT_INTERVAL);
             (sender.job, sender.due_at) = (None, Some(now.steady + interval));
@@ -49,21 +54,39 @@ impl Replicator {
             return;
         };
 
-        let copies = self.copies.values_mut();
-        let heartbeat = Heartbeat {
-            interval: archiving.interval,
-            lulls: copies.flat_map(|it| it.lulls(now.wall)).flatten().collect(),
-        };
+        let (mut lulls, mut silent) = (Vec::new(), BTreeSet::new());
+        for (&world, copy) in &mut self.copies {
+            match copy.lulls(now.wall) {
+                [None, None] => silent.extend(
+                    self.host
+                        .directory
+                        .name_and_life(world)
+                        .map(|it| it.1.nonce),
+                ),
+                some => lulls.extend(some.into_iter().flatten()),
+            }
+        }
+        let (interval, said) = (archiving.interval, sender.said.take());
+        let mut heartbeat = Heartbeat { interval, lulls };
         let (bucket, node) = (archiving.bucket.clone(), config.node);
         let (pending, promise) = Pending::new(WorldId::DIRECTORY);
         sender.job = Some(pending);
         effects.push(Effect::remote_job("archive a heartbeat", move || {
             // A new one would hide that the last has gone.
             let exists = Heartbeat::exists(&*bucket, cluster, node).ok();
+            let write = |exists: bool| {
+                let last = || {
+                    Heartbeat::last(&*bucket, cluster, node)
+                        .ok()
+                        .map(|it| it.lulls)
+                };
+                heartbeat.repeat(&said.or_else(last)?, &silent, now.wall);
+                heartbeat.write(&*bucket, cluster, node, !exists).ok()?;
+                Some(heartbeat.lulls)
+            };
             promise.keep(Beat {
                 was_missing: exists == Some(false),
-                is_written: exists
-                    .is_some_and(|it| heartbeat.write(&*bucket, cluster, node, !it).is_ok()),
+                written: exists.and_then(write),
             })
         }));
     }
