@@ -6,7 +6,8 @@
 
 **Cause.** `left_behind` looks for a peer's deleted successors only for worlds that are `stranded`. That goes by the ancestors of the plan's own worlds, and in a second step the restored worlds are live instead.
 
-**Fix.** Every restore of a lost world looks in the archive for the successors of peers that it cannot account for. One that has dealt with anyone counts as if it were live: `--all` goes back to agree with it, and a restore by name is refused.
+**Fix.** Every restore of a lost world looks in the archive for the successors of peers that it cannot account for. One that a remaining world has heard from counts as if it were live: `--all` goes back to agree with it, and a restore by name is refused.
+At first any that had dealt with anyone counted, which caused [B4201](B4201-second-try-is-taken-back.md).
 
 **What is left.** The search goes by the peer's name, so it misses a successor that was both given another name and deleted.
 

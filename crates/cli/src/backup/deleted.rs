@@ -99,11 +99,7 @@ impl Planner<'_> {
 
     fn earlier_matches<'a>(&self, world: &'a Planned) -> Result<Vec<Deleted<'a>>> {
         let (name, mut earlier) = (&world.name, Vec::new());
-        let is_own = |nonce| {
-            nonce == world.life.nonce
-                || world.forebears.iter().any(|it| it.nonce == nonce)
-                || world.nonces.contains(&nonce)
-        };
+        let is_own = |nonce| nonce == world.life.nonce || world.nonces.contains(&nonce);
         for life in self.source.lives(name)? {
             if !is_own(life.life().nonce)
                 && let Some(deletion) = life.deletion()?

@@ -14,13 +14,13 @@ use super::peers::Records;
 use super::plan::{Planned, Planner};
 
 impl Planner<'_> {
-    /// Where earlier restores have left the histories that are not restored now.
+    /// Where earlier restores have left the histories that are restored now, and the others.
     pub(super) fn departures_around(
         &self,
         worlds: &[Planned],
         stranded: &BTreeSet<String>,
         absent: &Cut,
-    ) -> Result<Departures> {
+    ) -> Result<(Departures, Departures)> {
         // A restore that was never finished has left no one behind yet, and the plan takes the others back to agree.
         let mut open = BTreeSet::from_iter(worlds.iter().map(|it| it.standing.nonce));
         open.extend(absent.keys());
@@ -28,10 +28,21 @@ impl Planner<'_> {
         for world in worlds {
             departures.add(&world.name, world.life.nonce, &world.forebears);
         }
+        let mut heard = self.heard.clone();
+        heard.extend(worlds.iter().flat_map(|it| it.standing.heard.keys()));
         let worlds = Vec::from_iter(worlds);
-        self.add_former_heirs(&mut departures, &worlds, |it| open.contains(&it), stranded)?;
-        departures.0.retain(|nonce, _| !open.contains(nonce));
-        Ok(departures)
+        self.add_former_heirs(
+            &mut departures,
+            &worlds,
+            |it| open.contains(&it),
+            &heard,
+            stranded,
+        )?;
+        let (own, others) = departures
+            .0
+            .into_iter()
+            .partition(|it| open.contains(&it.0));
+        Ok((Departures(own), Departures(others)))
     }
 
     /// The worlds that began after the time to which an earlier restore took every world back. Also where the

@@ -23,6 +23,7 @@ const UNKNOWN: &str = "cannot tell whether other worlds keep the effects of mess
 impl Planner<'_> {
     /// Fails if any world but those `named` would disagree with one of these.
     pub(super) fn check_outsiders(&self, plan: &Plan, named: &[String]) -> Result<()> {
+        self.check_not_replaced(plan)?;
         let worlds = Vec::from_iter(plan.worlds());
         let records = match self.scope == Scope::All && worlds.iter().any(|it| it.reaches_outside) {
             true => Records::of(self.cluster).context(UNKNOWN)?,
@@ -70,6 +71,7 @@ impl Planner<'_> {
             &mut departures,
             &unsettled,
             |it| live.contains(&it),
+            &records.heard(),
             &BTreeSet::new(),
         )?;
         let departures = departures.without_heirs(named);

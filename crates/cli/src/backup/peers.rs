@@ -143,6 +143,11 @@ impl Records {
         self.0.keys()
     }
 
+    /// The histories that any of them has heard from.
+    pub(super) fn heard(&self) -> BTreeSet<u64> {
+        self.by_history().into_keys().collect()
+    }
+
     /// For each history that some world has heard from, the names of those worlds and how far each has heard.
     pub(super) fn by_history(&self) -> BTreeMap<u64, Vec<(&str, Position)>> {
         let mut heard = BTreeMap::<_, Vec<_>>::new();

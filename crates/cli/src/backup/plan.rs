@@ -79,6 +79,8 @@ pub(super) struct Planner<'a> {
     pub spares: Vec<String>,
     /// Where the worlds that are live already left the histories that they were restored from.
     pub departures: Departures,
+    /// The histories that those worlds have heard from.
+    pub heard: BTreeSet<u64>,
     /// The cluster in which an earlier run's worlds have been played on. What it has deleted since stays deleted.
     pub resumed: Option<FoundingId>,
 }
@@ -96,6 +98,8 @@ pub(super) struct Plan {
     pub departures: Departures,
     /// Those of them that no world of this plan comes from.
     pub earlier_steps: Departures,
+    /// Where they have left the histories that are in it.
+    pub own_departures: Departures,
 }
 
 /// One world that is to be restored.
@@ -247,7 +251,8 @@ impl Planner<'_> {
         let mut undone = Cut::new();
         if self.scope == Scope::All {
             let stranded = self.stranded(worlds)?;
-            plan.departures = self.departures_around(worlds, &stranded, absent)?;
+            (plan.own_departures, plan.departures) =
+                self.departures_around(worlds, &stranded, absent)?;
             let names = Vec::from_iter(worlds.iter().map(|it| it.name.clone()));
             plan.earlier_steps = plan.departures.clone().without_heirs(&names);
             let (left_behind, ends) = self.left_behind(worlds, &plan.departures)?;
@@ -400,6 +405,7 @@ impl Planner<'_> {
             at,
             spares: self.spares.clone(),
             departures: Departures::default(),
+            heard: BTreeSet::new(),
             resumed: None,
             ..*self
         }
@@ -552,7 +558,11 @@ impl Planner<'_> {
             })?;
         let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
         let parent = Attempt::that_made(&state);
-        let former = parent.map(|it| it.life.nonce);
+        let forebears = forebears(state.world.ancestors()).to_vec();
+        let former = parent
+            .map(|it| it.life.nonce)
+            .into_iter()
+            .chain(forebears.iter().map(|it| it.nonce));
         Ok(Box::new(Planned {
             name: name.to_owned(),
             life: Timeline::first(standing.nonce),
@@ -562,14 +572,14 @@ impl Planner<'_> {
                 quota_bytes: super::settings::own_quota(&state.world),
                 ..WorldSettings::default()
             },
-            nonces: former.into_iter().chain([standing.nonce]).collect(),
+            nonces: former.chain([standing.nonce]).collect(),
             standing,
             bytes: state.world.tables().logical_bytes(),
             earlier: None,
             reaches_outside: state.world.can_reach_outside(),
             parent,
             ends_early,
-            forebears: forebears(state.world.ancestors()).to_vec(),
+            forebears,
             succession: self.succession(),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),

@@ -116,6 +116,7 @@ impl Restore {
             jobs: self.jobs,
             spares,
             departures: records.departures(),
+            heard: records.heard(),
             resumed: None,
             assumes_idle: self.assume_idle,
             accepts_loss: self.accept_loss,

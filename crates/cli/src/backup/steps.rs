@@ -12,7 +12,8 @@ use reprise_past::{Cut, Standing};
 use super::departures::{Departure, Departures};
 use super::jobs::side_by_side;
 use super::outbox::receivers;
-use super::plan::{Planned, Planner};
+use super::plan::{Plan, Planned, Planner};
+use super::rewind::is_temporary;
 use crate::past::lives::Lineage;
 
 impl Planner<'_> {
@@ -89,6 +90,26 @@ impl Planner<'_> {
             }
         }
         Ok(heirs)
+    }
+
+    /// Fails if a world that has exchanged messages would come back beside one that has taken its place by another name.
+    /// It is not left out unasked, since the other may have been meant as a copy.
+    pub(super) fn check_not_replaced(&self, plan: &Plan) -> Result<()> {
+        let is_meant = |it: &Planned| it.earlier.is_some() || self.source.life.contains(&it.life);
+        for world in plan
+            .worlds()
+            .filter(|it| !it.standing.heard.is_empty() && !is_meant(it))
+        {
+            let name = &world.name;
+            if let Some(Departure { heir, .. }) = plan.own_departures.0.get(&world.standing.nonce) {
+                ensure!(
+                    heir == name || is_temporary(heir) || plan.left_out.contains_key(heir),
+                    "`{name}` has been restored as `{heir}`, so both would have what its messages carried. Name \
+                     `{name}` in --except, or add --accept-loss"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Fails if one of these was restored with the live worlds already, has dealt with others since, and has ended.

@@ -184,3 +184,52 @@ fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
 
     assert_eq!(drill["worlds"]["left_behind"], json!(["young"]));
 }
+
+#[test]
+fn a_restore_that_was_played_and_given_up_whole_does_not_bind_the_next() {
+    let (mut old, folder, early) = traded_since();
+    let restore = |time| format!("restore --all --assume-idle --at {time} {}", flag(&folder));
+    old.order("world delete west --yes");
+    old.worlds = vec!["east"];
+    let late = now();
+    let mut new = lose_and_go_on(old, &flag(&folder));
+    new.order(&restore(early));
+    new.order("outbox release --world west");
+    new.worlds = vec!["west"];
+    ship(&new, "east");
+    wait_for_outbox(&new);
+    new.order("world delete west --yes");
+    new.order("world delete east --yes");
+
+    let answer = new.order(&restore(late));
+
+    assert_eq!(answer["worlds"]["deleted"], json!(["west"]));
+    assert_eq!(crates(&new, "east"), [1]);
+}
+
+#[test]
+fn a_waiting_message_goes_to_a_receiver_that_was_restored_first_and_lost_again() {
+    let cut = cut_at_the_first_message("east", "west");
+    let archive = flag(&cut);
+    let mut second = Stage::start("caravan", &[], &[&archive, "--archive-interval=100ms"]);
+    second.order(&format!("restore --all --except west {archive}"));
+    second.worlds = vec!["east"];
+    wait_for_birth(&mut second, &cut, "east");
+    let third = lose(second);
+
+    third.order(&format!("restore --all --max-rollback=1h {archive}"));
+
+    assert_each_crate_is_in_one_place(&third);
+}
+
+#[test]
+fn a_lost_world_does_not_come_back_beside_its_successor_of_another_name() {
+    let (old, folder, _) = traded_since();
+    let (new, archive) = (lose(old), flag(&folder));
+    new.order(&format!("restore --world east --as eastern {archive}"));
+
+    let refusal = attempt(&new, &format!("restore --all {archive}")).unwrap_err();
+    assert_says(refusal, "restored as `eastern`");
+
+    new.order(&format!("restore --all --except east {archive}"));
+}

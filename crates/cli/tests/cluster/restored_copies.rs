@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use crate::lone_restores::assert_refused_for;
 use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{copy_world, flag, now, publish, wait_for_archives};
-use crate::restore_steps::{lose, traded_since};
+use crate::restore_steps::{lose, lose_and_go_on, traded_since};
 use crate::rig::Stage;
 
 /// A lost cluster whose west had paid the east, and ended. Also the start of a command that takes it back before that.
@@ -18,13 +18,15 @@ fn with_an_ended_payer() -> (Stage, TempDir, String) {
         "restore --world west --at {time} --closed {}",
         flag(&folder)
     );
-    (lose(old), folder, restore)
+    (lose_and_go_on(old, &flag(&folder)), folder, restore)
 }
 
 #[test]
 fn a_copy_of_an_ended_world_does_not_take_its_peer_back() {
-    let (new, folder, copy) = with_an_ended_payer();
+    let (mut new, folder, copy) = with_an_ended_payer();
     new.order(&format!("{copy} --as look"));
+    new.worlds = vec!["look"];
+    new.wait_for_archive();
 
     let answer = new.order(&format!("restore --all {}", flag(&folder)));
 
