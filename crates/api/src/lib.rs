@@ -319,6 +319,7 @@ impl Api<'_> {
                 pending.waiting_since = self.now;
                 if let Wait::Sync(world) = pending.wait
                     && let Some(refusal) = self.host.route(world).cut_off()
+                    && !self.must_wake(world, &pending.kind)
                     && let Some(error) = pending.give_up(world, &refusal)
                 {
                     return self.fail(pending.requester, error);
@@ -338,6 +339,12 @@ impl Api<'_> {
         }
     }
 
+    /// It syncs again, since a new state that has yet to reach its module has sent no catalog to make itself known.
+    fn on_outdated(&mut self, ticket: Ticket, mut pending: PendingRequest) {
+        pending.synced = None;
+        self.proceed(ticket, pending);
+    }
+
     /// Another actor or a job has done what a request was waiting for.
     pub fn on_request_done(&mut self, ticket: Ticket, done: Done) {
         let Some(mut pending) = self.requests.pending.remove(&ticket) else {
@@ -347,9 +354,9 @@ impl Api<'_> {
             return self.fail(pending.requester, error);
         }
         match (done, &pending.wait) {
-            (Done::Synced, &Wait::Sync(world)) => {
+            (Done::Synced(state), &Wait::Sync(world)) => {
                 pending.synced = Some(world);
-                pending.synced_state = self.host.route(world).catalog_version().generation;
+                pending.synced_state = state;
                 // A repeat's answer must not be taken for that of a later sync.
                 let (_, is_repeated) = pending.sync_asked;
                 let ticket = if is_repeated {
@@ -367,7 +374,7 @@ impl Api<'_> {
                 pending.on_admitted();
                 self.proceed(ticket, pending);
             }
-            (Done::Outdated, _) => self.proceed(ticket, pending),
+            (Done::Outdated, _) => self.on_outdated(ticket, pending),
             (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
                 self.fail(pending.requester, error)
             }
@@ -407,7 +414,7 @@ impl Api<'_> {
             (Done::Unfillable, _) => self.on_unfillable(&pending),
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
             (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
-            (Done::Synced | Done::Watching(_) | Done::Spoilt(..), _) => {
+            (Done::Synced(_) | Done::Watching(_) | Done::Spoilt(..), _) => {
                 unreachable!("no request waits for that")
             }
         }

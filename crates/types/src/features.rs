@@ -83,7 +83,8 @@ features! {
     /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
     /// may have been dropped is refused.
     guards_late_retries: 6,
-    /// A receipt answers a later token of the same name. An earlier release's token tells the world its name.
+    /// A receipt answers a later token of the same name. An earlier release's token tells the world its name, and
+    /// leaves its bits in the directory when it is revoked.
     receipts_outlive_tokens: 7,
     /// An issued token that claims another's session is told to open one of its own.
     new_tokens_open_new_sessions: 7,
@@ -142,6 +143,8 @@ features! {
     tracks_firing_timer: 5,
     /// The row of a timer whose reducer fails is kept, with the error, unless the timer repeats.
     keeps_failed_timers: 6,
+    /// The room for those rows grows with the quota.
+    failed_timers_scale_with_quota: 7,
     /// Other tables' timers pass those of a table that has a great many due at the start of a tick.
     timers_pass_a_burst: 6,
     /// Only those pass that repeat at least once a second, and would skip periods by waiting.
@@ -182,6 +185,8 @@ features! {
     reviews_inner_declarations: 7,
     /// An upgrade needs consent to drop a table's counter, or to stop its timers repeating.
     guards_counters_and_periods: 7,
+    /// An upgrade fails if it would give the timers that are waiting a period of zero, for lack of a default.
+    added_periods_need_defaults: 7,
     /// An earlier SDK's guess that a migration function keeps a column is no consent to drop that column.
     distrusts_guessed_reads: 7,
     /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.

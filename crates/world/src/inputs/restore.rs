@@ -13,7 +13,10 @@ use reprise_types::{
 
 use crate::game::in_steps;
 use crate::keys::Keys;
-use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
+use crate::limits::{
+    LEAST_RESTORED_SESSIONS, MAX_ANCESTORS, MAX_SESSIONS, MAX_TEMPLATE_TIMER_BYTES,
+    RESTORED_SESSION_BYTES,
+};
 use crate::receipt_room::room;
 use crate::sessions::{KeptAccount, Presence, Receipts, Session};
 use crate::{Output, World};
@@ -104,7 +107,10 @@ impl World {
             present,
             state: self.game.outside.template_hash(self.game.hash()),
         };
-        let failed = self.game.failed_timer_steps(step_bytes);
+        let failed = match self.failed_timers().bytes() <= MAX_TEMPLATE_TIMER_BYTES {
+            true => self.game.failed_timer_steps(step_bytes),
+            false => Vec::new(),
+        };
         let outside = self.game.outside.template(step_bytes);
         let rows = self.game.filling(step_bytes)?;
         let is_readable = Features::at(self.revision()).restores_conversions;
@@ -166,6 +172,7 @@ impl World {
         if let Err(error) = self.check_restoration(step, caller) {
             return Ok(Answer::NeverRuns(error));
         }
+        let revision = self.clock.revision;
         let taken = match step {
             Restoration::Begin {
                 module,
@@ -182,15 +189,14 @@ impl World {
                 Err(LoadError::Invalid(problem)) => Err(problem),
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
-            Restoration::Rows { table, rows } => {
-                self.game
-                    .put_back(*table, rows, caller, self.clock.revision)
-            }
+            Restoration::Rows { table, rows } => self.game.put_back(*table, rows, caller, revision),
             Restoration::FailedTimers {
                 form,
                 timers,
                 discarded,
-            } => self.game.restore_failed_timers(form, timers, *discarded),
+            } => self
+                .game
+                .restore_failed_timers(form, timers, *discarded, revision),
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
