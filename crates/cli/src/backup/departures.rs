@@ -4,9 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use reprise_archive::Archive;
-use reprise_past::{Point, Standing};
+use reprise_past::{Point, Standing, Unrecorded};
 use reprise_types::FoundingId;
 use reprise_types::input::{Ancestor, Succession};
 use reprise_world::World;
@@ -160,21 +160,34 @@ impl Planner<'_> {
 
     /// A restored world depends on all that its forebear had heard, though its state does not say so.
     pub(super) fn replay_forebear(&self, forebear: &Ancestor, life: &Archive) -> Option<Standing> {
-        let name = &forebear.name;
-        // A rewind's may have ended before its archive had that position.
-        let then = self.world_at(life, forebear).inspect_err(|it| {
-            eprintln!("note: an earlier life of `{name}` cannot be compared with its peers: {it:#}")
-        });
+        let then = self.world_at(life, forebear).inspect_err(note_unread);
         then.ok().map(|it| Standing::of(&it))
     }
 
-    /// As it was where its successor left it.
+    /// As it was where its successor left it. One from a data folder or a rewind may have more than the archive does.
     pub(super) fn world_at(&self, life: &Archive, forebear: &Ancestor) -> Result<World> {
-        let past = self.source.open_life(life.clone())?;
-        Ok(past.state_at(Point::Position(forebear.position))?.world)
+        let replay = || {
+            let past = self.source.open_life(life.clone())?;
+            past.state_at(Point::Position(forebear.position))
+                .or_else(|error| match error.downcast_ref() {
+                    Some(Unrecorded::Later(_)) => life
+                        .check_end()
+                        .map_err(Into::into)
+                        .and_then(|()| past.state_at(Point::End)),
+                    _ => Err(error),
+                })
+        };
+        let (name, life) = (&forebear.name, life.life());
+        let state = replay()
+            .with_context(|| format!("life {life} of `{name}` cannot be compared with its peers"));
+        Ok(state?.world)
     }
 
     pub(super) fn cluster_of(&self, world: &Planned) -> Result<Option<FoundingId>> {
         Ok(self.life_of(world)?.birth()?.map(|it| it.cluster))
     }
+}
+
+pub(super) fn note_unread(error: &anyhow::Error) {
+    eprintln!("note: {error:#}");
 }

@@ -351,11 +351,10 @@ impl Restore {
             old.settings = settings::under_another_name(old.settings.clone());
         }
         let settings = old.settings.clone();
-        let from = old
-            .past
-            .recording
-            .nonce()
-            .map(|it| (old.name.clone(), it.0));
+        // A data folder does not say whose log it has, but the state does once the world has been told.
+        let told = Some(old.standing.nonce).filter(|&it| it != 0);
+        let nonce = old.past.recording.nonce().map(|it| it.0).or(told);
+        let from = nonce.map(|it| (old.name.clone(), it));
         // Under its own name even a closed one has that world's place, since the peers' messages go by name.
         let succession = match target.world != old.name && self.makes_copies()? {
             true => Succession::Copy,

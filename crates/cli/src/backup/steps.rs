@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use reprise_archive::Archive;
 use reprise_past::{Cut, Standing};
 
-use super::departures::{Departure, Departures};
+use super::departures::{Departure, Departures, note_unread};
 use super::jobs::side_by_side;
 use super::outbox::receivers;
 use super::plan::{Plan, Planned, Planner};
@@ -46,7 +46,14 @@ impl Planner<'_> {
             if !clusters.contains(&cluster) {
                 return Ok(None);
             }
-            let then = self.world_at(&life, &departure.from)?;
+            let then = match self.world_at(&life, &departure.from) {
+                // One run would have gone on without an earlier life too.
+                Err(error) if !departure.is_direct => {
+                    note_unread(&error);
+                    return Ok(None);
+                }
+                then => then?,
+            };
             let is_elsewhere = self.is_elsewhere(departure, cluster)?;
             // Such messages are bound to a history that is not in their sender's cluster, and never will be.
             let is_waiting = is_elsewhere

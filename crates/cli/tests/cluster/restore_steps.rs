@@ -11,7 +11,7 @@ use crate::restore_plans::{
     publish, wait_for_archives,
 };
 use crate::restore_sequels::life_in;
-use crate::rig::{Stage, assert_says, wait_until};
+use crate::rig::{NODES, Stage, assert_says, wait_until};
 
 /// A trading pair whose west has shipped its first crate since that time.
 pub(crate) fn traded_since() -> (Stage, TempDir, String) {
@@ -232,4 +232,38 @@ fn a_lost_world_does_not_come_back_beside_its_successor_of_another_name() {
     assert_says(refusal, "restored as `eastern`");
 
     new.order(&format!("restore --all --except east {archive}"));
+}
+
+#[test]
+fn a_later_step_is_compared_with_a_world_that_was_restored_from_a_data_folder() {
+    let (mut old, folder, _) = trading_pair();
+    let cut = TempDir::new().unwrap();
+    wait_for_archives(&mut old);
+    copy_world("west", folder.path(), cut.path());
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    wait_for_archives(&mut old);
+    copy_world("east", folder.path(), cut.path());
+    old.worlds = vec!["east"];
+    old.run("stock", json!({"first": 0, "count": 0}));
+    old.settle();
+    old.kill_together(&NODES);
+    let (new, data) = (Stage::start("caravan", &[], &[]), old.data(0).display());
+    new.order(&format!("restore --world east --data {data} --unconfirmed"));
+
+    assert_refused_for("east", &new, &format!("restore --all {}", flag(&cut)));
+}
+
+#[test]
+fn a_second_run_goes_on_without_the_log_of_a_live_worlds_earlier_life() {
+    let (mut old, folder, archive) = trading_pair();
+    let first = life_in(&folder, &old, "west").life();
+    old.order("world delete west --yes");
+    old.order(&format!("restore --world west {archive}"));
+    wait_for_birth(&mut old, &folder, "west");
+    let new = lose(old);
+    std::fs::remove_dir_all(folder.path().join(format!("west/{first}/log"))).unwrap();
+    new.order(&format!("restore --all --except east {archive}"));
+
+    new.order(&format!("restore --all {archive}"));
 }
