@@ -406,13 +406,13 @@ fn a_change_feed_follows_a_failover_and_resumes_from_a_position() {
 #[test]
 fn a_change_feed_that_follows_waits_for_a_gap_to_be_filled() {
     let (mut stage, folder, archive) = trading_pair();
-    let log = files(&folder.path().join("west"), "").remove(0).join("log");
     for _ in 0..3 {
         stage.wait_for_archive();
         ship(&stage, "east");
     }
     stage.wait_for_archive();
     stage.kill_together(&NODES);
+    let log = files(&folder.path().join("west"), "").remove(0).join("log");
     let feed = [
         "changes",
         "--world=west",
@@ -422,6 +422,8 @@ fn a_change_feed_that_follows_waits_for_a_gap_to_be_filled() {
     ];
     let whole = output(stage.command().args(feed)).unwrap();
     let (mut segments, away) = (files(&log, ""), TempDir::new().unwrap());
+    // The kill may have left the draft of an upload.
+    segments.retain(|it| !it.to_str().unwrap().contains('#'));
     segments.pop();
     segments.retain(|it| !it.to_str().unwrap().ends_with("_0"));
     let hidden = |it: &Path| away.path().join(it.file_name().unwrap());

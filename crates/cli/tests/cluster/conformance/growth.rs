@@ -88,7 +88,7 @@ fn a_call_that_left_before_the_news_of_growth_is_translated() {
             matches!(it, ServerMessage::Upgraded(_)).then_some(())
         });
     });
-    stage.settle();
+    stage.wait_to_serve(0);
 
     socket.send(wire::encode(&ClientMessage::Call {
         sequence: Sequence(1),

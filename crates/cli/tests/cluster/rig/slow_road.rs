@@ -53,7 +53,7 @@ fn read_request(stream: &TcpStream) -> Option<(String, Vec<u8>)> {
     Some((head.lines().next()?.to_owned(), request))
 }
 
-/// Runs a command to its end. The first request that has `words` waits until `meanwhile` has returned.
+/// Runs a command to its end. The first request that has `words` sets off `meanwhile`, and all such wait for it.
 /// Others pass, since the command gives up on a node that does not say that it is alive.
 pub(crate) fn delayed_request(
     command: &mut Command,
@@ -61,7 +61,7 @@ pub(crate) fn delayed_request(
     words: &str,
     meanwhile: impl FnOnce() + Send,
 ) -> Result<String, String> {
-    let (listener, mut meanwhile) = (divert(command), Some(meanwhile));
+    let (listener, meanwhile) = (divert(command), &std::sync::Mutex::new(Some(meanwhile)));
     let said = thread::scope(|scope| {
         let run = scope.spawn(|| super::output(command));
         let next = || {
@@ -73,17 +73,21 @@ pub(crate) fn delayed_request(
             let Some((first_line, request)) = read_request(&near) else {
                 continue;
             };
-            match meanwhile.take_if(|_| first_line.contains(words)) {
-                None => pass_on(url, &request, near),
-                Some(meanwhile) => drop(scope.spawn(move || {
-                    meanwhile();
-                    pass_on(url, &request, near);
-                })),
+            if !first_line.contains(words) {
+                pass_on(url, &request, near);
+                continue;
             }
+            scope.spawn(move || {
+                if let Some(meanwhile) = meanwhile.lock().unwrap().take() {
+                    meanwhile();
+                }
+                pass_on(url, &request, near);
+            });
         }
         run.join().unwrap()
     });
-    assert!(meanwhile.is_none(), "no request had `{words}`: {said:?}");
+    let has_run = meanwhile.lock().unwrap().is_none();
+    assert!(has_run, "no request had `{words}`: {said:?}");
     said
 }
 

@@ -92,7 +92,7 @@ fn resuming_another_players_view_from_the_past_shows_nothing_of_it() {
             resume_from: Some(before),
         })));
 
-        let swap = find("the view", || match mallory.receive().pop()? {
+        let swap = crate::signatures::next(&mut mallory, |it| match it {
             ServerMessage::Subscribed { result, .. } => Some(result.unwrap()),
             _ => None,
         });
