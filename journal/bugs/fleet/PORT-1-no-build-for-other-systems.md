@@ -8,6 +8,6 @@
 
 **Fix.** It exists on every system.
 
-**Test.** `./x nightly systems`. CI does not build that way.
+**Test.** `./x nightly systems`, which now passes for both. CI does not build that way.
 
 **Cost.** None.
