@@ -314,6 +314,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4109](backups/B4109-quiet-feed-cannot-resume.md) | A feed of a quiet table cannot resume past the retention |
 | [B4110](backups/B4110-replaced-copy-drops-its-spool.md) | A copy that was replaced while its node was down dropped its spool |
 | [B4407](backups/B4407-round-id-is-not-marked.md) | One long id in a hundred was left unmarked, and the saved export was refused |
+| [B4201](backups/B4201-second-try-is-taken-back.md) | A second try at a later time was taken back to the first try's time |
+| [B4202](backups/B4202-older-receiver-is-not-followed.md) | A waiting message was lost if its receiver had been restored first, and lost again |
+| [B4203](backups/B4203-renamed-world-returns.md) | A lost world that was restored under a new name came back beside its successor |
+| [B4204](backups/B4204-folder-leaves-no-ancestor.md) | A world that was restored from a data folder had no ancestor |
+| [B4205](backups/B4205-damaged-old-life-stops-a-second-run.md) | A damaged earlier life of an unrelated world stopped a second run of `restore --all` |
+| [B4206](backups/B4206-undone-world-returns-after-a-copy.md) | An undone world returns if its only peer lives on only as a copy |
+| | [A time that had passed a drill was refused after the cluster was lost](backups/heartbeat-withdraws-its-word.md) |
 
 ## The fleet
 

@@ -76,7 +76,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-17 | LIVE-18: cheap calls do not wait | Bug | As LESS-3: a cheap call passes the queue, but waits for the call that is running. That is N30 |
 | CON-18 | LIVE-17: neighbours | None | LIVE-17 is about one world. How many a token may make, and how large, is the operator's grant (SEC-11) |
 | CON-19 | RUN-7: a refused call did not run | Holds | KN-20 is fixed, at the price of B3105 |
-| CON-20 | A committed call's effects are in the cache | Bug | C9. A second reader refuted "cannot", since holding the reply is safe |
+| CON-20 | A committed call's effects are in the cache | Holds | C9 is fixed: the reply is held. A second reader had refuted "cannot" |
 | CON-21 | What makes an outcome unknown | Words | RUN-12 and the guide now name a restore and an accepted loss. RUN-13 names the two answers that no further looking can change: a refused token, and a deleted world |
 | CON-22 | A UUIDv7 without hyphens | Bug | WEAK-14. One hexadecimal digest in 64 looks like such a key, with a random date, and would be refused if they counted |
 | CON-23 | LIVE-14: no fault stops a node | Words | After a failed flush no one knows what the disk holds, so the node must exit. LIVE-14 now names that, a disk that cannot be read, and a poison input |

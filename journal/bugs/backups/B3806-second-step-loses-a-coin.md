@@ -14,3 +14,5 @@ The messages of a world that is live already cannot be bound anew. So a later st
 **Test.** `restore_steps::a_waiting_message_goes_to_a_receiver_that_was_restored_first`, and `a_receiver_is_refused_if_a_sender_that_was_restored_first_has_a_message_for_its_old_self`.
 
 **Cost.** One or two requests for each world outside the restore that a message waits for. The restore fails if such a world has been replaced and does not answer. Steps between busy traders will often be refused. All of that is reasoned.
+
+One more gap was read and not shown. After `restore --world hub`, a later `--all` does not revive a deleted sender whose first message the hub's archive lacks.
