@@ -9,3 +9,5 @@
 **Fix.** The check takes that one message as explained in a world that has been made anew. The product's words were left, since they are made by a logged input.
 
 **Test.** None. The seeds were not run with this change.
+
+A second reader found this wider than it need be: it should cover only claims that were sent before that publish. It has not been narrowed.
