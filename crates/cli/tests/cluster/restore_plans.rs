@@ -21,6 +21,12 @@ pub(crate) fn attempt(stage: &Stage, words: &str) -> Result<String, String> {
     output(stage.command().args(words.split(' ')))
 }
 
+/// Runs a restore dry. It is given no cluster, since a live world would vouch for itself.
+pub(crate) fn drill(words: &str) -> Result<String, String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    output(command.args(words.split(' ')).arg("--dry-run"))
+}
+
 pub(crate) fn wait_for_archives(stage: &mut Stage) {
     for _ in 0..stage.worlds.len() {
         stage.wait_for_archive();
@@ -71,7 +77,7 @@ pub(crate) fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
     cut
 }
 
-fn assert_each_crate_is_in_one_place(stage: &Stage) {
+pub(crate) fn assert_each_crate_is_in_one_place(stage: &Stage) {
     stage.order("outbox release --world west");
     wait_for_outbox(stage);
     let all = [crates(stage, "east"), crates(stage, "west")].concat();
@@ -147,8 +153,8 @@ fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
     assert_says(third.order("setting list --world west"), "played");
 }
 
-#[test]
-fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_soon() {
+/// A pair whose nodes are dead, an archive from before their one message, and a time after that.
+fn lost_after_an_unarchived_message() -> (Stage, TempDir, String) {
     let (mut old, folder, _) = trading_pair();
     let stale = TempDir::new().unwrap();
     wait_for_archives(&mut old);
@@ -158,6 +164,12 @@ fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_
     let time = now();
     old.settle();
     old.kill_together(&NODES);
+    (old, stale, time)
+}
+
+#[test]
+fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_soon() {
+    let (_old, stale, time) = lost_after_an_unarchived_message();
     let new = Stage::start("caravan", &[], &[]);
     let restore = format!("restore --world west --with east {}", flag(&stale));
 
@@ -170,14 +182,7 @@ fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_
 
 #[test]
 fn worlds_are_restored_together_from_a_folder_although_an_archive_is_named() {
-    let (mut old, folder, _) = trading_pair();
-    let stale = TempDir::new().unwrap();
-    wait_for_archives(&mut old);
-    copy_world(".", folder.path(), stale.path());
-    ship(&old, "east");
-    wait_for_outbox(&old);
-    old.settle();
-    old.kill_together(&NODES);
+    let (old, stale, _) = lost_after_an_unarchived_message();
     let new = Stage::start("caravan", &[], &[]);
 
     let (archive, data) = (flag(&stale), old.data(0).display());
@@ -200,11 +205,8 @@ fn a_time_gives_the_worlds_of_that_time_whether_they_were_idle_or_have_come_or_g
     old.worlds.push("young");
     wait_for_archives(&mut old);
     let restore = format!("restore --all --at {time} {archive}");
-    // It is given no cluster, since a live world would vouch for itself.
-    let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
-    drill.args(restore.split(' ')).arg("--dry-run");
     wait_until("the nodes to vouch for the idle worlds", || {
-        output(&mut drill).is_ok()
+        drill(&restore).is_ok()
     });
     drop(old);
 
@@ -582,4 +584,28 @@ fn a_restore_from_a_folder_does_without_the_archive() {
     ));
 
     assert_eq!(crates(&new, "west").len(), 6);
+}
+
+#[test]
+fn a_time_that_has_passed_a_drill_still_does_once_the_last_node_has_stopped_serving() {
+    let (mut stage, folder, archive) = trading_pair();
+    stage.kill_together(&[2]);
+    let restore = format!("restore --all --at {} {archive}", now());
+    wait_until("a drill to pass", || drill(&restore).is_ok());
+    let last_heartbeat = || {
+        let files = fs::read_dir(folder.path().join(".heartbeats")).unwrap();
+        let times = files.filter_map(|it| it.ok()?.metadata().ok()?.modified().ok());
+        times.max()
+    };
+
+    stage.kill_together(&[1]);
+    wait_until("the last node to stop serving", || {
+        stage.copy(0, "west")["serving"] == false
+    });
+    for _ in 0..3 {
+        let before = last_heartbeat();
+        wait_until("another heartbeat", || last_heartbeat() > before);
+    }
+
+    drill(&restore).unwrap();
 }
