@@ -7,7 +7,7 @@ They had 16 threads at the lowest priority for 105 minutes, on a machine whose l
 |---|---|---|
 | 8501, 16251 | The product: a node that had just started denied a world to a fence. The second is matched by its message | [B1117](../bugs/backups/B1117-fence-denies-a-live-world.md), fixed |
 | 3614 | The product: a hung directory held messages. It is matched by its message and its lasting fault | [B1112](../bugs/messages/B1112-hung-directory-holds-messages.md) |
-| 6674, 12113, 24783 | The product: the only witness of the founding lost its disk, or in the last a file of its log | **Open**, [B203](../bugs/replication/B203-empty-founders-found-again.md) |
+| 6674, 12113, 24783 | The product: the only witness of the founding lost its disk | **Open**, [B203](../bugs/replication/B203-empty-founders-found-again.md) |
 | 15555 | The product: a directory of two seats had not listed its founders | **Open**, [B1120](../bugs/replication/B1120-two-seats-before-the-listing.md) |
 | 4969 | The simulator's operator | [B1115](../bugs/checks/B1115-operator-wipes-the-wrong-founder.md), fixed |
 | 2062 | The check on copies | [B1116](../bugs/checks/B1116-copy-owed-without-the-directory.md), fixed |
