@@ -29,6 +29,7 @@ SCENES = {
     "first-moments": "first_moments.py",
     "spoilt": "weather.py {} 25 3 usual",
     "loss": "post.py {} 60 5 loss",
+    "misfits": "misfits.py {} 100 5",
 }
 HERE = os.path.dirname(os.path.abspath(__file__))
 NEW, OLD, FOLDER = map(os.path.abspath, sys.argv[1:4])
