@@ -321,6 +321,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4205](backups/B4205-damaged-old-life-stops-a-second-run.md) | A damaged earlier life of an unrelated world stopped a second run of `restore --all` |
 | [B4206](backups/B4206-undone-world-returns-after-a-copy.md) | An undone world returns if its only peer lives on only as a copy |
 | | [A time that had passed a drill was refused after the cluster was lost](backups/heartbeat-withdraws-its-word.md) |
+| [B4601](backups/B4601-removed-copies-keep-their-memory.md) | While the archive is away, copies that have been moved keep sleeping worlds from waking |
 
 ## The fleet
 
@@ -437,6 +438,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1111](messages/B1111-expired-match-leaves-no-receipts.md) | A message to a match that had expired got `Unknown`, with no loss to explain it |
 | [B1112](messages/B1112-hung-directory-holds-messages.md) | Messages to no world stay in the outbox, if the directory's executor hangs on a node |
 | [B4301](messages/B4301-correction-lifts-a-refusal.md) | A corrected request lifted the refusal of the first, for a token that was issued again |
+| [B4501](messages/B4501-new-token-reuses-a-key.md) | Under a reissued token, another call under a used key runs |
 
 ## Matches
 

@@ -21,7 +21,7 @@ No bug of the product is known behind any of these.
 | Id | What goes wrong | Verdict |
 |---|---|---|
 | KN-3 | Fresh seeds fail | **Still true.** [The last sweep](../runs/seeds-from-940000000.md) had 15 failures in 26,000. Some are open bugs, and two causes are not proven. KN-45 is [the check's fault](../runs/seeds-from-930000000.md#verdicts-on-older-reports), and is not mended |
-| KN-62 | `./x nightly` has never run whole | **Still true.** The seeds, planted bugs, model, slow test, fault tests and known bugs have each run alone. `advisories` cannot run without GitHub |
+| KN-62 | `./x nightly` has never run whole | **Still true.** The seeds, planted bugs, model, slow test, fault tests, known bugs and `systems` have each run alone. `fuzz` has only made its first inputs, and `packages` has not run. `advisories` cannot run without GitHub |
 | KN-63 | No recorded check has covered the tools, most of security, or real power cuts | **Partly met.** Outside checks have since tried [the tools](../runs/outside-check-of-the-operators-tools-at-38b04800.md) and [access](../runs/outside-check-of-clients-and-access-at-38b04800.md), story by story. No machine's power has really been cut, so that rests on the simulator's disks |
 | KN-65 | Tests failed with no proven cause | **Not proven either way.** [A later hunt](../runs/tests-that-failed-by-chance.md) mended likely causes in `conformance::growth` and `strand_a_small_node`. `upgrades::players_keep_their_connections_…`, `runaways::statics_…` and `fleet::a_new_machine_takes_its_share` are not among its failures. The ports that tests once shared could have failed any of them |
 | T3 | Storms take no entry from the directory, leave no lasting fault beside a hole in a log, and upgrade no game that meets caps | **Still true.** The first has a scenario, the second is two faults, and the third is not simulated |

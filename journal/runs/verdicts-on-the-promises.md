@@ -96,7 +96,7 @@ A reading of 495c5681 listed 37 places that promised less than efa92482 or the b
 | CON-37 | FLT-7: a retired node exits | Bug | K20 |
 | CON-38 | Memory for rows | Bug | KN-33 |
 | CON-39 | Each known issue has a line in `bugs` | Holds | `./x test` checks it |
-| CON-40 | The promises are checked after the last fix | Owed | The check must be repeated after the last fix, before the release |
+| CON-40 | The promises are checked after the last fix | Holds | [The check at dae2a5ad](outside-check-of-the-core-at-dae2a5ad.md) came after it, and found B4501 |
 
 ## Older reports
 
