@@ -8,7 +8,7 @@
 
 **Fix.** Entering an overdue match needs room, as making one does. Otherwise a request for it, a request to it and a hello are all told `throttled`, and are no use of it. A player can still enter whenever they could have made the match anew, so B309 does not return.
 
-**Still open.** Each gateway judges by its own directory. Several overdue matches can take one free place, in the seconds before the directory hears that the first is in use. Only the primary knows that a match is due, so after a restart each counts again (B3705). A message, a webhook, a publish or a command about its outbox also brings a match back, and `b3107_overdue_matches_pass_the_limit.py` shows the last. Closing the first gap needs the directory to grant the place before a hello is let in, which was not built.
+**Still open.** Each gateway judges by its own directory. Several overdue matches can take one free place, in the seconds before the directory hears that the first is in use. Only the primary knows that a match is due, so after a restart each counts again (B3705). A message, a webhook, a publish or an import also brings a match back, and `b4404_upkeep_and_an_overdue_match.py import` shows the last. Closing the first gap needs the directory to grant the place before a hello is let in, which was not built.
 
 **Other ways,** not built. An overdue match could log its end once another has taken its place. Its key would then be useless until the archive returned, which was half of B309.
 

@@ -1,7 +1,7 @@
 """Commands for an overdue match, while the archive is away and the limit of one is reached.
 
 B4404, `piecemeal`: such an import of an export stops there, before the match in play. The control is not piecemeal.
-B4405, `failover`: that lets players into both matches. The control lists the failed timers.
+B3107, `import`: a whole import lets players into both matches. The control lists the failed timers.
 """
 from rig import *
 
@@ -24,5 +24,5 @@ need(is_open("y") and not is_open("x"), "the first match is not overdue")
 if WORDS[0] == "piecemeal":
     code, text = cluster.show("import", "item", "--world", "vale*", *["--piecemeal"] * (not CONTROL), input=exported)
     verdict("throttled" in text, "the match in play did not get the import")
-cluster.show(*(["timers", "list"] if CONTROL else ["failover"]), "--world", "vale--x")
+cluster.show(*(["timers", "list"] if CONTROL else ["import", "item"]), "--world", "vale--x", input='[{"id": 2, "gold": 2}]')
 verdict(until(lambda: is_open("y") and is_open("x"), 6), "two matches are in play under a limit of one")
