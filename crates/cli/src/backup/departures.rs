@@ -72,14 +72,14 @@ impl Departures {
 
 impl Planner<'_> {
     /// Adds those of the worlds' peers that were restored in another cluster, and are no longer there to say so. One
-    /// counts only if a world that remains has `heard` from it, since it may be of a restore that was given up whole.
-    /// Any counts for a world that is `stranded`.
+    /// counts only if it has left something `lasting` in a world that remains, since it may be of a restore that was
+    /// given up whole. Any counts for a world that is `stranded`.
     pub(super) fn add_former_heirs(
         &self,
         departures: &mut Departures,
         worlds: &[&Planned],
         is_present: impl Fn(u64) -> bool + Sync,
-        heard: &BTreeSet<u64>,
+        lasting: &BTreeSet<u64>,
         stranded: &BTreeSet<String>,
     ) -> Result<()> {
         let is_unknown = |it: &u64| !departures.0.contains_key(it) && !is_present(*it);
@@ -99,7 +99,7 @@ impl Planner<'_> {
                 for life in self.source.lives(name)? {
                     let own = life.life().nonce;
                     if own == *nonce
-                        || !(*is_stranded || heard.contains(&own))
+                        || !(*is_stranded || lasting.contains(&own))
                         || life.birth()?.map(|it| it.cluster) == *cluster
                         || is_unopened(&life)?
                     {

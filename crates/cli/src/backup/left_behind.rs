@@ -28,14 +28,17 @@ impl Planner<'_> {
         for world in worlds {
             departures.add(&world.name, world.life.nonce, &world.forebears);
         }
-        let mut heard = self.heard.clone();
-        heard.extend(worlds.iter().flat_map(|it| it.standing.heard.keys()));
+        let mut lasting = self.heard.clone();
+        lasting.extend(worlds.iter().flat_map(|it| it.standing.heard.keys()));
+        // A closed copy may have been made only to look at a restore that was then given up.
+        let played = worlds.iter().filter(|it| it.settings.testers.is_none());
+        lasting.extend(played.flat_map(|it| &it.originals));
         let worlds = Vec::from_iter(worlds);
         self.add_former_heirs(
             &mut departures,
             &worlds,
             |it| open.contains(&it),
-            &heard,
+            &lasting,
             stranded,
         )?;
         let (own, others) = departures

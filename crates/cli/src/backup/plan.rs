@@ -123,6 +123,8 @@ pub(super) struct Planned {
     parent: Option<Attempt>,
     /// The worlds whose place it has taken.
     pub forebears: Vec<Ancestor>,
+    /// The nonces of the others that it comes from, through a copy.
+    pub originals: Vec<u64>,
     /// How the new world takes its place, unless that is a copy.
     pub succession: Succession,
     /// Whether its recording ends before the time that was asked for, and nothing shows that it was idle since.
@@ -558,7 +560,9 @@ impl Planner<'_> {
             })?;
         let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
         let parent = Attempt::that_made(&state);
-        let forebears = forebears(state.world.ancestors()).to_vec();
+        let ancestors = state.world.ancestors();
+        let forebears = forebears(ancestors).to_vec();
+        let originals = &ancestors[..ancestors.len() - forebears.len()];
         let former = parent
             .map(|it| it.life.nonce)
             .into_iter()
@@ -580,6 +584,7 @@ impl Planner<'_> {
             parent,
             ends_early,
             forebears,
+            originals: originals.iter().map(|it| it.nonce).collect(),
             succession: self.succession(),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),

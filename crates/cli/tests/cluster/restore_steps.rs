@@ -158,8 +158,8 @@ fn a_second_run_does_not_bring_back_a_world_that_has_called_a_service_and_gone_s
     }
 }
 
-#[test]
-fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
+/// A cluster that was restored to before the west paid `young`, which began later. Also the west's new life.
+fn with_an_undone_payee() -> (Stage, TempDir, String) {
     let (mut first, folder, archive) = trading_pair();
     first.order("world delete east --yes");
     let time = now();
@@ -172,17 +172,42 @@ fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
     second.order(&format!(
         "restore --all --at {time} --assume-idle {archive}"
     ));
-    let life = life_in(&folder, &second, "west").life();
-    second.order("world delete west --yes");
-    second.order(&format!(
-        "restore --world west --life {life} --as weald {archive}"
-    ));
-    second.worlds = vec!["weald"];
-    wait_for_birth(&mut second, &folder, "weald");
+    second.worlds = vec!["west"];
+    let life = wait_for_birth(&mut second, &folder, "west");
+    (second, folder, life)
+}
 
-    let drill = second.order(&format!("restore --all --dry-run {archive}"));
+fn assert_payee_is_left_behind_by_weald(mut stage: Stage, folder: &TempDir) {
+    stage.worlds = vec!["weald"];
+    wait_for_birth(&mut stage, folder, "weald");
+
+    let drill = stage.order(&format!("restore --all --dry-run {}", flag(folder)));
 
     assert_eq!(drill["worlds"]["left_behind"], json!(["young"]));
+}
+
+#[test]
+fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
+    let (stage, folder, life) = with_an_undone_payee();
+    let archive = flag(&folder);
+    stage.order("world delete west --yes");
+    stage.order(&format!(
+        "restore --world west --life {life} --as weald {archive}"
+    ));
+
+    assert_payee_is_left_behind_by_weald(stage, &folder);
+}
+
+#[test]
+fn and_after_its_peer_is_replaced_by_a_copy() {
+    let (stage, folder, life) = with_an_undone_payee();
+    let archive = flag(&folder);
+    stage.order(&format!(
+        "restore --world west --life {life} --as weald {archive}"
+    ));
+    stage.order("world delete west --yes");
+
+    assert_payee_is_left_behind_by_weald(stage, &folder);
 }
 
 #[test]
