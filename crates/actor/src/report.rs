@@ -144,6 +144,8 @@ pub enum ArchiveNews {
     Forsaken(LogIndex),
     /// The disk is full and has dropped the entries up to here, so a restart would lose any that are unsent.
     OnlyInMemory(LogIndex),
+    /// It has failed across an accepted loss. The old life ends at this entry, and the new one must begin later.
+    Disjoined(LogIndex),
 }
 
 /// A revision that a node cannot run.
@@ -178,7 +180,7 @@ impl Report {
     pub fn severity(&self) -> Severity {
         match self {
             Self::Archive {
-                news: ArchiveNews::Failing(_) | ArchiveNews::Forsaken(_),
+                news: ArchiveNews::Failing(_) | ArchiveNews::Forsaken(_) | ArchiveNews::Disjoined(_),
                 ..
             }
             | Self::Stopped { .. }
@@ -379,6 +381,10 @@ impl fmt::Display for ArchiveNews {
             Self::OnlyInMemory(last) => write!(
                 out,
                 "the disk is full, so entries up to {last} wait for the archive in memory alone"
+            ),
+            Self::Disjoined(last) => write!(
+                out,
+                "a loss was accepted while the archive was failing, so it may have a gap after entry {last}"
             ),
             Self::Forsaken(last) => {
                 write!(

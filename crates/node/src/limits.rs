@@ -164,6 +164,8 @@ pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
 pub(crate) const ARCHIVE_ROUNDS_PER_SURVEY: u32 = 12;
 /// A node writes its heartbeat to the archive once in each of its intervals, but no more often than this.
 pub(crate) const LEAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A node whose heartbeat has gone from the archive has its copies check again after this long, and then twice as long.
+pub(crate) const FIRST_ARCHIVE_RECHECK: Duration = Duration::from_secs(30);
 /// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a deleted world's copy tries to send the archive what that lacks.

@@ -1,11 +1,14 @@
 # B4011. An archive that is emptied slowly is not sent a sleeping world again
 
-**Open.** **Found by** the outside check of clients at b27bd50b, which tried the fix of DOUBT-1.
+**Found by** the outside check of clients at b27bd50b, which tried the fix of DOUBT-1.
 
 **How it showed.** The heartbeats were removed, as a recursive deletion does first, and a sleeping world's folder 25 s later. After 90 s that world could not be restored, and no copy had an alarm. With all removed at once, it was back in 12 to 18 s.
 
 **Cause,** inferred. Each node settles its doubt by one survey, while the world's files are still there. Nothing looks again until the daily survey.
 
-**No fix was tried.** Surveys could be repeated at growing intervals after a doubt. Each is a listing for every world.
+**Fix.** One look cannot settle a doubt about a deletion that may still be going on. A node whose heartbeat has gone has its copies look at once, again after 30 s, and then at doubling intervals until those reach a day.
+So a world's files are missed no later than 30 s plus the time that the deletion had taken by then. The schedule is not kept through a restart, which has every copy look once.
 
-**Test.** `operator-1/b4011_slowly_emptied_archive.py` is expected to show it.
+**Test.** The scenario `archive_is_emptied_slowly`, which failed without the fix. It removes the world's files twice, the second time after the second look. The finder's script passes.
+
+**Cost,** by reasoning. After an archive has been emptied, each sleeping world wakes and is surveyed twelve more times in a day and a half. Otherwise none.

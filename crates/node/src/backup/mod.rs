@@ -79,6 +79,8 @@ pub(crate) struct Archiver {
     share: Share,
     alarm: Alarm,
     forsaken: u64,
+    /// The last era whose life it has reported to begin after a gap.
+    disjoined_era: u64,
 }
 
 /// What the archiver needs to know of its copy.
@@ -97,6 +99,8 @@ pub(crate) struct Holdings<'a> {
     pub is_urgent: bool,
     /// The last entry that nothing else needs the log for.
     pub dispensable: LogIndex,
+    /// Whether it has stopped following the log. A snapshot may then take that one's place, if it is wanted again.
+    pub has_withdrawn: bool,
 }
 
 /// What each of its parts works with.
@@ -194,6 +198,7 @@ impl Archiver {
             }
             self.take_news(archive.life(), context);
         }
+        self.review_join(copy, context);
         self.review_alarm(settings, copy, context);
 
         match planted("trim-before-archiving") {
@@ -429,6 +434,9 @@ impl Archiver {
             Some(Change::Cleared(Some(last))) => self.report_forsaken(last, context),
             _ => {}
         }
+        if copy.has_withdrawn {
+            self.spool(copy.commit, settings, copy, context);
+        }
         let is_held = copy.dispensable > self.settled(copy);
         // What the archive has is about to be trimmed, which may leave room for the rest.
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
@@ -436,9 +444,8 @@ impl Archiver {
         let total = self.share.set(held, &context.host.backlog);
         let is_full = is_held && context.host.writes.is_full();
         let skips = is_full && planted("full-disk-skips-the-archive");
-        if is_counted && total > settings.backlog_bytes && !self.spool(settings, copy, context)
-            || skips
-        {
+        let is_over = is_counted && total > settings.backlog_bytes;
+        if is_over && !self.spool(copy.dispensable, settings, copy, context) || skips {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
@@ -451,9 +458,10 @@ impl Archiver {
         context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
     }
 
-    /// Returns whether the spool is taking the entries that only the archive needs.
+    /// Returns whether the spool is taking the entries that the archive needs, up to `last`.
     fn spool(
         &mut self,
+        last: LogIndex,
         settings: &Archiving,
         copy: &Holdings<'_>,
         context: &mut Context<'_>,
@@ -463,7 +471,7 @@ impl Archiver {
         else {
             return false;
         };
-        let entries = (self.log.settled(), copy.dispensable.min(self.log.owed()));
+        let entries = (self.log.settled(), last.min(self.log.owed()));
         self.spooler.take(
             entries,
             &Brief {
@@ -479,6 +487,27 @@ impl Archiver {
         self.forsaken += 1;
         let (world, news) = (context.world, ArchiveNews::Forsaken(last));
         context.report(Report::Archive { world, news });
+    }
+
+    /// An earlier era's life is sent nothing more, and a new one can be restored only from its first snapshot. So an
+    /// outage leaves a gap between them, once the primary's snapshot is beyond the end of the earlier.
+    fn review_join(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) {
+        let Some((known, life)) = self.known.zip(self.life()) else {
+            return;
+        };
+        let first = copy.proven.map_or(LogIndex(0), |it| it.label().index);
+        if copy.is_primary
+            && known.life.0.max(self.disjoined_era) < life.era
+            && self.log.problem().is_some()
+            && copy.log.base().index > LogIndex(0)
+            && first > known.reach
+        {
+            reached("node: an era's life cannot begin where the last one ends");
+            self.disjoined_era = life.era;
+            self.forsaken += 1;
+            let (world, news) = (context.world, ArchiveNews::Disjoined(known.reach));
+            context.report(Report::Archive { world, news });
+        }
     }
 
     /// An entry may just miss one round, and so wait for two.

@@ -1,15 +1,17 @@
 //! The node's heartbeat in the archive, which vouches for its idle worlds without waking them.
 //!
-//! It also shows when the archive has been emptied, which no sleeping copy would notice for itself.
+//! It also shows when the archive has been emptied, which no sleeping copy would notice for itself. A large archive
+//! takes a while to empty, and its heartbeats go first, so the copies look again at ever longer intervals.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use reprise_actor::{Effect, Now, Pending};
 use reprise_archive::{Heartbeat, Lull};
 use reprise_types::{Features, Moment, WorldId};
 
 use super::Replicator;
-use crate::limits::LEAST_HEARTBEAT_INTERVAL;
+use crate::limits::{FIRST_ARCHIVE_RECHECK, LEAST_HEARTBEAT_INTERVAL, LONGEST_SLEEP};
 
 #[derive(Default)]
 pub(super) struct HeartbeatSender {
@@ -20,6 +22,19 @@ pub(super) struct HeartbeatSender {
     is_there: bool,
     /// What that says, if this process has just written it.
     said: Option<Vec<Lull>>,
+    /// When the copies are next to check the archive, since a heartbeat has gone, and how long after that again.
+    check: Option<(Moment, Duration)>,
+}
+
+impl HeartbeatSender {
+    fn is_check_due(&mut self, now: Moment) -> bool {
+        let Some((_, wait)) = self.check.take_if(|it| it.0 <= now) else {
+            return false;
+        };
+        // By then each copy checks for itself.
+        self.check = (wait < LONGEST_SLEEP).then(|| (now + wait, wait * 2));
+        true
+    }
 }
 
 struct Beat {
@@ -36,6 +51,9 @@ impl Replicator {
         };
         if let Some(beat) = sender.job.as_ref().and_then(Pending::take) {
             if beat.was_missing && std::mem::take(&mut sender.is_there) {
+                sender.check = Some((now.steady, FIRST_ARCHIVE_RECHECK));
+            }
+            if sender.is_check_due(now.steady) {
                 self.copies.values_mut().for_each(|it| it.doubt_archive());
                 self.woken.extend(self.copies.keys());
             }

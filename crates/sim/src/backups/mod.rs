@@ -124,6 +124,12 @@ impl Backups {
         self.outages.retain(|it| it.node != Some(node));
     }
 
+    /// Removes the files whose paths begin so.
+    pub(crate) fn erase(&mut self, prefix: &str) {
+        let mut files = self.store.files.contents();
+        files.retain(|path, _| !path.starts_with(prefix));
+    }
+
     pub(crate) fn with_backlog(mut self, bytes: u64, spools: bool) -> Self {
         self.settings.spare_disk_bytes = if spools { 0 } else { u64::MAX };
         self.settings.backlog_bytes = bytes;

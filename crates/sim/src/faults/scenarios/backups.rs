@@ -1,6 +1,8 @@
 //! Every disk fills or is lost, or the archive is down for long.
 
 use reprise_archive::Spool;
+use reprise_directory as directory;
+use reprise_node::FleetRequest;
 use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::script::ms;
@@ -96,6 +98,50 @@ impl Simulation {
         self.until_paid(world, leavers)
     }
 
+    /// Their nodes are wanted again while they wait for the archive, and the world has trimmed its log past theirs.
+    pub(super) fn drained_voters_return_in_debt(&mut self) -> Checked {
+        let (world, leavers) = self.drain_in_debt(1 << 30)?;
+        let successors = self.voters(world);
+        self.until("the old copies to give up their states", |it| {
+            leavers.iter().all(|&node| it.copy(node, world).is_none())
+        })?;
+        self.run_for(ms(15_000))?;
+
+        for node in leavers {
+            let order = || FleetRequest::Drain(node.to_string(), false);
+            self.insist(order, "", |it| {
+                directory::node(it.directory(), node).is_some_and(|it| !it.is_draining)
+            })?;
+        }
+        successors.iter().try_for_each(|&it| self.drain(it))?;
+        self.until_moved_from(world, &successors)?;
+        self.until_served(world)?;
+
+        (leavers.into_iter()).for_each(|it| self.backups().let_back(it));
+        self.until("the gap to be filled", |it| !it.has_archive_gap(world))?;
+        self.finish()
+    }
+
+    pub(super) fn drained_voters_pay_without_states(&mut self) -> Checked {
+        let (world, leavers) = self.drain_in_debt(1 << 10)?;
+        self.run_for(ms(30_000))?;
+        self.until_paid(world, leavers)
+    }
+
+    /// The archive has only the survivor's early snapshots, and the new life will begin at a late one.
+    pub(super) fn loss_is_accepted_while_the_archive_fails(&mut self) -> Checked {
+        let (_, voters @ [a, b, _]) = self.run_up_a_debt(1 << 30)?;
+        self.harm_regardless(Fault::Wipe, a);
+        self.harm_regardless(Fault::Wipe, b);
+        self.storm.has_overstepped = true;
+        self.run_for(ms(1000))?;
+        self.write_off_what_holds_worlds_up()?;
+        self.run_for(ms(10_000))?;
+
+        (voters.into_iter()).for_each(|it| self.backups().let_back(it));
+        self.finish()
+    }
+
     /// Only the drained voters have what fills the archive's gap.
     fn drain_in_debt(&mut self, backlog_bytes: u64) -> Checked<(WorldId, [NodeId; 3])> {
         let (world, leavers) = self.run_up_a_debt(backlog_bytes)?;
@@ -121,7 +167,7 @@ impl Simulation {
         Ok((world, voters))
     }
 
-    fn until_moved_from(&mut self, world: WorldId, leavers: &[NodeId]) -> Checked {
+    pub(super) fn until_moved_from(&mut self, world: WorldId, leavers: &[NodeId]) -> Checked {
         self.until("the moves", |it| {
             let (members, voters) = (it.checker.ledger.members(world), it.voters(world));
             voters.len() == 3 && members.iter().all(|it| !leavers.contains(it))
