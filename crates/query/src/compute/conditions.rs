@@ -4,7 +4,7 @@ use reprise_types::pattern::Pattern;
 use reprise_types::write::{Arithmetic, Operation};
 use reprise_types::{Error, Field, Type};
 
-use super::{Binder, Bound, Step, Term, arithmetic, is_float, is_integer};
+use super::{Binder, Bound, Step, Term, is_float, is_integer};
 use crate::bad_query;
 use crate::plan::{is_comparable, without_option};
 use crate::sql::{Comparison, Condition, Literal};
@@ -107,8 +107,7 @@ impl Binder<'_> {
         };
         if sides.iter().any(|it| is_float(&it.field.ty)) {
             for side in sides.iter_mut().filter(|it| is_integer(&it.field.ty)) {
-                let one = Term::constant(Operation::Float(1_f64.to_bits()), Type::F64);
-                *side = arithmetic(Arithmetic::Multiply, [side.clone(), one])?;
+                *side = side.clone().into_float();
             }
         }
         check_alike(&sides[0].field, &sides[1].field).map(|()| sides)
@@ -149,7 +148,7 @@ fn unrounded(integer: &Bound, float: &Bound) -> Option<Term> {
         _ if !float.is_fractional() => return None,
         Bound::Term(term) => term.clone(),
         Bound::Decimal(_, ratio) => ratio.clone().into_integer()?,
-        Bound::Literal(_) | Bound::Narrow(..) | Bound::Unsure(_) => return None,
+        Bound::Literal(_) | Bound::Narrow(..) | Bound::Unsure(..) => return None,
     };
     let is_wide = is_integer(&integer.field.ty)
         && without_option(&integer.field.ty).number_bytes() == Some(8);

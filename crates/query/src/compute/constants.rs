@@ -15,7 +15,7 @@ impl Binder<'_> {
             Bound::Term(term)
             | Bound::Decimal(term, _)
             | Bound::Narrow(term, _)
-            | Bound::Unsure(term) => {
+            | Bound::Unsure(term, _) => {
                 return Ok(term);
             }
             Bound::Literal(literal) => literal,
@@ -42,12 +42,9 @@ impl Binder<'_> {
     }
 
     /// The result's types must be known before any argument is, so one that has no type is whole unless it meets a fraction
-    /// or goes towards a float. It is then as wide as floats come, since the result may be far smaller than it is.
+    /// or goes towards a float. It is then at least as wide as floats come, since the result may be far smaller than it is.
     pub(super) fn operands(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
-        let bare = match self.is_for_float {
-            true => SqlType::Float8,
-            false => SqlType::Int8,
-        };
+        let bare = self.for_float.unwrap_or(SqlType::Int8);
         let [for_left, for_right] = [&right, &left].map(|it| fraction_beside(it).unwrap_or(bare));
         Ok([
             self.operand(left, for_left)?,
@@ -71,7 +68,7 @@ impl Binder<'_> {
     pub(super) fn alternatives(&self, left: Bound, right: Bound) -> Result<[Term; 2], Error> {
         // As in arithmetic, an argument for a float may have a fraction.
         let may_be_fraction = |it: &Bound, other: &Bound| {
-            self.is_for_float && it.is_untyped() && (other.is_untyped() || is_number(other))
+            self.for_float.is_some() && it.is_untyped() && (other.is_untyped() || is_number(other))
         };
         if !(left.is_fractional()
             || right.is_fractional()
@@ -131,13 +128,14 @@ fn is_number(bound: &Bound) -> bool {
             let ty = without_option(&term.field.ty);
             is_integer(ty) && !matches!(ty, Type::Timestamp | Type::Duration)
         }
-        other => matches!(other, Bound::Literal(Literal::Number(_))),
+        Bound::Literal(it) => it.is_number() && !it.sql_type().is_some_and(SqlType::is_time),
+        _ => false,
     }
 }
 
 /// The type that a parameter needs beside this, if that is not an integer.
 fn fraction_beside(other: &Bound) -> Option<SqlType> {
-    other.is_fractional().then(|| match other {
+    (!other.may_be_whole()).then(|| match other {
         Bound::Literal(it) if !it.sql_type().is_some_and(SqlType::is_float) => SqlType::Numeric,
         _ => SqlType::Float8,
     })

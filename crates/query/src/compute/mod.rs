@@ -5,6 +5,7 @@
 
 mod conditions;
 mod constants;
+mod for_floats;
 mod ratio;
 
 use reprise_types::write::{Arithmetic, Operation};
@@ -41,7 +42,8 @@ enum Bound {
     /// An `f32` with a default, as a result shows it, and then as a constant is compared with it.
     Narrow(Term, Term),
     /// A float that a report would take for an integer, since it comes only of those and of parameters with no type.
-    Unsure(Term),
+    /// It has its exact value, if that can be worked out.
+    Unsure(Term, Option<Ratio>),
 }
 
 pub(crate) struct Binder<'a> {
@@ -52,8 +54,8 @@ pub(crate) struct Binder<'a> {
     pub(crate) subqueries: Vec<(Select, Query)>,
     /// What the rows are grouped by, once that is known. A group has these values only as a result shows them.
     pub(crate) keys: Vec<Vec<Step>>,
-    /// Whether the formula is to be stored in a float. A parameter with no type may then have a fraction.
-    is_for_float: bool,
+    /// The type of a parameter that has none, if the formula is to be stored in a float. It may then have a fraction.
+    for_float: Option<SqlType>,
 }
 
 impl Bound {
@@ -63,14 +65,17 @@ impl Bound {
             Self::Term(term) | Self::Decimal(term, _) | Self::Narrow(term, _) => {
                 is_float(&term.field.ty)
             }
-            Self::Unsure(_) => true,
+            Self::Unsure(..) => true,
         }
     }
 
     /// Whether a report would take both for integers.
     fn may_be_whole_with(&self, other: &Self) -> bool {
-        let may_be_whole = |it: &Self| matches!(it, Self::Unsure(_)) || !it.is_fractional();
-        may_be_whole(self) && may_be_whole(other)
+        self.may_be_whole() && other.may_be_whole()
+    }
+
+    fn may_be_whole(&self) -> bool {
+        matches!(self, Self::Unsure(..)) || !self.is_fractional()
     }
 
     fn is_untyped(&self) -> bool {
@@ -82,13 +87,9 @@ impl Bound {
             Self::Literal(literal) => Ratio::of_constant(literal),
             Self::Term(term) => Ratio::of_integer(term),
             Self::Decimal(_, ratio) => Some(ratio.clone()),
-            Self::Narrow(..) | Self::Unsure(_) => None,
+            Self::Unsure(_, ratio) => ratio.clone(),
+            Self::Narrow(..) => None,
         }
-    }
-
-    /// The exact values of two operands, unless both are integers and so need none.
-    fn ratios(&self, other: &Self) -> Option<(Ratio, Ratio)> {
-        (self.is_fractional() || other.is_fractional()).then(|| self.ratio().zip(other.ratio()))?
     }
 }
 
@@ -102,6 +103,12 @@ impl Term {
 
     fn integer(integer: i128) -> Self {
         Self::constant(Operation::Integer(integer), Type::I64)
+    }
+
+    fn into_float(self) -> Self {
+        let one = Self::constant(Operation::Float(1_f64.to_bits()), Type::F64);
+        let times = Operation::Arithmetic(Arithmetic::Multiply);
+        self.then(Some(one), times, optional(&Type::F64))
     }
 
     /// Applies an operation to this and any second operand.
@@ -121,7 +128,7 @@ impl<'a> Binder<'a> {
             is_outer: Default::default(),
             subqueries: Vec::new(),
             keys: Vec::new(),
-            is_for_float: false,
+            for_float: None,
         }
     }
 
@@ -132,9 +139,11 @@ impl<'a> Binder<'a> {
 
     /// The value that a report would show, to be stored in a column of this type.
     pub(crate) fn term_for(&mut self, formula: &[Piece], column: &Type) -> Result<Term, Error> {
-        self.is_for_float = is_float(column);
+        self.for_float = is_float(column).then(|| self.type_for_float(formula));
         let bound = self.bound(formula);
-        self.is_for_float = false;
+        if self.for_float.take().is_some() {
+            self.expect_fractions_in_subqueries(formula, false);
+        }
         match bound? {
             Bound::Decimal(term, ratio) if is_integer(column) => {
                 Ok(ratio.into_integer().unwrap_or(term))
@@ -168,7 +177,8 @@ impl<'a> Binder<'a> {
                 Piece::Operator(operator) => {
                     let (right, left) = (pop(), pop());
                     check_dates(&left, *operator, &right)?;
-                    ratio = (left.ratios(&right)).and_then(|it| it.0.arithmetic(*operator, it.1));
+                    ratio = (self.ratios(&left, &right))
+                        .and_then(|it| it.0.arithmetic(*operator, it.1));
                     may_be_whole = left.may_be_whole_with(&right);
                     let term = arithmetic(*operator, self.operands(left, right)?)?;
                     // A division tells 2 from 2.0, and a remainder shows the digits that a float lacks.
@@ -180,7 +190,7 @@ impl<'a> Binder<'a> {
                 }
                 Piece::Coalesce => {
                     let (right, left) = (pop(), pop());
-                    ratio = (left.ratios(&right))
+                    ratio = (self.ratios(&left, &right))
                         .and_then(|it| it.0.combine(Operation::Coalesce, it.1));
                     narrow = self.narrow_alternatives(&left, &right);
                     may_be_whole = left.may_be_whole_with(&right);
@@ -190,13 +200,22 @@ impl<'a> Binder<'a> {
             self.scope.spend(term.field.footprint())?;
             stack.push(match (ratio, narrow) {
                 _ if self.keys.contains(&term.steps) => Bound::Term(term),
-                _ if may_be_whole && is_float(&term.field.ty) => Bound::Unsure(term),
-                (Some(ratio), _) => Bound::Decimal(term, ratio),
+                (ratio, _) if may_be_whole && is_float(&term.field.ty) => {
+                    Bound::unsure(term, ratio)
+                }
+                (Some(ratio), _) if !may_be_whole => Bound::Decimal(term, ratio),
                 (_, Some(narrow)) => Bound::Narrow(term, narrow),
                 _ => Bound::Term(term),
             });
         }
         Ok(stack.pop().expect("a formula has a value"))
+    }
+
+    /// The exact values of two operands, unless both are integers and so need none. In a value for a float, a parameter
+    /// that looks whole may not be.
+    fn ratios(&self, left: &Bound, right: &Bound) -> Option<(Ratio, Ratio)> {
+        let needs_them = self.for_float.is_some() || left.is_fractional() || right.is_fractional();
+        needs_them.then(|| left.ratio().zip(right.ratio()))?
     }
 
     /// `a.b` is a table's column if there is one, and otherwise a column's field.

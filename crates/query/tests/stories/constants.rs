@@ -68,7 +68,11 @@ fn deleted(game: &Game, condition: &str) -> Result<usize, String> {
 
 /// What the last row gets, which has 230 gold.
 fn stored(game: &Game, assignment: &str) -> Result<Json, String> {
-    let Effect::Update(_, values) = effect(game, &format!("UPDATE t SET {assignment}"))? else {
+    stored_by(game, effect(game, &format!("UPDATE t SET {assignment}"))?)
+}
+
+fn stored_by(game: &Game, update: Effect) -> Result<Json, String> {
+    let Effect::Update(_, values) = update else {
         unreachable!()
     };
     let (columns, mut packed) = (&game.catalog.schema().tables[0].columns, Vec::new());
@@ -77,6 +81,25 @@ fn stored(game: &Game, assignment: &str) -> Result<Json, String> {
     let value = Expression::new(&values[0].1, columns).unwrap();
     value.pack(last, ty, &mut packed).map_err(|it| it.0)?;
     Ok(json::from_packed(ty, &packed).unwrap())
+}
+
+/// Plans a change with arguments that have no types.
+fn effect_with(game: &Game, change: &str, texts: &[&str]) -> Result<Effect, String> {
+    let sql = format!("UPDATE t SET {change}");
+    let argument = |text: &&str| Argument {
+        text: (*text).into(),
+        ty: None,
+    };
+    let (span, arguments) = (0..sql.len(), texts.iter().map(argument).collect());
+    let write = (game.catalog).write(&sql, &[Execution { span, arguments }], Identity::OWNER);
+    Ok(write.map_err(|it| it.message)?.statements.remove(0).effect)
+}
+
+/// The types that a driver is told.
+fn parameters(game: &Game, change: &str) -> Vec<SqlType> {
+    let sql = format!("UPDATE t SET {change}");
+    let outline = game.catalog.outline(&sql, &[], Identity::OWNER);
+    outline.unwrap().parameters
 }
 
 #[test]
@@ -168,18 +191,7 @@ fn an_update_stores_what_a_report_shows() {
 #[test]
 fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_stores() {
     let game = game();
-    let plan = |change: &str| {
-        let sql = format!("UPDATE t SET {change}");
-        let (span, arguments) = (
-            0..sql.len(),
-            vec![Argument {
-                text: "50".into(),
-                ty: None,
-            }],
-        );
-        game.catalog
-            .write(&sql, &[Execution { span, arguments }], Identity::OWNER)
-    };
+    let plan = |change: &str| effect_with(&game, change, &["50"]);
     for unclear in [
         "rating * ($1 / 100)",
         "gold / $1",
@@ -188,7 +200,7 @@ fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_st
         "id % $1",
     ] {
         let refusal = plan(&format!("rating = {unclear}")).unwrap_err();
-        assert!(refusal.message.contains("::float8"), "{refusal}");
+        assert!(refusal.contains("::float8"), "{refusal}");
     }
     for clear in [
         "rating = rating * $1 / 100",
@@ -208,6 +220,7 @@ fn nor_is_one_narrowed_in_any_other_value_for_a_float() {
         "COALESCE($1, 0)",
         "COALESCE($1, gold) - gold",
         "COALESCE($1, $2)",
+        "COALESCE($1, 1::int)",
         "COALESCE($1, $2, 0.5)",
         "gold - $1",
         "($1 - began) * 0.000001",
@@ -218,40 +231,74 @@ fn nor_is_one_narrowed_in_any_other_value_for_a_float() {
         "rating % $1",
     ] {
         for column in ["rating", "weight"] {
-            let sql = format!("UPDATE t SET {column} = {value}");
-            let told = game
-                .catalog
-                .outline(&sql, &[], Identity::OWNER)
-                .unwrap()
-                .parameters;
+            let (change, count) = (format!("{column} = {value}"), value.matches('$').count());
             assert_eq!(
-                told,
-                vec![SqlType::Float8; value.matches('$').count()],
-                "{sql}"
+                parameters(&game, &change),
+                vec![SqlType::Float8; count],
+                "{change}"
             );
-
-            let argument = |_| Argument {
-                text: "0.25".into(),
-                ty: None,
-            };
-            let (span, arguments) = (0..sql.len(), told.iter().map(argument).collect());
-            (game
-                .catalog
-                .write(&sql, &[Execution { span, arguments }], Identity::OWNER))
-            .unwrap();
+            effect_with(&game, &change, &vec!["0.25"; count]).unwrap();
         }
     }
 }
 
+/// The last row's id is 76561198243149183.
 #[test]
-#[should_panic = "a float lacks the id's digits"]
 fn a_parameter_that_is_taken_from_a_long_id_is_no_float() {
-    let sql = "UPDATE t SET rating = id - $1";
+    let game = game();
+    for (value, texts, right) in [
+        ("id - $1", &["76561198243149178"][..], 5.0),
+        ("($1 - id) / 2.0", &["76561198243149188.0"], 2.5),
+        ("id + $1 - id", &["3"], 3.0),
+        ("COALESCE($1, 0) - id", &["76561198243149184"], 1.0),
+        ("$1 + 1 + $2 - id", &["2", "76561198243149183"], 3.0),
+        ("id - $1 + $2", &["76561198243149178", "0.25"], 5.25),
+        ("COALESCE(id - $1, 0.5) / 2", &["76561198243149178"], 2.5),
+        ("$1 - 76561198243149183", &["76561198243149184"], 1.0),
+        ("id * $1", &["0.5"], 76_561_198_243_149_183.0 / 2.0),
+        ("id * $1", &["1e30"], 76_561_198_243_149_183.0 * 1e30),
+    ] {
+        let change = format!("rating = {value}");
+        let kept = stored_by(&game, effect_with(&game, &change, texts).unwrap());
 
-    let told = game().catalog.outline(sql, &[], Identity::OWNER);
+        assert_eq!(kept, Ok(json!(right)), "{value}");
+        assert_eq!(
+            parameters(&game, &change),
+            vec![SqlType::Numeric; texts.len()],
+            "{value}"
+        );
+    }
+    assert_eq!(
+        parameters(&game, "rating = rating * $1 / id"),
+        [SqlType::Float8]
+    );
+    assert!(effect_with(&game, "rating = id * $1", &["1e999"]).is_err());
+}
 
-    let is_float = told.is_ok_and(|it| it.parameters == [SqlType::Float8]);
-    assert!(!is_float, "a float lacks the id's digits");
+/// It is whole there, as in a report. A driver that was told so would cut the fraction unseen.
+#[test]
+fn a_fraction_for_an_integer_in_a_floats_subquery_is_sent_and_refused() {
+    let game = game();
+    for item in [
+        "gold * $1",
+        "COALESCE(gold, $1)",
+        "(SELECT gold + $1 FROM t LIMIT 1)",
+    ] {
+        let change = format!("rating = (SELECT {item} FROM t WHERE gold = $2 LIMIT 1)");
+
+        assert_eq!(
+            parameters(&game, &change),
+            [SqlType::Numeric, SqlType::Int8],
+            "{item}"
+        );
+        effect_with(&game, &change, &["2", "10"]).unwrap();
+        assert!(
+            effect_with(&game, &change, &["0.5", "10"]).is_err(),
+            "{item}"
+        );
+    }
+    let change = "rating = (SELECT rating * $1 FROM t LIMIT 1)";
+    assert_eq!(parameters(&game, change), [SqlType::Float8]);
 }
 
 #[test]
