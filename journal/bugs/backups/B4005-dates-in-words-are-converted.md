@@ -1,15 +1,21 @@
 # B4005. A spreadsheet rewrote text that names a weekday as a date
 
-**Open** in part. **Found by** the outside check of clients at b27bd50b. 495c5681 has it too.
+**Found by** the outside check of clients at b27bd50b. 495c5681 has it too.
 
 **How it showed.** With "detect special numbers" on, LibreOffice saved `Mon Jan 5` as `01/05/27`, and the import stored that.
 
 **Cause.** The export's list of the words that a date may have had months and units, and no weekdays.
 
-**Fix.** It has the weekdays, in English and German like the months. The outside check of this fix found four German short forms missing, such as `Mrz` (B4403), and they were added.
+**Fix.** It has the weekdays, in English and German like the months. The outside check of this fix found four German short forms missing, such as `Mrz` ([B4403](B4403-german-short-forms-are-converted.md)), and they were added.
 
-**Still open.** A spreadsheet that is set to another language converts `3 mars` or `5 ene`. A list cannot cover them all. Marking all text that has a digit would, but puts an apostrophe before every `sword2`. That was not built.
+**Other languages** stayed open for a batch: a French spreadsheet converts `3 mars`, and a list cannot cover them all. Marking all text that has a digit would, but puts an apostrophe before every `sword2`, or at least every `Potion 2`.
 
-**Tests.** In `cli/src/tables/round_trips.rs`, `only_what_a_spreadsheet_would_convert_is_marked` fails without the fix. `so_is_a_date_in_a_third_language` is expected to fail.
+The answer is at the other end. Whatever the language, LibreOffice saves the date in digits, and an export marks all text of that form. So in a row that was exported, text of three numbers or more with no mark is new, and an import refuses it (`tables/fragile_text.rs`). An apostrophe or `--trust-text` lets it in. A plain export with text that might become a date gets `@marked`, so that its rows are known. Booleans and currencies are saved with their words, so the lists gained those that the trial found.
 
-**Cost.** Text such as `sun 3` gets an apostrophe in CSV.
+**Trial.** LibreOffice, detecting special numbers in 20 locales, changed 387 of the dates, times, amounts and booleans that it was given. By a copy of the two rules in a script, an export marks 93 and an import refuses the other 294. It converted no month that touched its digit, such as `3mars`. One French case was also run from export to import.
+
+**What it cannot tell.** Excel was not tried, and may save such a date with its month in words, as `03-mars`. A boolean or a currency of yet another language is not marked.
+
+**Tests.** In `cli/src/tables/round_trips.rs`, `only_what_a_spreadsheet_would_convert_is_marked` and `a_date_that_a_spreadsheet_has_made_of_text_in_any_language_is_refused` fail without their fixes. The second replaces the expected failure, which asked for a mark.
+
+**Cost.** Text such as `sun 3` or `5 ft` gets an apostrophe in CSV. A plain export with text such as `Potion 2` gains `@marked`. Typing `1.2.3` into an exported row's text needs an apostrophe or the option.

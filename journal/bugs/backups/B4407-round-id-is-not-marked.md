@@ -8,6 +8,6 @@
 
 **Fix.** Every integer of more than 15 digits is long, whatever it ends in.
 
-**Test.** `only_a_long_integer_is_marked_and_an_edit_of_one_goes_in` in `cli/src/tables/round_trips.rs`. Before the fix it asserted that such a number has no mark.
+**Test.** `only_a_long_integer_is_marked_and_an_edit_of_one_goes_in` in `cli/src/tables/round_trips.rs`. Before the fix it asserted that such a number has no mark. It fails without the fix.
 
 **Cost.** A few more apostrophes.

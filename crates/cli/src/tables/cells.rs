@@ -32,6 +32,9 @@ pub(super) struct CellReader {
     /// In CSV, what to do with a number that has been rounded since a plain export. It is needed only if one has
     #[arg(long)]
     pub(super) rounded: Option<Rounded>,
+    /// In CSV, take text as it is, even if a spreadsheet seems to have cut it or made a date of it
+    #[arg(long)]
+    pub(super) trust_text: bool,
     /// In CSV, take every row as data, even one that looks like the totals of those above it
     #[arg(long)]
     pub(super) no_totals: bool,

@@ -9,6 +9,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
+use super::fragile_text::check_text;
 use super::long_numbers::settle_rounded;
 use super::marks::{Apostrophes, MARKED_FIELD, NULL_ROW};
 use super::reader::Rows;
@@ -121,13 +122,23 @@ impl<R: BufRead> Body<R> {
         cells.get_mut(place).map(std::mem::take)
     }
 
-    /// What a row that an export wrote says of its apostrophes. Takes the mark off its stamp.
-    fn take_export_sign(&self, cells: &mut [String], marked_cell: &str) -> Option<Apostrophes> {
+    /// What a row that an export wrote says of its apostrophes. Takes the mark off its stamp, and moves the notes that
+    /// follow that to `marked_cell`.
+    fn take_export_sign(
+        &self,
+        cells: &mut [String],
+        marked_cell: &mut String,
+    ) -> Option<Apostrophes> {
         let is_stamp = |it: &Option<Field>| it.as_ref().is_some_and(|it| it.name == STAMP_FIELD);
         if let Some(place) = self.header.iter().position(is_stamp) {
             let stamp = cells.get_mut(place).filter(|it| !it.trim().is_empty())?;
             let is_marked = stamp.contains('\'');
             stamp.retain(|it| it != '\'');
+            let notes = stamp
+                .trim_start()
+                .split_once(' ')
+                .map_or(0, |it| it.1.len() + 1);
+            marked_cell.extend(stamp.drain(stamp.len() - notes..));
             return Some(if is_marked {
                 Apostrophes::Remove
             } else {
@@ -139,8 +150,8 @@ impl<R: BufRead> Body<R> {
 
     fn read(&mut self, cells: &mut [String], line: u64) -> Result<Map<String, Value>> {
         ensure!(cells != self.names, "line {line} repeats the header");
-        let marked_cell = self.take_marked_cell(cells).unwrap_or_default();
-        let sign = self.take_export_sign(cells, &marked_cell);
+        let mut marked_cell = self.take_marked_cell(cells).unwrap_or_default();
+        let sign = self.take_export_sign(cells, &mut marked_cell);
         self.latest_sign = sign.or(self.latest_sign);
         if cells[0] == NULL_ROW && is_blank(&cells[1..]) && self.may_be_all_null() {
             cells[0].clear();
@@ -170,6 +181,10 @@ impl<R: BufRead> Body<R> {
         let valued = named.clone().map(|(it, cell)| (it, &row[&it.name], cell));
         self.totals
             .check(valued, sign.is_some() || reader.no_totals, line)?;
+        if sign == Some(Apostrophes::Remove) && !reader.trust_text {
+            let cells = named.clone().filter(|it| it.0.name != STAMP_FIELD);
+            check_text(&row, cells, &marked_cell, line)?;
+        }
         for (column, word) in named.filter(|_| reader.decimal.is_none()) {
             if matches!(without_option(&column.ty), Type::F32 | Type::F64) {
                 self.evidence.note(word, line);

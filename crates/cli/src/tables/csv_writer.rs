@@ -6,6 +6,7 @@ use reprise_world::edit::STAMP_FIELD;
 use serde_json::Value;
 
 use super::cells::without_option;
+use super::fragile_text::{may_become_date, notes};
 use super::long_numbers::{has_long, is_long, marked_cell};
 use super::marks::{BREAKS, MARKED_FIELD, NULL_ROW, marked, marked_inside, text_of};
 use super::totals::Totals;
@@ -27,13 +28,13 @@ pub(super) fn write_csv<Rows: Iterator<Item = Result<Value>>>(
         if cells.iter().all(String::is_empty) {
             NULL_ROW.clone_into(&mut cells[0]);
         }
-        cells.extend(says_marked.then(|| marked_cell(&row, columns)));
+        cells.extend(says_marked.then(|| marked_cell(&row, columns) + &notes(&row, columns)));
         emit(Vec::from_iter(cells.into_iter().map(quoted)).join(","))?;
     }
     Ok(())
 }
 
-/// Whether an import would ask about an apostrophe, take a row for totals, or miss that a number has been rounded.
+/// Whether an import would ask about an apostrophe, take a row for totals, or miss that a spreadsheet has changed a value.
 fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>>) -> Result<bool> {
     let mut totals = Totals::default();
     for row in rows {
@@ -42,6 +43,8 @@ fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>
         let named = (columns.iter().zip(&cells)).map(|(it, cell)| (it, &row[&it.name], &**cell));
         if totals.check(named, false, 0).is_err()
             || has_long(&row, columns)
+            || !notes(&row, columns).is_empty()
+            || may_become_date(&row, columns)
             || cells.iter().any(|it| text_of(it, None).is_err())
         {
             return Ok(true);
@@ -55,7 +58,9 @@ fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>
 pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<String> {
     let cell = |Field { name, ty }: &Field| match (&row[name], without_option(ty)) {
         (Value::Null, _) => String::new(),
-        (Value::String(stamp), _) if name == STAMP_FIELD => format!("'{stamp}"),
+        (Value::String(stamp), _) if name == STAMP_FIELD => {
+            format!("'{stamp}{}", notes(row, columns))
+        }
         (Value::String(text), Type::String | Type::Bytes | Type::Identity) => marked(text),
         (Value::String(text), _) => text.clone(),
         (value, _) if is_stamped && is_long(value, ty) => {

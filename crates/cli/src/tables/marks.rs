@@ -15,10 +15,11 @@ pub(super) const NULL_ROW: &str = "\\N";
 /// Where a spreadsheet may begin a cell, if it is set up for another separator and so overlooks our quotes.
 pub(super) const BREAKS: [char; 4] = [';', '\t', '\r', '\n'];
 const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-const BOOLEANS: &str =
-    "true false wahr falsch vrai faux verdadero falso vero waar onwaar истина ложь";
+const BOOLEANS: &str = "true false wahr falsch vrai faux verdadero verdadeiro falso vero waar onwaar истина ложь істина \
+                        sant falskt sand falsk sann usann tosi epätosi prawda fałsz pravda nepravda igaz hamis doğru \
+                        yanlış adevărat fals";
 /// The words that a number, a time or an amount may have.
-const UNITS: &str = "e t z a p am pm vorm nachm r kr zł chf 年 月 日";
+const UNITS: &str = "e t z a p am pm vorm nachm r kr zł kč ft lei грн chf 年 月 日";
 /// Three letters of one are enough for a date.
 const MONTHS: &str = "january february march april may june july august september october november december \
                       jänner märz mrz mai juni juli oktober dezember";
@@ -118,7 +119,7 @@ fn is_formula(text: &str) -> bool {
 }
 
 /// Takes text in lower case.
-fn is_converted(text: &str) -> bool {
+pub(super) fn is_converted(text: &str) -> bool {
     let is_part_of_value = |word: &str| {
         word.is_empty()
             || UNITS.split(' ').any(|it| it == word)

@@ -5,6 +5,7 @@ mod csv_rows;
 mod csv_writer;
 mod decimals;
 mod export;
+mod fragile_text;
 mod import;
 mod json_rows;
 mod lines;

@@ -53,20 +53,25 @@ fn try_import(
     file: &str,
     rounded: Option<Rounded>,
 ) -> anyhow::Result<Vec<Vec<Value>>> {
+    let reader = CellReader {
+        rounded,
+        ..CellReader::default()
+    };
+    read_with(types, file, reader)
+}
+
+fn read_with(types: &[&str], file: &str, reader: CellReader) -> anyhow::Result<Vec<Vec<Value>>> {
     let columns = columns(types);
-    let read = read_rows(
-        Cursor::new(file.to_owned()),
-        columns.clone(),
-        CellReader {
-            rounded,
-            ..CellReader::default()
-        },
-    );
+    let read = read_rows(Cursor::new(file.to_owned()), columns.clone(), reader);
     let read: Vec<_> = read.and_then(Iterator::collect)?;
     let values = |(_, row): (u64, Map<_, _>)| {
         let value = |Field { name, ty }: &Field| {
             json::from_value(ty, &json::to_value(ty, &row[name]).unwrap())
         };
+        assert!(
+            row.get(STAMP_FIELD)
+                .is_none_or(|it| it.is_null() || it == "stamp")
+        );
         columns.iter().map(value).collect()
     };
     Ok(read.into_iter().map(values).collect())
@@ -167,6 +172,8 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
         "Jän 5",
         "3 vorm.",
         "true",
+        "verdadeiro",
+        "5 Kč",
     ] {
         assert_eq!(cell(&json!(text), "string"), format!("'{text}"));
     }
@@ -178,14 +185,78 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
     assert_eq!(cell(&json!(0.3), "f64"), "0.3");
 }
 
+/// Asserts that the import names the cause if a spreadsheet has changed this part of an export, unless told not to.
+fn assert_is_asked_about(ty: &str, text: &str, (before, after): (&str, &str), cause: &str) {
+    let (types, rows) = (["u8", ty], [vec![json!(1), json!(text)]]);
+    assert_comes_back(&types, &rows);
+    for is_stamped in [false, true] {
+        let file = export(&types, &rows, is_stamped).replacen(before, after, 1);
+
+        let refusal = try_import(&types, &file, None).unwrap_err().to_string();
+
+        assert!(
+            refusal.starts_with("line 2, column `c1`") && refusal.contains(cause),
+            "{refusal}"
+        );
+        let trusting = CellReader {
+            trust_text: true,
+            ..CellReader::default()
+        };
+        read_with(&types, &file, trusting).unwrap();
+    }
+}
+
+/// Each is as LibreOffice saves it in that language.
 #[test]
-#[should_panic = "it is not marked"]
-fn so_is_a_date_in_a_third_language() {
-    assert_eq!(
-        cell(&json!("3 mars"), "string"),
-        "'3 mars",
-        "it is not marked"
-    );
+fn a_date_that_a_spreadsheet_has_made_of_text_in_any_language_is_refused() {
+    for change @ (text, _) in [
+        ("3 mars", "03/03/27"),
+        ("5 ene", "05/01/27"),
+        ("3-augusti", "2027-08-03"),
+        ("sierpień 3", "1.08.2003"),
+        ("3 август 2027 10:30", "03.08.27 10:30"),
+        ("3:30 odp.", "15:30:00"),
+        ("八月 3", "27年8月3日"),
+    ] {
+        assert_is_asked_about("string", text, change, "a date");
+    }
+}
+
+#[test]
+fn text_that_a_spreadsheet_has_cut_or_stripped_is_refused() {
+    let long = "ab".repeat(35_000);
+    for (ty, text, change) in [
+        ("string", "one\r\ntwo", ("\r", "")),
+        ("string", "one\rtwo", ("\r", "\n")),
+        ("string", "one\ttwo", ("\t", "")),
+        ("string", "Ann\0a", ("\0", "")),
+        ("option<string>", "\0", ("\0", "")),
+        ("string", &long, (&long, &long[..65_535])),
+        ("bytes", &long, (&long, &long[..32_766])),
+    ] {
+        assert_is_asked_about(ty, text, change, "was exported with");
+    }
+}
+
+#[test]
+fn other_edits_of_such_text_go_in_and_so_does_a_date_on_an_added_line() {
+    for (text, edited) in [
+        ("one\r\ntwo", "1st\r\n2"),
+        ("one\ntwo", "one"),
+        ("Potion 2", "10-20"),
+        ("Potion 2", "\"1,2,3\""),
+        ("Potion 2", "Patch 1.2.3"),
+    ] {
+        for is_stamped in [false, true] {
+            let file = export(&["string"], &[vec![json!(text)]], is_stamped);
+            let file = file.replace(text, edited) + "\n03/03/27,";
+
+            assert_eq!(
+                import(&["string"], &file),
+                [[json!(edited.trim_matches('"'))], [json!("03/03/27")]]
+            );
+        }
+    }
 }
 
 #[test]
