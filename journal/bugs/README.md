@@ -322,6 +322,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4206](backups/B4206-undone-world-returns-after-a-copy.md) | An undone world returns if its only peer lives on only as a copy |
 | | [A time that had passed a drill was refused after the cluster was lost](backups/heartbeat-withdraws-its-word.md) |
 | [B4601](backups/B4601-removed-copies-keep-their-memory.md) | While the archive is away, copies that have been moved keep sleeping worlds from waking |
+| [B4403](backups/B4403-german-short-forms-are-converted.md) | A German spreadsheet still converted `5. Mrz 2027` |
 
 ## The fleet
 
@@ -469,6 +470,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3706](matches/B3706-overdue-match-stops-a-publish.md) | One overdue match stopped a publish to its template and all its matches |
 | [B4105](matches/B4105-overdue-match-stops-an-import.md) | One overdue match stopped an import to a pattern |
 | [B4404](matches/B4404-piecemeal-import-stops-at-an-overdue-match.md) | `import --piecemeal` of an export still stops at an overdue match |
+| [B4405](matches/B4405-failover-brings-a-match-back.md) | A failover of an overdue match let players past `--max-matches` |
 
 ## Modules and upgrades
 

@@ -167,12 +167,15 @@ impl Api<'_> {
 
     /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have
     /// announced already.
-    fn visit_match(&mut self, world: WorldId, kind: &RequestKind) -> Result<bool, Error> {
+    fn visit_match(&mut self, world: WorldId, pending: &PendingRequest) -> Result<bool, Error> {
         // An operator must be able to see to whatever keeps a match from ending, and to publish or import to all matches.
         use RequestKind::{
-            DisposeOfTimers, FailedTimers, Import, Logs, Outside, Publish, Schema, SetQuota, Status,
+            DisposeOfTimers, FailedTimers, Import, Logs, Outside, Publish, Schema, SetQuota, Sql,
+            Status,
         };
-        let is_look = matches!(kind, Status | Schema | Logs { .. } | FailedTimers { .. });
+        let kind = &pending.kind;
+        let is_look = matches!(kind, Status | Schema | Logs { .. } | FailedTimers { .. })
+            || (matches!(kind, Sql { .. }) && pending.caller.is_owner());
         let is_upkeep = matches!(
             kind,
             Outside { .. } | DisposeOfTimers { .. } | SetQuota { .. }
@@ -198,7 +201,7 @@ impl Api<'_> {
     }
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
-        let is_unfilled = self.visit_match(world, &pending.kind)?;
+        let is_unfilled = self.visit_match(world, pending)?;
         let is_synced = self.has_synced(world, pending);
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);

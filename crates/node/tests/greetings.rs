@@ -1,5 +1,7 @@
 //! What a gateway does with a hello or a read for a copy that has started asleep. On real nodes that lasts only milliseconds.
 
+#[path = "greetings/overdue_matches.rs"]
+mod overdue_matches;
 mod rig;
 
 use std::time::Duration;
@@ -16,7 +18,7 @@ use reprise_directory::{Duty, Newcomer, calls};
 use reprise_node::Gateway;
 use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::input::{Action, Batch, Claim, Input, Keyed, Origin};
+use reprise_types::input::{Action, Batch, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::protocol::{ClientMessage, Freshness, MINOR, VERSION};
 use reprise_types::{
     BootId, Epoch, ErrorCode, Identity, Moment, NodeId, Position, RequestId, Timestamp, WorldId,
@@ -194,10 +196,14 @@ fn query(freshness: Freshness) -> GatewayEvent {
 }
 
 fn request(kind: RequestKind) -> GatewayEvent {
+    request_to("vale", "admin", kind)
+}
+
+fn request_to(world: &str, token: &str, kind: RequestKind) -> GatewayEvent {
     let request = Box::new(Request {
-        world: "vale".into(),
+        world: world.into(),
         nonce: None,
-        token: Some("admin".into()),
+        token: Some(token.into()),
         address: None,
         kind,
     });
@@ -257,6 +263,10 @@ fn orders_after_hello(player: Identity) -> Vec<&'static str> {
 
 /// It lists one node, and one world.
 fn directory() -> DirectorySnapshot {
+    directory_after(Vec::new())
+}
+
+fn directory_after(more: Vec<Invocation>) -> DirectorySnapshot {
     let founder = Newcomer {
         name: "a".into(),
         url: "http://a".into(),
@@ -267,7 +277,7 @@ fn directory() -> DirectorySnapshot {
         calls::found(vec![(founder, Default::default())]),
         calls::create_world("vale", 1, Identity::OWNER),
     ];
-    let inputs = (0..).zip(calls).map(|(key, call)| {
+    let inputs = (0..).zip(calls.into_iter().chain(more)).map(|(key, call)| {
         Input::Keyed(Box::new(Keyed {
             origin: Origin {
                 node: NodeId(1),

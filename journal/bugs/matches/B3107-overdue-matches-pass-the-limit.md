@@ -14,4 +14,4 @@
 
 **Test.** `matches::a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down`.
 
-**Cost.** One look-up in the directory for each request and hello. An administrator cannot read such a match's rows until there is room.
+**Cost.** One look-up in the directory for each request and hello.

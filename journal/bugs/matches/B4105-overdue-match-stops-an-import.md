@@ -6,7 +6,7 @@
 
 **Cause.** That fix had let in only what a publish needs.
 
-**Fix.** An import, a quota and the commands for failed timers need no room either. Calls, SQL and sessions still do. So does a failover: it was let in at first, and the outside check of this fix found that it brought the match back past the limit (B4405). An import is an input, so it can bring such a match back, which is part of [B3107](B3107-overdue-matches-pass-the-limit.md).
+**Fix.** An import, a quota and the commands for failed timers need no room either. Calls, SQL and sessions still do, but for [an administrator's query](B4404-piecemeal-import-stops-at-an-overdue-match.md). So does a failover: it was let in at first, and the outside check of this fix found that it brought the match back past the limit ([B4405](B4405-failover-brings-a-match-back.md)). An import is an input, so it can bring such a match back, which is part of [B3107](B3107-overdue-matches-pass-the-limit.md).
 
 **Test.** `matches::nor_does_it_stop_an_import`. It fails without the fix.
 

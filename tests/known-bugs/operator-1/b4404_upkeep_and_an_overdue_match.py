@@ -1,6 +1,5 @@
 """Commands for an overdue match, while the archive is away and the limit of one is reached.
 
-B4404, `piecemeal`: such an import of an export stops there, before the match in play. The control is not piecemeal.
 B3107, `import`: a whole import lets players into both matches. The control lists the failed timers.
 """
 from rig import *
@@ -9,7 +8,6 @@ cluster = Cluster(flags=["--archive-interval", "500ms"])
 cluster.publish("vale")
 cluster.must("world", "template", "vale", "--expire-after", 10, "--max-matches", 1)
 cluster.call("vale", "put", id=1, gold=1)
-exported = cluster.must("export", "item", "--world", "vale")
 os.rename(ARCHIVE, f"{ARCHIVE}-away")
 open(ARCHIVE, "w").close()
 for key in "xy":
@@ -21,8 +19,5 @@ def is_open(key):
 
 
 need(is_open("y") and not is_open("x"), "the first match is not overdue")
-if WORDS[0] == "piecemeal":
-    code, text = cluster.show("import", "item", "--world", "vale*", *["--piecemeal"] * (not CONTROL), input=exported)
-    verdict("throttled" in text, "the match in play did not get the import")
 cluster.show(*(["timers", "list"] if CONTROL else ["import", "item"]), "--world", "vale--x", input='[{"id": 2, "gold": 2}]')
 verdict(until(lambda: is_open("y") and is_open("x"), 6), "two matches are in play under a limit of one")

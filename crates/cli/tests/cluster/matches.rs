@@ -362,7 +362,11 @@ fn a_match_can_be_made_in_place_of_one_that_is_due_while_the_archive_is_down() {
     };
     assert_eq!(ask("PUT", "worlds/arena/matches/one", ""), 429);
     assert_eq!(
-        ask("POST", "worlds/arena--one/sql", "SELECT * FROM note"),
+        ask(
+            "POST",
+            "worlds/arena--one/sql",
+            "DELETE FROM note WHERE text = 'map'"
+        ),
         429
     );
     let mut socket = Socket::over(connect_from(1, &stage.urls[0]), "arena--one");
