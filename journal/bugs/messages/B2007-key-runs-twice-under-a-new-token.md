@@ -21,7 +21,7 @@
 
 So the argument stands. Only the operator knows that one token follows another, and keeping the name is how they say so.
 
-The name has only 24 bits, so one pair of names in 17 million is taken for the same. Such a pair shares receipts only for the same request under the same key in one world.
+The name has only 24 bits, so one pair of names in 17 million is taken for the same. Such a pair shares receipts only under the same key in one world. At first they did so only for the same request, which was [B4501](B4501-new-token-reuses-a-key.md).
 
 **An attempt that failed.** For an hour, a UUIDv7's receipt answered every administrator ([the patch](B2007-dated-keys-for-all.patch)). That dropped the second backend's call, which was [B3104](B3104-backends-share-their-keys.md), and worse.
 

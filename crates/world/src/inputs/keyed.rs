@@ -78,8 +78,8 @@ impl World {
             && matches!(action, Action::Invoke(it) if reprise_directory::is_safe_to_repeat(it))
     }
 
-    /// The receipt that answers a request, and its holder. Another administrator's is only for that same request. So
-    /// is that of one which did not fit, so that its caller can put it right.
+    /// The receipt that answers a request, and its holder. That of one which did not fit is only for that same
+    /// request, so that its caller can put it right.
     pub(super) fn receipt_for(
         &self,
         caller: Identity,
@@ -94,16 +94,13 @@ impl World {
             let aside = key_of_displaced_bar(key, hashes.digest);
             receipts.extend(self.keys.open_to(caller, aside, features));
         }
-        let answers = |(holder, it): &(Identity, KeyedReceipt)| {
-            // A question about a publish has the hash of that for its digest.
-            *holder == caller && !is_bar(it)
-                || it.is_for(hashes)
-                || hashes.digest == Some(it.action)
-        };
+        // A question about a publish has the hash of that for its digest.
+        let is_same = |it: &KeyedReceipt| it.is_for(hashes) || hashes.digest == Some(it.action);
+        // Tokens may each have used the key before the world knew that they share a name.
         let (holder, mut receipt) = receipts
             .into_iter()
-            .filter(answers)
-            .min_by_key(|it| is_bar(&it.1))?;
+            .filter(|(_, it)| !is_bar(it) || is_same(it))
+            .min_by_key(|(_, it)| (is_bar(it), !is_same(it)))?;
         if let (true, Answer::NeverRuns(error)) = (is_bar(&receipt), &mut receipt.answer) {
             error.message += " (that was the answer when this key was first used, and it stands; if the module has \
                               changed since, use a new key)";

@@ -1,7 +1,7 @@
 //! Which administrators answer for each other's receipts.
 //!
 //! A backend's identity changes with its token, as after a restore or a rotation, and its keys do not. So a receipt
-//! also answers the same request from any token that has had the same name.
+//! also answers any token that has had the same name.
 //!
 //! A token's number has some bits of a hash of its name. An earlier release's token has random ones, and so have its
 //! heirs in the same cluster. Their requests bring the bits of the name, which the world keeps in one row, for an heir

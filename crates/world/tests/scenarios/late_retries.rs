@@ -286,6 +286,32 @@ fn a_receipt_answers_a_token_of_the_same_name_and_no_one_else() {
     }
 }
 
+#[test]
+fn a_token_of_the_same_name_is_refused_another_request_under_a_used_key() {
+    let mut stage = stage();
+    let first = stage.answer(request(BACKEND, 1));
+    let sent = Action::Sent {
+        digest: Some(2),
+        packing: Packing::Call(invocation("act", 2_u8)),
+    };
+    let others = [
+        invoke("act", 2_u8),
+        sent,
+        publish(crate::recorder::failing("roll"), None),
+    ];
+
+    for _ in 0..2 {
+        for other in others.clone().map(|it| keyed(REISSUED, 1, it)) {
+            for input in [dated(other.clone(), START), other] {
+                assert_eq!(never_runs(stage.answer(input)), ErrorCode::KeyReused);
+            }
+        }
+        assert_eq!(stage.answer(request(REISSUED, 1)), first);
+        wait(&mut stage, HOUR);
+    }
+    assert_eq!(stage.ran(), ["act(1)"]);
+}
+
 /// The backend's token from an earlier release, whose number is wholly random.
 const OLDER: Identity = Identity::administrator(0xf00d);
 
@@ -301,6 +327,20 @@ fn an_older_tokens_receipts_answer_its_heir_once_it_has_told_its_name() {
         assert_eq!(stage.answer(request(REISSUED, 1)), first);
         assert_eq!(stage.answer(dated(request(REISSUED, 2), START)), second);
         assert_ne!(stage.answer(request(SUPPORT, 1)), first);
+    }
+}
+
+#[test]
+fn two_calls_that_ran_under_a_key_before_their_tokens_were_linked_keep_their_outcomes() {
+    let mut stage = stage();
+    let second = |caller| keyed(caller, 1, invoke("act", 2_u8));
+    let outcomes = [request(OLDER, 1), second(REISSUED)].map(|it| stage.answer(it));
+    let named = Box::new(request(OLDER, 3).keyed().unwrap().clone());
+    stage.answer(Input::KeyedNamed(named, None, 1));
+
+    for caller in [OLDER, REISSUED] {
+        let retries = [request(caller, 1), second(caller)];
+        assert_eq!(retries.map(|it| stage.answer(it)), outcomes);
     }
 }
 
@@ -426,7 +466,9 @@ fn a_corrected_request_lifts_no_bar_for_a_token_of_the_same_name() {
     wait(&mut stage, HOUR);
 
     let first = fitting(7).keyed().unwrap().action.clone();
-    assert!(is_barred(&mut stage, keyed(REISSUED, 1, first)));
+    let answer = stage.answer(keyed(REISSUED, 1, first));
+    assert_eq!(never_runs(answer), ErrorCode::KeyReused);
+    assert_eq!(stage.ran(), ["act(8)"]);
 }
 
 #[test]
