@@ -181,6 +181,8 @@ features! {
     migrations_see_only_rows: 7,
     /// A migration function that the live module has too is not run.
     migrations_run_once: 7,
+    /// The record of a migration function that has left the module follows its table to a new name.
+    conversions_follow_tables: 7,
     /// An upgrade fails if it adds a field inside a column, and would pass over that field's default or former name.
     reviews_inner_declarations: 7,
     /// An upgrade needs consent to drop a table's counter, or to stop its timers repeating.

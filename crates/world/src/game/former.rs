@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_sandbox::HostFault;
 use reprise_types::evolution::{can_call, can_read, old_row, project_saturating, translate, widen};
 use reprise_types::input::{Invocation, Restoration};
-use reprise_types::upgrade::Stage;
+use reprise_types::upgrade::{Plan, Stage};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Features, Field, Identity, Outcome, Position, Reducer,
     ReducerId, Revision, Schema, SessionId, Signature, Type, probe, wire,
@@ -91,7 +91,19 @@ impl Game {
             ..FormerReducers::default()
         };
         let schema = self.tables().schema();
-        self.former = Arc::new(given.after(schema, schema));
+        self.former = Arc::new(given.after(schema, schema, &[]));
+    }
+
+    /// Records what an upgrade that has just switched has taken away.
+    pub(super) fn record_forms(&mut self, plan: &Plan, revision: Revision) {
+        let (Plan { old, new, .. }, features) = (plan, Features::at(revision));
+        let descents = plan
+            .descents()
+            .filter(|_| features.conversions_follow_tables);
+        let names = descents.map(|(id, it)| (&*old.table(it.from).name, &*new.table(id).name));
+        if features.records_former_reducers {
+            self.former = Arc::new(self.former.after(old, new, &Vec::from_iter(names)));
+        }
     }
 
     pub(crate) fn begin_recording_forms(&mut self, before: Revision, now: Revision) {
@@ -107,9 +119,18 @@ impl Game {
 }
 
 impl FormerReducers {
-    /// What they are once `new` has taken the place of `old`.
-    pub(super) fn after(&self, old: &Schema, new: &Schema) -> Self {
-        let is_gone = |form: &&Reducer| {
+    /// What they are once `new` has taken the place of `old`. `tables` has each table's name in both, since a
+    /// migration function knows its table only by name.
+    fn after(&self, old: &Schema, new: &Schema, tables: &[(&str, &str)]) -> Self {
+        let follow_table = |form: &Reducer| {
+            let names = old_row(form).and_then(|(name, _)| tables.iter().find(|it| it.0 == name));
+            let mut form = form.clone();
+            if let Some(&(_, name)) = names {
+                form.parameters[0].name = name.into();
+            }
+            form
+        };
+        let is_gone = |form: &Reducer| {
             let live = new.reducer_id(&form.name).map(|id| new.reducer(id));
             live.is_none_or(|live| Signature::of(live) != Signature::of(form))
         };
@@ -119,10 +140,11 @@ impl FormerReducers {
             ..Self::default()
         };
         let mut bytes = 0;
-        for form in self.forms.iter().chain(&old.reducers).filter(is_gone) {
-            bytes += wire::encode(form).len();
+        let forms = self.forms.iter().chain(&old.reducers).map(follow_table);
+        for form in forms.filter(is_gone) {
+            bytes += wire::encode(&form).len();
             match bytes <= MAX_FORMER_BYTES {
-                true => next.forms.push(form.clone()),
+                true => next.forms.push(form),
                 false => next.is_incomplete = true,
             }
         }
@@ -239,7 +261,7 @@ mod tests {
 
     fn after(schemas: &[Schema]) -> FormerReducers {
         (schemas.windows(2)).fold(FormerReducers::default(), |it, pair| {
-            it.after(&pair[0], &pair[1])
+            it.after(&pair[0], &pair[1], &[])
         })
     }
 

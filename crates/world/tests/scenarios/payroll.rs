@@ -6,14 +6,15 @@ use reprise_builder::bundled_module;
 use reprise_types::evolution::converted_column;
 use reprise_types::input::{Action, Claim, Import, Input, Invocation, Packing, Restoration};
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::upgrade::Stage as Progress;
+use reprise_types::upgrade::{Heritage, Stage as Progress};
 use reprise_types::{
-    Answer, Blob, Bytes, Data, ErrorCode, Field, Identity, Revision, Schema, Signature, Timestamp,
-    Type,
+    Answer, Blob, Bytes, Data, ErrorCode, Field, Identity, Reducer, Revision, Schema, Signature,
+    Timestamp, Trigger, Type,
 };
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_TIMER_CATCH_UP, MAX_WAIT_FOR_JOBS};
 use reprise_world::{NoticeBody, World};
 
+use crate::bulk;
 use crate::stage::*;
 
 /// More than the largest batch of a scan.
@@ -228,6 +229,56 @@ fn conversions_pass_to_every_copy_but_do_not_outlast_an_unfinished_restore() {
         [&restored, &a_match, &abandoned].map(closes_a_client_for_short_ids),
         [true, true, false]
     );
+}
+
+/// A module with one table of ids, and a function that converts those from short ones if `converts`.
+fn with_ids(id: Type, name: &str, was: Option<&str>, converts: bool) -> Bytes {
+    let row = |ty| vec![Field::new("id", ty)];
+    let function = Reducer {
+        name: "lengthen".into(),
+        trigger: Trigger::Migration,
+        parameters: vec![Field::new(name, Type::Struct(row(Type::U16)))],
+        returns: Type::Struct(row(id.clone())),
+        budget_us: None,
+    };
+    let schema = Schema {
+        tables: vec![bulk::table(name, &row(id))],
+        reducers: Vec::from_iter(converts.then_some(function)),
+    };
+    let heritage = Heritage {
+        table: name.into(),
+        was: was.map(Into::into),
+        ..Heritage::default()
+    };
+    bulk::module(&schema, &[heritage], &[], &[])
+}
+
+#[test]
+fn a_conversion_follows_its_table_back_to_its_first_name() {
+    // The function leaves the module with the table's second name, before that, or after it.
+    for stays in [
+        &[][..],
+        &[("wallet", false)],
+        &[("pouch", true), ("bag", false)],
+    ] {
+        let mut stage = Stage::over(World::new(runtime()));
+        stage.apply([crate::revisions::revise(&[Revision::NEWEST.0])]);
+        value(stage.ask(publish(with_ids(Type::U16, "purse", None, false), None)));
+
+        let mut was = "purse";
+        for &(name, converts) in [&[("wallet", true)], stays, &[("purse", false)]]
+            .concat()
+            .iter()
+        {
+            let module = with_ids(Type::U32, name, (was != name).then_some(was), converts);
+            stage.upgrade(module, None).unwrap();
+            was = name;
+        }
+
+        let restored = after(stage.world.restoration(1000).unwrap().map(Action::Restore));
+        let closes = [&stage.world, &restored].map(closes_a_client_for_short_ids);
+        assert_eq!(closes, [true; 2], "{stays:?}");
+    }
 }
 
 #[test]

@@ -366,13 +366,10 @@ impl Game {
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
-        let old = self.tables().schema().clone();
         self.hand_over(next, trigger, clock, out)?;
         let spent = std::mem::replace(&mut self.failed_timers, Arc::new(failed_timers));
         out.spent.push(Box::new(spent));
-        if Features::at(clock.revision).records_former_reducers {
-            self.former = Arc::new(self.former.after(&old, self.tables().schema()));
-        }
+        self.record_forms(&plan, clock.revision);
 
         probe::reached("world: a module was replaced");
         self.limits.paused_until.clear();
