@@ -10,6 +10,9 @@ const MAX_MESSAGE_BYTES = 2048;
 /** For each name of a variant, how many enums have it. */
 const namesakes = new Map<string, number>();
 
+/** The variants that have had a message made without the name of their enum, each with that name. */
+const unlabelled = new Map<string, string>();
+
 /** What `fail` and `ensure` throw. Anything else that a reducer throws is reported as a bug, with its line. */
 export const Refusal: new (message: string) => Error = engine.Refusal;
 
@@ -36,6 +39,7 @@ export function refusals(name: string, ...given: (string | Fields)[]): object {
   const variants = given.flatMap((it): [string, Type][] =>
     typeof it === "string" ? [[it, t.unit]] : Object.entries(it),
   );
+  for (const [variant] of variants) checkUnused(name, variant);
   registry.errors.push([name, variants]);
   for (const [variant] of variants) namesakes.set(variant, (namesakes.get(variant) ?? 0) + 1);
   // An enum that is declared later may have a variant of the same name, so no message is made before it is used.
@@ -46,9 +50,19 @@ export function refusals(name: string, ...given: (string | Fields)[]): object {
   return Object.defineProperties({}, Object.fromEntries(variants.map(property)));
 }
 
+/** Throws if a message that has been made would also read as this enum's. A test may load two versions of one enum. */
+function checkUnused(family: string, variant: string): void {
+  const earlier = unlabelled.get(variant) ?? family;
+  if (earlier === family) return;
+  throw new Error(
+    `declare \`${family}\` before \`${earlier}.${variant}\` is used, since both enums have that variant`,
+  );
+}
+
 /** As `write_refusal` of `crates/types` does: the value for people, and then packed for bindings. */
 function writeRefusal(family: string, variant: string, type: Type, value: unknown): string {
   const label = (namesakes.get(variant) ?? 0) > 1 ? `${family};` : "";
+  if (!label && !registry.isClosed) unlabelled.set(variant, family);
   if (isUnit(type)) return label ? `${variant}(${label}) #` : variant;
 
   const packed = engine.pack(variant, type, value);

@@ -28,6 +28,14 @@ const REFUSED: [source: string, message: RegExp][] = [
   ['new Date(0).toLocaleDateString("en-US", { timeZone: "Asia/Tokyo" });', /no `Intl`.*index.ts:2/],
   ['"a".localeCompare("A", undefined, { sensitivity: "base" });', /`localeCompare` takes no/],
   ['(1000).toLocaleString("de");', /`toLocaleString` takes no/],
+  [
+    'const { Shut } = refusals("Shop", "Shut");\nrefusals("Bank", "Shut");',
+    /declare `Bank` before `Shop.Shut` is used.*index.ts:3$/,
+  ],
+  [
+    'refusals("Shop", { Poor: t.u8 }).Poor(5);\nrefusals("Bank", "Poor");',
+    /declare `Bank` before `Shop.Poor` is used.*index.ts:3$/,
+  ],
   ["for (;;);", /budget/],
   ['(async () => { throw new Error("early"); })();', /Error: early, at src\/index.ts:2/],
   ['(async () => { await 1; throw new Error("late"); })();', /Error: late, at src\/index.ts:2/],
@@ -90,6 +98,19 @@ test("a typed error names its enum only if it must, and is never cut", async () 
   assert.equal(await message(1), "TooPoor(BankError;5) #85");
   assert.equal(await message(2), "Frozen");
   assert.match(await message(3), /^RangeError: the value of `ShopError.Missing` takes 1002 bytes/);
+});
+
+test("a typed error may be named as the module loads, if no later enum changes its message", async () => {
+  const game = { refuse: reducer({ run() {} }) };
+  const folder = project(`const Shop = refusals("ShopError", "Shut", "SoldOut");
+    const { SoldOut } = Shop;
+    refusals("BankError", "Shut");
+    const { Shut } = Shop;
+    refusals("InnError", "Shut");
+    export const refuse = reducer({ run: () => fail(SoldOut + " " + Shut) });`);
+  const world = await TestWorld.start(game, folder);
+
+  assert.equal((await world.fail(OWNER, game.refuse)).message, "SoldOut Shut(ShopError;) #");
 });
 
 test("`TextDecoder` reads broken text and a BOM as Node does", async () => {
