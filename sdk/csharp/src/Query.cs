@@ -49,8 +49,11 @@ namespace Reprise
         }
 
         /// <summary>Keeps the rows for which a condition holds.</summary>
-        public Query<TRow, TColumns> Where(Func<TColumns, Condition> condition) =>
-            With(it => it.Conditions = it.Conditions.Concat(new[] { condition(Columns) }));
+        public Query<TRow, TColumns> Where(Func<TColumns, Condition> condition)
+        {
+            CheckUnlimited(nameof(Where));
+            return With(it => it.Conditions = it.Conditions.Concat(new[] { condition(Columns) }));
+        }
 
         /// <summary>
         /// Keeps the rows that have a partner among another query's. Both columns must lead an index.
@@ -59,6 +62,7 @@ namespace Reprise
             Query<TOther, TOthers> partners, Func<TColumns, Column<T>> own, Func<TOthers, Column<T>> theirs)
             where TOthers : new()
         {
+            CheckUnlimited(nameof(Join));
             var earlier = clauses.Join ?? partners.clauses.Join;
             if (earlier != null) throw new ArgumentException("a query has one join at most");
             string ownName = own(Columns).Name, theirName = theirs(Query<TOther, TOthers>.Columns).Name;
@@ -79,14 +83,21 @@ namespace Reprise
         /// <summary>Sorts, after any earlier order. In a view, it only says which rows a limit keeps.</summary>
         public Query<TRow, TColumns> OrderBy<T>(Func<TColumns, Column<T>> column, bool descending = false)
         {
+            CheckUnlimited(nameof(OrderBy));
             var term = $"a.\"{column(Columns).Name}\" {(descending ? "DESC" : "ASC")}";
             return With(it => it.Order += (it.Order == null ? " ORDER BY " : ", ") + term);
         }
 
-        /// <summary>Keeps only the first rows. In a view, they are kept up to date.</summary>
-        public Query<TRow, TColumns> Limit(int rows) => With(it => it.Limit = rows);
+        /// <summary>Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it.</summary>
+        public Query<TRow, TColumns> Limit(int rows) => With(it => it.Limit = Math.Min(rows, it.Limit ?? rows));
 
         public override string ToString() => Select("a.*");
+
+        /// <summary>SQL applies its limit last, so a later step would find rows that the limit had left out.</summary>
+        private void CheckUnlimited(string step)
+        {
+            if (clauses.Limit != null) throw new InvalidOperationException($"`{step}` must come before `Limit`");
+        }
 
         private string Select(string columns)
         {
@@ -101,7 +112,7 @@ namespace Reprise
         internal Query<TRow, TColumns> Widened(Query<TRow, TColumns> asked, PackedRows found)
         {
             var isShort = found.Rows.Count == asked.clauses.Limit && EachOnce(found).Count() < clauses.Limit;
-            return isShort ? Limit(found.Rows.Count * LimitGrowth) : null;
+            return isShort ? With(it => it.Limit = found.Rows.Count * LimitGrowth) : null;
         }
 
         /// <summary>SQL gives a row once for each of its partners, and counts every one against the limit.</summary>

@@ -265,7 +265,7 @@ export declare class Query<Row> {
 	]): Query<Row>;
 	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
 	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
-	/** Keeps only the first rows. In a view, they are kept up to date. */
+	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
 	limit(rows: number): Query<Row>;
 	/** The SQL. */
 	toString(): string;

@@ -49,7 +49,7 @@ export class Query<Row> {
     }
     const wanted = query.#parts.limit ?? Infinity;
     for (let asked = wanted; ; asked *= LIMIT_GROWTH) {
-      const found = await ask(String(asked === wanted ? query : query.limit(asked)));
+      const found = await ask(String(asked === wanted ? query : query.#with({ limit: asked })));
       const type = { kind: "struct", fields: found.columns } as const;
       const byText = new Map(found.rows.map((row) => [valueText(type, row, query.table), row]));
       const rows = [...byText.values()] as Row[];
@@ -59,6 +59,7 @@ export class Query<Row> {
 
   /** Keeps the rows for which a condition holds. */
   where(condition: (row: Columns<Row>) => Condition): Query<Row> {
+    this.#checkUnlimited("where");
     const added = Condition.check(condition(columnsOf(this.#rows)));
     return this.#with({ conditions: [...this.#parts.conditions, added] });
   }
@@ -68,6 +69,7 @@ export class Query<Row> {
     partners: Query<Other>,
     on: (row: Columns<Row>, partner: Columns<Other>) => [Column<T>, Column<T>],
   ): Query<Row> {
+    this.#checkUnlimited("join");
     const { table, conditions } = { table: partners.table, ...partners.#parts };
     if (this.#parts.join ?? partners.#parts.join)
       throw new TypeError("a query has one join at most");
@@ -90,6 +92,7 @@ export class Query<Row> {
 
   /** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
   orderBy(column: keyof Row & string, direction: "asc" | "desc" = "asc"): Query<Row> {
+    this.#checkUnlimited("orderBy");
     if (direction !== "asc" && direction !== "desc") {
       throw badArguments(`a direction must be "asc" or "desc", not ${mention(direction)}`);
     }
@@ -97,17 +100,23 @@ export class Query<Row> {
     return this.#with({ order: [...this.#parts.order, term] });
   }
 
-  /** Keeps only the first rows. In a view, they are kept up to date. */
+  /** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
   limit(rows: number): Query<Row> {
     if (!Number.isSafeInteger(rows) || rows < 0) {
       throw badArguments(`a limit must be a whole number of rows, not ${mention(rows)}`);
     }
-    return this.#with({ limit: rows });
+    return this.#with({ limit: Math.min(rows, this.#parts.limit ?? rows) });
   }
 
   /** The SQL. */
   toString(): string {
     return this.#select("a.*");
+  }
+
+  /** SQL applies its limit last, so a later step would find rows that the limit had left out. */
+  #checkUnlimited(step: string): void {
+    if (this.#parts.limit !== undefined)
+      throw badArguments(`\`${step}\` must come before \`limit\``);
   }
 
   #select(columns: string): string {

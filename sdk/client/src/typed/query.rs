@@ -195,6 +195,10 @@ impl<R> Not for Condition<R> {
 }
 
 /// Whole rows of one table. Its `Display` is the SQL.
+///
+/// # Panics
+///
+/// If it is filtered, joined or sorted after it has been given a [`limit`](Self::limit).
 #[derive(Clone, Debug)]
 pub struct Query<R> {
     pub(super) join: Option<String>,
@@ -219,6 +223,7 @@ impl<R> Default for Query<R> {
 impl<R: Row> Query<R> {
     /// Keeps the rows for which a condition holds.
     pub fn filter(mut self, condition: Condition<R>) -> Self {
+        self.check_unlimited("filter");
         self.tests.push(('a', condition.0));
         self
     }
@@ -234,6 +239,7 @@ impl<R: Row> Query<R> {
         own: Column<R, T>,
         theirs: Column<Other, T>,
     ) -> Self {
+        self.check_unlimited("join");
         let is_first = self.join.is_none() && partners.join.is_none();
         assert!(is_first, "a query has one join at most");
         let (table, own, theirs) = (Other::SHAPE.table, own.name, theirs.name);
@@ -249,20 +255,27 @@ impl<R: Row> Query<R> {
 
     /// Sorts, after any earlier order. In a view, it only says which rows a limit keeps.
     pub fn order_by<T>(mut self, column: Column<R, T>) -> Self {
+        self.check_unlimited("order_by");
         self.order.push(format!("a.\"{}\" ASC", column.name));
         self
     }
 
     /// The same, with the highest first.
     pub fn order_by_descending<T>(mut self, column: Column<R, T>) -> Self {
+        self.check_unlimited("order_by_descending");
         self.order.push(format!("a.\"{}\" DESC", column.name));
         self
     }
 
-    /// Keeps only the first rows. In a view, they are kept up to date.
+    /// Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it.
     pub fn limit(mut self, rows: u64) -> Self {
-        self.limit = Some(rows);
+        self.limit = Some(rows.min(self.limit.unwrap_or(rows)));
         self
+    }
+
+    /// SQL applies its limit last, so a later step would find rows that the limit had left out.
+    fn check_unlimited(&self, step: &str) {
+        assert!(self.limit.is_none(), "`{step}` must come before `limit`");
     }
 }
 
@@ -294,5 +307,57 @@ impl<R: Row> fmt::Display for Clauses<'_, R> {
 impl<R: Row> From<Query<R>> for String {
     fn from(query: Query<R>) -> Self {
         query.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::catch_unwind;
+
+    use super::*;
+    use crate::Shape;
+
+    type Score = (u32,);
+
+    impl Row for Score {
+        const SHAPE: Shape = Shape {
+            table: "score",
+            key: &["points"],
+            columns: &[("points", "u32")],
+        };
+        const KEYS: &[fn(&Self) -> Vec<u8>] = &[];
+    }
+
+    const POINTS: Column<Score, u32> = Column::new("points");
+
+    fn top() -> Query<Score> {
+        Query::default().order_by_descending(POINTS).limit(2)
+    }
+
+    #[test]
+    fn a_second_limit_brings_back_no_rows() {
+        assert_eq!(top().limit(4).to_string(), top().to_string());
+        assert!(top().limit(1).to_string().ends_with("LIMIT 1"));
+    }
+
+    #[test]
+    fn any_other_step_after_a_limit_is_refused_by_name() {
+        let refusals = [
+            ("filter", catch_unwind(|| top().filter(POINTS.eq(1)))),
+            ("order_by", catch_unwind(|| top().order_by(POINTS))),
+            (
+                "order_by_descending",
+                catch_unwind(|| top().order_by_descending(POINTS)),
+            ),
+            (
+                "join",
+                catch_unwind(|| top().join(Query::default(), POINTS, POINTS)),
+            ),
+            ("join", catch_unwind(|| top().join(top(), POINTS, POINTS))),
+        ];
+        for (step, refusal) in refusals {
+            let message = refusal.unwrap_err().downcast::<String>().unwrap();
+            assert_eq!(*message, format!("`{step}` must come before `limit`"));
+        }
     }
 }

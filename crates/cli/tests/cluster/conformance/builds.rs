@@ -128,7 +128,7 @@ fn a_typescript_module_names_its_types_and_refusals_too() {
 #[test]
 fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
     let folder = tempfile::tempdir().unwrap();
-    for name in ["cache", "hooks"] {
+    for name in ["cache", "hooks", "query"] {
         let bundle = folder.path().join(format!("{name}.cjs"));
         run(Command::new(repository("node_modules/.bin/esbuild"))
             .arg(repository(&format!("sdk/typescript/tests/{name}.test.js")))
@@ -142,4 +142,25 @@ fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
             String::from_utf8_lossy(&ended.stdout)
         );
     }
+}
+
+#[test]
+fn a_csharp_query_takes_no_step_after_its_limit_but_a_lower_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = folder.path().join("Steps.exe");
+    run(Command::new("mcs")
+        .current_dir(repository("sdk/csharp/src"))
+        .args(["-langversion:7", "-recurse:*.cs"])
+        .arg(format!("-out:{}", program.display()))
+        .arg(repository("tests/conformance/csharp/Steps.cs")));
+
+    let printed = Command::new("mono").arg(program).output().unwrap().stdout;
+
+    let limited = [2, 1].map(|it| format!("SELECT a.* FROM \"score\" a LIMIT {it}\n"));
+    let refused =
+        ["Where", "OrderBy", "Join", "Join"].map(|it| format!("`{it}` must come before `Limit`\n"));
+    assert_eq!(
+        String::from_utf8_lossy(&printed),
+        limited.concat() + &refused.concat()
+    );
 }
