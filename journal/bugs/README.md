@@ -322,6 +322,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4206](backups/B4206-undone-world-returns-after-a-copy.md) | An undone world returns if its only peer lives on only as a copy |
 | | [A time that had passed a drill was refused after the cluster was lost](backups/heartbeat-withdraws-its-word.md) |
 | [B4601](backups/B4601-removed-copies-keep-their-memory.md) | While the archive is away, copies that have been moved keep sleeping worlds from waking |
+| [B5001](backups/B5001-lagging-world-called-unopened.md) | A restore left out a world whose archive lacked its module, and exited 0 |
 
 ## The fleet
 

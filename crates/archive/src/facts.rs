@@ -27,8 +27,9 @@ type Vouched = BTreeMap<Timeline, BTreeSet<Timestamp>>;
 /// What one copy knows of its world.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Facts {
-    /// The cluster, and the world's id there. It is `None` at a revision that archives only the two empty marks.
-    pub home: Option<(FoundingId, WorldId)>,
+    /// The cluster, the world's id there, and when the copy learnt them. It is `None` at a revision that archives only
+    /// the two empty marks.
+    pub home: Option<(FoundingId, WorldId, Timestamp)>,
     /// As the directory had them at that stamp.
     pub settings: Option<(Stamp, WorldSettings)>,
     /// How it ended, if it has.
@@ -42,6 +43,8 @@ pub struct Birth {
     pub cluster: FoundingId,
     /// Its id there. A cluster's later worlds have higher ones.
     pub world: WorldId,
+    /// A time by which the world had been created, by a copy's clock.
+    pub time: Timestamp,
     /// The other worlds' lives that had the name by then, each with its last entry, unless they were too many.
     pub namesakes: Option<Vec<(Timeline, LogIndex)>>,
 }
@@ -162,10 +165,11 @@ impl Archive {
                 _ => {}
             }
         }
-        if let Some((cluster, world)) = facts.home.filter(|_| !marks.contains(&Mark::Birth)) {
+        if let Some((cluster, world, time)) = facts.home.filter(|_| !marks.contains(&Mark::Birth)) {
             let birth = Birth {
                 cluster,
                 world,
+                time,
                 namesakes: self.namesakes()?,
             };
             self.record_vouchers(&birth)?;

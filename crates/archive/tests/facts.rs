@@ -12,7 +12,7 @@ fn facts(position: u64, is_closed: bool) -> Facts {
         ..WorldSettings::default()
     };
     Facts {
-        home: Some((FoundingId(1), WorldId(1))),
+        home: Some((FoundingId(1), WorldId(1), Timestamp(0))),
         settings: Some(((0, Position(position)), settings)),
         deletion: None,
     }

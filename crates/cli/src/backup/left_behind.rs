@@ -143,8 +143,8 @@ impl Planner<'_> {
         Ok(None)
     }
 
-    /// The worlds whose cluster is known to have been lost, since another has taken over one of its worlds.
-    pub(super) fn stranded(&self, worlds: &[Planned]) -> Result<BTreeSet<String>> {
+    /// The clusters that are known to have been lost, since another has taken over one of their worlds.
+    pub(super) fn lost_clusters(&self, worlds: &[Planned]) -> Result<BTreeSet<FoundingId>> {
         let successors = worlds.iter().filter(|it| !it.forebears.is_empty());
         let lost = side_by_side(successors, self.jobs, |world| {
             let (own, mut lost) = (self.cluster_of(world)?, Vec::new());
@@ -154,7 +154,15 @@ impl Planner<'_> {
             }
             Ok(lost)
         })?;
-        let lost = BTreeSet::from_iter(lost.concat());
+        Ok(BTreeSet::from_iter(lost.concat()))
+    }
+
+    /// The worlds of those clusters.
+    pub(super) fn stranded(
+        &self,
+        worlds: &[Planned],
+        lost: &BTreeSet<FoundingId>,
+    ) -> Result<BTreeSet<String>> {
         let names = side_by_side(
             worlds.iter().filter(|_| !lost.is_empty()),
             self.jobs,

@@ -17,6 +17,7 @@ mod rewind;
 pub(crate) mod settings;
 mod steps;
 mod transfer;
+mod unopened;
 
 pub(crate) use self::fork::Fork;
 pub(crate) use self::list::Backups;

@@ -23,6 +23,7 @@ use super::deleted::Deleted;
 use super::departures::{Departures, forebears};
 use super::jobs::side_by_side;
 use super::rewind::rewound_id;
+use super::unopened::undeleted;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
 use crate::past::live::state_at;
@@ -136,10 +137,10 @@ pub(super) struct Planned {
 
 enum Found {
     World(Box<Planned>),
-    /// With the nonces of its worlds that may have run, though the archive has nothing of them.
-    LeftOut(Outcome, Vec<u64>),
+    /// With the lives of its worlds that may have run, though the archive has nothing of that.
+    LeftOut(Outcome, Vec<Archive>),
     /// The same for one that was deleted, with its life and the time of that.
-    Deleted(Vec<u64>, Archive, Timestamp),
+    Deleted(Vec<Archive>, Archive, Timestamp),
     /// Its folder has no life in it.
     Nothing,
 }
@@ -207,25 +208,30 @@ impl Planner<'_> {
         bar.finish_and_clear();
 
         let (mut plan, mut worlds, mut absent) = (Plan::default(), Vec::new(), Cut::new());
-        let mut deleted = Vec::new();
+        let (mut deleted, mut unopened) = (Vec::new(), Vec::new());
         for ((name, _), found) in names.iter().zip(found) {
             match found {
                 Ok(Found::World(it)) => worlds.push(*it),
-                Ok(Found::LeftOut(outcome, lost)) => {
+                Ok(Found::LeftOut(outcome, lives)) => {
                     plan.left_out.insert(name.clone(), outcome);
-                    absent.extend(lost.into_iter().map(|nonce| (nonce, Position(0))));
+                    unopened.extend(lives.into_iter().map(|it| (name, it)));
                 }
-                Ok(Found::Deleted(lost, life, time)) => {
+                Ok(Found::Deleted(lives, life, time)) => {
                     plan.left_out.insert(name.clone(), Outcome::Deleted);
-                    absent.extend(lost.into_iter().map(|nonce| (nonce, Position(0))));
+                    unopened.extend(lives.into_iter().map(|it| (name, it)));
                     deleted.push(Deleted { name, life, time });
                 }
                 Ok(Found::Nothing) => {}
                 Err(error) => _ = plan.failed.insert(name.clone(), error),
             }
         }
+        absent.extend(
+            unopened
+                .iter()
+                .map(|(_, it)| (it.life().nonce, Position(0))),
+        );
         absent.extend(worlds.iter().filter_map(|it| it.parent?.departure()));
-        let undone = self.sift(&mut worlds, &absent, &mut plan)?;
+        let undone = self.sift(&mut worlds, unopened, &absent, &mut plan)?;
         (plan.together, plan.alone) = self.divide(worlds, !plan.failed.is_empty());
 
         let agreement = match plan.failed.is_empty() {
@@ -247,10 +253,23 @@ impl Planner<'_> {
 
     /// Takes out the worlds that were left behind, and those that do not reach the time. Returns where earlier
     /// restores have ended histories that the rest depend on.
-    fn sift(&self, worlds: &mut Vec<Planned>, absent: &Cut, plan: &mut Plan) -> Result<Cut> {
+    fn sift(
+        &self,
+        worlds: &mut Vec<Planned>,
+        unopened: Vec<(&String, Archive)>,
+        absent: &Cut,
+        plan: &mut Plan,
+    ) -> Result<Cut> {
         let mut undone = Cut::new();
         if self.scope == Scope::All {
-            let stranded = self.stranded(worlds)?;
+            let lost = self.lost_clusters(worlds)?;
+            for (name, life) in unopened {
+                if let Err(error) = self.check_unopened(name, life, &lost) {
+                    plan.left_out.remove(name);
+                    plan.failed.insert(name.clone(), error);
+                }
+            }
+            let stranded = self.stranded(worlds, &lost)?;
             (plan.own_departures, plan.departures) =
                 self.departures_around(worlds, &stranded, absent)?;
             let names = Vec::from_iter(worlds.iter().map(|it| it.name.clone()));
@@ -453,7 +472,7 @@ impl Planner<'_> {
                     self.check_not_rewound(name, life)?;
                     let time = life.deletion()?.unwrap_or_default().time;
                     Ok(Found::Deleted(
-                        lost_among(&lineage.unopened)?,
+                        undeleted(&lineage.unopened)?,
                         life.clone(),
                         time,
                     ))
@@ -475,7 +494,7 @@ impl Planner<'_> {
         ensure!(self.scope == Scope::All, "it had no module by then");
         Ok(Found::LeftOut(
             Outcome::Unopened,
-            lost_among(&lineage.unopened)?,
+            undeleted(&lineage.unopened)?,
         ))
     }
 
@@ -599,13 +618,4 @@ impl Plan {
         let failures = self.together.drain(..);
         (self.failed).extend(failures.map(|it| (it.name, anyhow::anyhow!("{error:#}"))));
     }
-}
-
-/// A world that was made just before its cluster was lost may have dealt with others already.
-fn lost_among(unopened: &[Archive]) -> Result<Vec<u64>> {
-    let mut nonces = Vec::new();
-    for life in unopened {
-        nonces.extend(life.deletion()?.is_none().then_some(life.life().nonce));
-    }
-    Ok(nonces)
 }

@@ -290,7 +290,8 @@ impl Archiver {
         if self.facts.home.is_none()
             && Features::at(host.agreed_directory.revision()).archives_facts
         {
-            self.facts.home = host.peers.founding().map(|it| (it, context.world));
+            let home = |cluster| (cluster, context.world, context.clocks.wall);
+            self.facts.home = host.peers.founding().map(home);
         }
         let time = self
             .facts

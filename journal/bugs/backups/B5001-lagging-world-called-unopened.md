@@ -1,0 +1,21 @@
+# B5001. A restore left out a world whose archive lacked its module, and exited 0
+
+**Found by** CI, when `a_time_that_has_passed_a_drill_still_does_once_the_last_node_has_stopped_serving` failed. It had passed 17 runs of 17, and failed 2 of the next 200.
+
+**How it showed.** A world is published, and its primary dies before its first segment is sent. A drill to the present passes, and lists the world as `unopened`. A moment later the archive has the world, and the same drill fails, since no one has vouched for it.
+The second answer was right. A real restore at the first moment would have left out a world that had a module, and said that it had none. So it did if a world's whole log had gone from the archive.
+
+**Cause.** A world with a module must reach the time, or be known to have been idle. A life with no module (B611) was asked for neither.
+
+**Fix.** The same rule holds for such a life, unless it was deleted or its cluster is known to have been lost. To its end, it must have every entry that a node has seen in the archive. To a time, it must reach that time or have been idle, if it had been created by then. A birth has a time for that.
+
+**Options that failed.**
+- Only having the test wait for the archives would have hidden the wrong answer. It waits now as well, since a world whose birth has not arrived cannot be known of.
+- Failing every life that does not reach the time would fail the drills of a busy cluster, whose newest match never has a log yet.
+- Taking the first entry's time for the birth's misses a life with no log, which is the usual case.
+
+**What is left.** A world of which the archive has no birth is left out without a word. That is the archive's lag (KN-14).
+
+**Tests.** `restore_plans::a_world_whose_module_is_not_in_the_archive_is_not_said_to_have_had_none`, which fails without the fix. The first test now also asserts that both worlds were checked.
+
+**Cost.** A birth has a few more bytes, so archives of unreleased builds no longer open. A world that never had a module is read twice. That is reasoned, and not measured.
