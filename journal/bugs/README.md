@@ -323,6 +323,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | | [A time that had passed a drill was refused after the cluster was lost](backups/heartbeat-withdraws-its-word.md) |
 | [B4601](backups/B4601-removed-copies-keep-their-memory.md) | While the archive is away, copies that have been moved keep sleeping worlds from waking |
 | [B4403](backups/B4403-german-short-forms-are-converted.md) | A German spreadsheet still converted `5. Mrz 2027` |
+| [B5001](backups/B5001-lagging-world-called-unopened.md) | A restore left out a world whose archive lacked its module, and exited 0 |
 
 ## The fleet
 
