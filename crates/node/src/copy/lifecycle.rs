@@ -211,15 +211,7 @@ impl Lifecycle {
             }
             Step::Leaving(_) | Step::Indebted => Some(Step::GivenUp(now)),
             Step::GivenUp(until) if !context.has_come(until) || context.has_jobs() => None,
-            Step::GivenUp(_) => {
-                let (aside, log) = (context.aside(group.log().last()), image(group, nonce));
-                let keeps_start = self.keeps_start;
-                let keep = move || match keeps_start {
-                    true => aside.take_log(log),
-                    false => aside.take_copy(log),
-                };
-                Some(Step::SettingAside(context.spawn("set a copy aside", keep)))
-            }
+            Step::GivenUp(_) => Some(self.set_aside(group, nonce, context)),
             Step::SettingAside(ref kept) => Some(match kept.take()? {
                 Ok(()) => {
                     reached("node: a copy is set aside");
@@ -263,6 +255,16 @@ impl Lifecycle {
             }
             Step::Vacant => None,
         }
+    }
+
+    fn set_aside(&self, group: &Group, nonce: Option<u64>, context: &mut Context<'_>) -> Step {
+        let (aside, log) = (context.aside(group.log().last()), image(group, nonce));
+        let keeps_start = self.keeps_start;
+        let keep = move || match keeps_start {
+            true => aside.take_log(log),
+            false => aside.take_copy(log),
+        };
+        Step::SettingAside(context.spawn("set a copy aside", keep))
     }
 
     fn remove_files(&self, context: &mut Context<'_>) -> Step {
