@@ -603,6 +603,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4001](queries/B4001-parameter-is-rounded-for-its-target.md) | A parameter was rounded to an `f32` because the result went to one |
 | [B4002](queries/B4002-two-parameters-are-taken-as-whole.md) | A parameter for a float still lost its fraction, beside another or near a division |
 | [B4402](queries/B4402-long-id-becomes-a-float.md) | A parameter with no type makes a float of a long id |
+| [B4805](queries/B4805-prepared-statement-keeps-its-types.md) | A pooled connection rounded its arguments to a column's former type |
 
 ## Clients
 
