@@ -31,6 +31,7 @@ mod driver;
 mod expected;
 mod limits;
 mod output;
+mod own_types;
 mod sans_io;
 #[cfg(feature = "driver")]
 pub mod typed;

@@ -91,6 +91,8 @@ fn bad_calls_and_queries_from_a_player_who_stays_connected() {
         assert_error(&short, ErrorCode::BadArguments, "amount");
         let long = refusal(player.call("transfer", &(1_u32, 2_u32, 3_i64, true)));
         assert_error(&long, ErrorCode::BadArguments, "amount");
+        let signed = refusal(player.call("transfer", &(1_i32, 2_u32, 3_i64)));
+        assert_error(&signed, ErrorCode::BadArguments, "from: u32");
         let huge = refusal(player.call("transfer", &("x".repeat(2 << 20),)));
         assert_error(&huge, ErrorCode::TooLarge, "bytes");
 

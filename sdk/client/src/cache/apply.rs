@@ -49,6 +49,14 @@ impl Cache {
             let heir = heir.filter(|&id| have_one_key(old, schema.table(id)));
             self.outgrowing.push(Outgrown::of(old, &cached, heir));
         }
+        self.set_schema(schema);
+    }
+
+    /// The tables must already be in its order.
+    pub(super) fn set_schema(&mut self, schema: Arc<Schema>) {
+        for (cached, table) in self.tables.iter_mut().zip(&schema.tables) {
+            cached.columns.clone_from(&table.columns);
+        }
         self.schema = schema;
     }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_types::protocol::RowsHash;
-use reprise_types::{Data, KeyPart, Malformed, QueryId, Schema, TableId};
+use reprise_types::{Data, Field, KeyPart, Malformed, QueryId, Schema, TableId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -22,6 +22,8 @@ use changes::Changes;
 pub use changes::RowChange;
 use outgrown::Outgrown;
 pub use result::LiveResult;
+
+use crate::own_types::check_row;
 
 /// Typical keys and rows are held inline, so that patching a row reads one place in memory.
 type Key = SmallVec<[u8; 16]>;
@@ -47,6 +49,7 @@ pub struct Cache {
 /// The rows of one table that are in the view, each once, in no particular order.
 #[derive(Debug, Default)]
 pub struct CachedTable {
+    columns: Vec<Field>,
     rows: FxHashMap<Key, Entry>,
 }
 
@@ -161,11 +164,13 @@ impl CachedTable {
 
     /// Every row. It is an error if `T` is not laid out as the table is.
     pub fn rows<T: Data>(&self) -> Result<Vec<T>, Malformed> {
+        check_row::<T>(&self.columns)?;
         self.packed().map(T::from_packed).collect()
     }
 
     /// The row with this primary key.
     pub fn get<T: Data>(&self, key: impl KeyPart) -> Result<Option<T>, Malformed> {
+        check_row::<T>(&self.columns)?;
         let mut packed_key = Vec::new();
         key.pack_key(&mut packed_key);
         self.get_packed(&packed_key).map(T::from_packed).transpose()

@@ -35,7 +35,8 @@ impl Cache {
                 tables[place] = cached;
             }
         }
-        (self.schema, self.tables, self.sources) = (schema, tables, sources);
+        (self.tables, self.sources) = (tables, sources);
+        self.set_schema(schema);
         self.forget_changes();
         Ok(())
     }

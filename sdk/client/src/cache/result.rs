@@ -7,6 +7,7 @@ use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{Data, Field, Malformed, row, wire};
 
 use super::apply::NO_SUCH_ROW;
+use crate::own_types::check_row;
 
 /// What one such query has, as of the view's position.
 #[derive(Debug, Default)]
@@ -36,6 +37,9 @@ impl LiveResult {
 
     /// Every row. It is an error if `T` is not laid out as the columns are.
     pub fn rows<T: Data>(&self) -> Result<Vec<T>, Malformed> {
+        if let Some(shape) = &self.shape {
+            check_row::<T>(&shape.columns)?;
+        }
         self.packed().map(T::from_packed).collect()
     }
 
@@ -73,5 +77,25 @@ impl LiveResult {
         }
         self.shape = Some(shape);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sum_that_has_become_signed_is_not_read_as_unsigned() {
+        let mut result = LiveResult::default();
+        assert_eq!(result.rows::<(Option<u64>,)>(), Ok(Vec::new()));
+        let (columns, key) = (vec![Field::new("total", <Option<i64>>::ty())], Vec::new());
+        result.describe(ResultShape { columns, key }).unwrap();
+        result
+            .apply(Operation::Put(&Some(150_i64).to_packed()))
+            .unwrap();
+
+        assert_eq!(result.rows(), Ok(vec![(Some(150_i64),)]));
+        assert_eq!(result.rows(), Ok(vec![Some(150_i64)]));
+        assert!(result.rows::<(Option<u64>,)>().is_err());
     }
 }

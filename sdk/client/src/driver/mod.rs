@@ -17,12 +17,16 @@ use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{Data, Error, ErrorCode, Position, Schema, Signature, json};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::own_types::check_call;
 use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
 pub use matches::Match;
 use task::{Command, Task};
 
 /// How long [`Client::connect`] looks for a node. Once connected, a client never stops looking.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Makes a call for the schema that the client has, or refuses it.
+type Preparation = Box<dyn FnOnce(&Schema) -> Result<Invocation, Error> + Send>;
 
 /// A player's connection to a world. Clones share it, and it closes when the last is dropped.
 ///
@@ -59,6 +63,7 @@ impl Client {
     }
 
     /// Runs a reducer once. Its arguments are a tuple, or a struct, in the order that it takes them.
+    /// Numbers must be of its own types, so write `1_u32` and not `1`.
     pub fn call<A: Data>(
         &self,
         reducer: &str,
@@ -68,7 +73,10 @@ impl Client {
             reducer: reducer.to_owned(),
             arguments: arguments.to_packed().into(),
         };
-        self.invoke(invocation, None)
+        let given = A::ty();
+        self.call_by_schema(Box::new(move |schema| {
+            check_call(schema, &invocation, &given).map(|()| invocation)
+        }))
     }
 
     /// Runs a reducer once, with its arguments by name.
@@ -78,11 +86,15 @@ impl Client {
         arguments: serde_json::Value,
     ) -> impl Future<Output = Verdict> + use<> {
         let reducer = reducer.to_owned();
-        let verdict = self.ask(move |task, answer| {
-            match pack_json(task.core.schema(), reducer, &arguments) {
-                Ok(invocation) => task.call(invocation, None, answer),
-                Err(error) => drop(answer.send(Verdict::Refused(error))),
-            }
+        self.call_by_schema(Box::new(move |schema| {
+            pack_json(schema, reducer, &arguments)
+        }))
+    }
+
+    fn call_by_schema(&self, prepare: Preparation) -> impl Future<Output = Verdict> + use<> {
+        let verdict = self.ask(move |task, answer| match prepare(task.core.schema()) {
+            Ok(invocation) => task.call(invocation, None, answer),
+            Err(error) => drop(answer.send(Verdict::Refused(error))),
         });
         async { verdict.await.unwrap_or_else(Verdict::Unknown) }
     }
