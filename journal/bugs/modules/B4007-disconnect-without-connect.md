@@ -4,8 +4,17 @@
 
 **How it showed.** A client was connected while a publish added `connect` and `disconnect`. When it left, only the second ran. A game that counts sessions goes below zero. TIME-9 says that they alternate.
 
-**Cause,** inferred. A session does not record whether a `connect` ran for it, and the switch runs none.
+**Cause.** A session counts as present from its `Attach`, whether or not the module had a `connect` then, and the switch runs none.
 
-**No fix was tried.** The switch could run `connect` for everyone who is present, under a new revision. It would have to be staged in a large world, and to close the sessions that the hook refuses.
+**An attempt that was not kept** ([the patch](B4007-arrive-again.patch)). A switch that brings both hooks marks everyone as absent, and breaks their connections. Each client resumes, so `connect` runs as for any player who returns: with their account, in the scheduler's time, and free to refuse.
+In one run of the finder's script, `connect` then ran once for the client that was there. The scenarios of sessions, accounts and upgrades passed. But the client printed "reconnecting: the game has changed", and UPG-1 promises that an upgrade disconnects no one. So it trades one broken promise for another, which every player sees. It also misses a game that had `disconnect` already, and the simulator's model lacks it.
+
+**Other ways,** not built.
+
+| Way | But |
+|---|---|
+| Skip `disconnect` for those whom `connect` never saw | TIME-9 says that it always runs. Rows that their calls made under the new module would stay for ever |
+| Run `connect` for everyone in the switch | One input would run it for every session of the world. Sessions of a game that took no accounts have none to show it |
+| Mark each session, and run `connect` in later ticks, or before its next call or its leaving | This looks right. It changes what a snapshot keeps of a session and the path of every call, and must still get the accounts from the gateways |
 
 **Test.** `operator-1/b4007_disconnect_without_connect.py` is expected to show it.
