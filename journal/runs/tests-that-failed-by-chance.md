@@ -34,11 +34,15 @@ They were on 32 cores, at a load of 150 to 750, with the nodes' files in memory.
 | `guards::every_door_that_writes_…` | Probably that each attempt made another match for a starved cluster to fill | It asks for the same one |
 | `rewinds::a_rewind_whose_spare_fills_…`, reported earlier | By arithmetic, its nodes were within 2 MiB of full before the spare | It fills them once the spare is there |
 | `rewinds::a_trial_that_was_refused_…`, reported | A copy waited for memory before the trial was capped | Either refusal sets its scene |
+| `restore_plans::a_time_that_has_passed_a_drill_…`, in CI, after 17 clean runs | [The product](../bugs/backups/B5001-lagging-world-called-unopened.md), one run in a hundred | Fixed |
+| `security::players::no_player_can_take_over_…` | It counted two other sessions, and found three during a failover. Probably a greeting had been cut short and repeated | Each refusal is compared with whether that session is open |
 
 ## Races that were found by reading
 
 - Tests took an archive away by moving its folder and putting a file there, and a node could make the folder again in between. Pausing the nodes did not rule that out, since a pause returns once any one thread has stopped. Every such test now exchanges the two names in one step.
 - While `delayed_request` held a rewind's deletion, it passed nothing else, so the command's questions whether the node was alive went unanswered. Other requests now pass, and the command waits its full minute.
+- Four tests in `restore_steps` needed a world's birth, and waited only for its log. They wait for both.
+- `a_call_that_left_before_the_news_…` held a bare socket through a publish, which a node that is cut off closes. It sets its scene again then, as its like in `signatures` does.
 
 ## Not mended
 

@@ -23,7 +23,6 @@ use super::deleted::Deleted;
 use super::departures::{Departures, forebears};
 use super::jobs::side_by_side;
 use super::rewind::rewound_id;
-use super::unopened::undeleted;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
 use crate::past::live::state_at;
@@ -471,11 +470,7 @@ impl Planner<'_> {
                 true => {
                     self.check_not_rewound(name, life)?;
                     let time = life.deletion()?.unwrap_or_default().time;
-                    Ok(Found::Deleted(
-                        undeleted(&lineage.unopened)?,
-                        life.clone(),
-                        time,
-                    ))
+                    Ok(Found::Deleted(lineage.may_have_run()?, life.clone(), time))
                 }
                 false => self.replay_life(name, life.clone()).map(|mut it| {
                     it.nonces.extend(&passed);
@@ -492,10 +487,7 @@ impl Planner<'_> {
             }
         }
         ensure!(self.scope == Scope::All, "it had no module by then");
-        Ok(Found::LeftOut(
-            Outcome::Unopened,
-            undeleted(&lineage.unopened)?,
-        ))
+        Ok(Found::LeftOut(Outcome::Unopened, lineage.may_have_run()?))
     }
 
     fn was_restored_to_the_point(&self, life: &Archive) -> Result<bool> {

@@ -70,11 +70,15 @@ pub(crate) fn is_unopened(archive: &Archive) -> Result<bool> {
         || may_be_unopened(archive)? && past_of(Box::new(archive.clone()))?.opened()?.is_none())
 }
 
+fn is_of_one_world(one: &Archive, other: &Archive) -> bool {
+    one.life().nonce == other.life().nonce
+}
+
 impl Lineage {
     /// Takes the lives in order, so that one world's are together.
     pub(crate) fn of(name: &str, lives: &[Archive]) -> Result<Self> {
         let (mut worlds, mut unopened) = (Vec::new(), Vec::new());
-        for own in lives.chunk_by(|one, other| one.life().nonce == other.life().nonce) {
+        for own in lives.chunk_by(is_of_one_world) {
             match has_any_opened(own)? {
                 true => worlds.push(Namesake::read(own, lives.len() > 1)?),
                 false => unopened.extend_from_slice(own),
@@ -106,6 +110,17 @@ impl Lineage {
         Ok(life)
     }
 
+    /// The present lives of the unopened worlds that were not deleted. One that was made just before its cluster was
+    /// lost may have dealt with others already.
+    pub(crate) fn may_have_run(&self) -> Result<Vec<Archive>> {
+        let mut lives = Vec::new();
+        for own in self.unopened.chunk_by(is_of_one_world) {
+            let life = &own[own.len() - 1];
+            lives.extend(life.deletion()?.is_none().then(|| life.clone()));
+        }
+        Ok(lives)
+    }
+
     /// The last life of the world at that place. It fails unless that world took the place of all before it.
     pub(crate) fn life_of(&self, place: usize) -> Result<Archive> {
         let (name, world) = (&self.name, &self.worlds[place]);
@@ -115,6 +130,10 @@ impl Lineage {
                 "{rival} and {life} are of two clusters, and neither took the other's place"
             );
         }
+        // A later world that has lost its whole log looks as if it had never been opened.
+        (self.may_have_run()?.iter())
+            .filter(|it| world.end_seen(it).is_none())
+            .try_for_each(Archive::check_end)?;
         let is_in_order = (world.ends.last()) == world.ends.iter().max();
         ensure!(
             is_in_order,

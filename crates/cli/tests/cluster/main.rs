@@ -108,6 +108,7 @@ mod time_travel;
 mod tutorial;
 mod typescript;
 mod unindexed;
+mod unopened_lives;
 mod unversioned;
 mod upgrades;
 mod users_files;

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::rig::{NODES, Player, Socket, Stage, assert_says, browse, find, finish, wait_until};
 
-fn is_present(stage: &Stage, session: u64) -> bool {
+pub(crate) fn is_present(stage: &Stage, session: u64) -> bool {
     stage.rows(&format!("SELECT id FROM visit WHERE id = {session}")) != json!([])
 }
 

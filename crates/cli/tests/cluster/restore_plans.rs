@@ -217,31 +217,6 @@ fn a_time_gives_the_worlds_of_that_time_whether_they_were_idle_or_have_come_or_g
 }
 
 #[test]
-fn a_world_whose_module_is_not_in_the_archive_is_not_said_to_have_had_none() {
-    let (mut old, folder, archive) = trading_pair();
-    wait_for_archives(&mut old);
-    let all = format!("restore --all {archive}");
-    let until_now = format!("{all} --at {}", now());
-    wait_until("the nodes to vouch for both", || drill(&until_now).is_ok());
-    let life = fs::read_dir(folder.path().join("east")).unwrap().next();
-    let life = life.unwrap().unwrap().path();
-    let end = format!(".ends/east_{}", life.file_name().unwrap().display());
-    wait_until("the archive to know of east", || {
-        life.join("access/birth").exists() && folder.path().join(&end).exists()
-    });
-    drop(old);
-
-    for part in ["log", "snapshots"].map(|it| life.join(it)) {
-        part.exists().then(|| fs::remove_dir_all(part).unwrap());
-    }
-
-    for restore in [all, until_now] {
-        assert_says(drill(&restore).unwrap_err(), "1 of the worlds");
-        drill(&format!("{restore} --except east")).unwrap();
-    }
-}
-
-#[test]
 fn folders_that_hold_no_world_hold_up_no_restore() {
     let (mut old, folder, archive) = trading_pair();
     ship(&old, "east");

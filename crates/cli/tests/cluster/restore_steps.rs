@@ -43,7 +43,7 @@ fn replace(mut old: Stage, flags: &[&str]) -> Stage {
 pub(crate) fn cut_before_a_restored_sender(name: &'static str) -> (TempDir, String) {
     let (mut old, folder, archive) = trading_pair();
     let cut = TempDir::new().unwrap();
-    wait_for_archives(&mut old);
+    wait_for_birth(&mut old, &folder, "east");
     copy_world("east", folder.path(), cut.path());
     ship(&old, "east");
     wait_for_outbox(&old);
@@ -58,7 +58,7 @@ pub(crate) fn cut_before_a_restored_sender(name: &'static str) -> (TempDir, Stri
 }
 
 /// Waits until the archive has the worlds' logs, and knows that one's cluster. Returns its life.
-fn wait_for_birth(stage: &mut Stage, folder: &TempDir, world: &str) -> String {
+pub(crate) fn wait_for_birth(stage: &mut Stage, folder: &TempDir, world: &str) -> String {
     wait_for_archives(stage);
     let life = life_in(folder, stage, world);
     wait_until("a birth", || life.birth().unwrap().is_some());
@@ -137,7 +137,7 @@ fn a_world_of_the_first_step_counts_although_it_has_passed_its_crate_on_and_gone
 
 #[test]
 fn a_second_run_does_not_bring_back_a_world_that_has_called_a_service_and_gone_since_the_first() {
-    let (old, _folder, archive) = trading_pair();
+    let (old, folder, archive) = trading_pair();
     let times = [now(), now()];
     let restore = |time| format!("restore --all --assume-idle --at {time} {archive}");
     let shop = Shop::open().unwrap();
@@ -149,7 +149,7 @@ fn a_second_run_does_not_bring_back_a_world_that_has_called_a_service_and_gone_s
     set_secret(&new, "shop", "hush");
     new.run("buy", json!({"url": format!("{}/buy", shop.url)}));
     wait_for_outbox(&new);
-    wait_for_archives(&mut new);
+    wait_for_birth(&mut new, &folder, "east");
     new.order("world delete west --yes");
 
     for time in &times {
@@ -168,6 +168,7 @@ fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
     ship(&first, "young");
     wait_for_outbox(&first);
     first.worlds = vec!["west", "young"];
+    wait_for_birth(&mut first, &folder, "young");
     let mut second = lose_and_go_on(first, &archive);
     second.order(&format!(
         "restore --all --at {time} --assume-idle {archive}"
@@ -238,7 +239,7 @@ fn a_lost_world_does_not_come_back_beside_its_successor_of_another_name() {
 fn a_later_step_is_compared_with_a_world_that_was_restored_from_a_data_folder() {
     let (mut old, folder, _) = trading_pair();
     let cut = TempDir::new().unwrap();
-    wait_for_archives(&mut old);
+    wait_for_birth(&mut old, &folder, "west");
     copy_world("west", folder.path(), cut.path());
     ship(&old, "east");
     wait_for_outbox(&old);

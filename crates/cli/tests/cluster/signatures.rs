@@ -63,7 +63,7 @@ pub(crate) fn reply(socket: &mut Socket) -> Answer {
 }
 
 /// There is none if the node tells its client to connect again, as one does that has been cut off.
-fn switch(socket: &mut Socket) -> Option<Position> {
+pub(crate) fn switch(socket: &mut Socket) -> Option<Position> {
     next(socket, |message| match message {
         ServerMessage::Upgraded(it) => Some(Some(it.position)),
         ServerMessage::Closing(error) if error.code == ErrorCode::Unavailable => {

@@ -2,7 +2,7 @@
 
 use reprise_builder::bundled_module;
 use reprise_types::input::Invocation;
-use reprise_types::protocol::{ClientMessage, ServerMessage};
+use reprise_types::protocol::ClientMessage;
 use reprise_types::{Answer, Data, Sequence, Signature, wire};
 use serde_json::json;
 
@@ -10,8 +10,8 @@ use super::player::Player;
 use super::scripted_node::SCHEMA;
 use super::values::{invention, stored};
 use crate::commands::reprise;
-use crate::rig::{Socket, Stage, assert_says, output};
-use crate::signatures::{next, reply};
+use crate::rig::{Socket, Stage, assert_says, find, output};
+use crate::signatures::{reply, switch};
 
 pub(super) fn grow(stage: &Stage) {
     let grown = bundled_module("gamut-grown").unwrap();
@@ -79,14 +79,15 @@ fn a_client_reads_a_widened_column_until_it_is_sent_a_number_that_it_cannot_hold
 
 #[test]
 fn a_call_that_left_before_the_news_of_growth_is_translated() {
-    let stage = Stage::with("gamut");
-    let mut socket = Socket::welcomed(&stage, 0);
-    // A socket answers pings only while it is read. This one does not say that it has adopted the news.
-    std::thread::scope(|scope| {
-        scope.spawn(|| grow(&stage));
-        next(&mut socket, |it| {
-            matches!(it, ServerMessage::Upgraded(_)).then_some(())
-        });
+    let (stage, mut socket) = find("a socket that lasts until the news", || {
+        let stage = Stage::with("gamut");
+        let mut socket = Socket::welcomed(&stage, 0);
+        // A socket answers pings only while it is read. This one does not say that it has adopted the news.
+        std::thread::scope(|scope| {
+            scope.spawn(|| grow(&stage));
+            switch(&mut socket)
+        })?;
+        Some((stage, socket))
     });
     stage.wait_to_serve(0);
 

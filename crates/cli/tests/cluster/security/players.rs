@@ -8,6 +8,7 @@ use reprise_types::{ErrorCode, Identity, Position, QueryId, RequestId, SessionId
 use serde_json::{Value as Json, json};
 
 use super::ask;
+use crate::presence::is_present;
 use crate::rig::{NODES, Player, Socket, Stage, find};
 
 const BOB: &str = "80000000000000000000000000000b0b";
@@ -166,12 +167,17 @@ fn no_player_can_take_over_anothers_session_or_receipts() {
         }));
         Some(socket.last_words().code).filter(|code| !code.is_transient())
     };
-    let codes: Vec<_> = (newest_id.saturating_sub(newest.position.0)..newest_id)
-        .map(|it| find("a refusal", || claim(it)))
-        .collect();
-    let count = |code| codes.iter().filter(|it| **it == code).count();
-    assert_eq!(count(ErrorCode::Forbidden), 2, "{codes:?}");
-    assert_eq!(count(ErrorCode::SessionExpired), codes.len() - 2);
+    // A greeting that an election has cut short leaves one more session, for a while.
+    let mut forbidden = 0;
+    for id in newest_id.saturating_sub(newest.position.0)..newest_id {
+        let was_open = is_present(&stage, id);
+        match find("a refusal", || claim(id)) {
+            ErrorCode::Forbidden if was_open => forbidden += 1,
+            ErrorCode::SessionExpired if !is_present(&stage, id) => {}
+            code => panic!("a claim to session {id} got {code:?}"),
+        }
+    }
+    assert!(forbidden >= 2);
     assert_eq!(bob.run::<u64>("bump", &("still here".to_owned(),)), 1);
 
     let caller_by_key = |player: &Player| {
