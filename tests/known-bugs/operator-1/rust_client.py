@@ -19,7 +19,8 @@ def start(cluster, statements):
             _ = tokio::task::spawn_blocking(|| std::io::stdin().read_line(&mut String::new())).await;
         }}
         #[tokio::main(flavor = "current_thread")]
-        async fn main() {{
+        async fn main() {{ play().await }}
+        async fn play() {{
             let config = reprise_client::Config::new(["{cluster.nodes[0].url}"]);
             let client = reprise_client::Client::connect(config, "vale").await.unwrap();
             {statements}
