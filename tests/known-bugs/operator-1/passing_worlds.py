@@ -1,7 +1,7 @@
 """B3403 and its remainders. A shop comes after the hub's point, trades with it, and goes. The word names what follows.
 
 `renamed`, `later`, `later-renamed`, `lost` and `twice` are the fix's own scenes. The others are B4901 (`with`), B4902 (`silent`, `silent-hub`),
-B4903 (`passed-on`, `hub-away`) and B4910 (`given-up`). In the control the step that hides the other side is left out.
+B4903 (`passed-on`, `hub-away`), B4910 (`given-up`) and B4914 (`all`). In the control the step that hides the other side is left out.
 """
 from steps import *
 
@@ -9,7 +9,7 @@ scene = WORDS[0]
 cluster = brisk_cluster(count=6 if scene.startswith("silent") else 3)
 cluster.publish("hub", "bank"); at = moment(); cluster.publish("shop")
 pay(cluster, "hub", "shop", 1); pay(cluster, "shop", "hub", 2)
-first = cluster.life("hub"); cluster.archived("hub", "shop")
+first = cluster.life("hub"); cluster.archived("hub", "shop"); after = moment()
 if scene == "given-up" and not CONTROL:
     delete_amid_payments(cluster, "shop", "hub")
 cluster.delete("shop")
@@ -47,6 +47,8 @@ else:
         restore(cluster, "--world", "shop", "--with", "hub", "--at", now)
     elif scene == "hub-away" and not CONTROL:
         cluster.delete("hub"); restore(cluster, "--world", "shop"); restore(cluster, "--world", "hub", "--life", second)
+    elif scene == "all" and not CONTROL:
+        restore(cluster, "--all", "--at", after)
     elif scene == "silent-hub":
         silenced("hub", ["--world", "shop"])
     else:
