@@ -38,6 +38,7 @@ Each showed at least twice, and not in its control. Causes are as read.
 | B4904 | 3 | `--all --at` fails for a time before an accepted loss, without `--life` | Only a world's last life is tried | Yes |
 | B4906 | 3 | A lone restore that is cut just after the world opens leaves a template or a match without its terms, and cannot be run again | The terms come last, with no mark | It restores no terms |
 | B4907 | 3 | After two quick restores and a lost cluster, a restore of the first life opens at a lower position than clients saw | Each restore goes 67 s further ahead, which only the directory knew | Refused |
+| B4916 | 3 | `--all --at` for a time within a rewind exits with 0, and gives the spare, unpaused, in place of the world | A spare that was deleted later counts as finished | Not run |
 
 ## Not tried
 
@@ -48,5 +49,4 @@ Worlds of over 14 MB, Amazon's S3, TLS, change feeds, HTTP calls and webhooks ac
 - A sender that is restored alone, to while its messages were on their way, passes with no flag. Of 900, 92 to 188 then ended as `Unknown`, some of which had been refused. The guide allows that outcome, but their refunds are lost.
 - While any node is of 495c5681, this command often refuses to restore a trader to its end. It did so 8 times here.
 - After `--all --at`, a name that the restore undid and that is used again makes later drills fail until `--life` or `--except` names it. The manual says so, but matches' keys could make many such names.
-- By reading, `--all --at` for a time within a rewind brings back the spare as a running world.
 - By reading, B4912 also befalls a world that is deleted and restored by hand just before the loss.
