@@ -30,6 +30,13 @@ SCENES = {
     "spoilt": "weather.py {} 25 3 usual",
     "loss": "post.py {} 60 5 loss",
     "misfits": "misfits.py {} 100 5",
+    "moult-three": "moult.py {} 150 3 disks",
+    "moult-five": "moult.py {} 150 5 wild",
+    "batching": "weather.py {} 120 4 usual BATCHING_WORLDS=0",
+    "threads": "../core-1/storm.py {} 120 3 heavy GATEWAYS=3 VIEW_ACTORS=3 WRITE_DELAY_MS=0",
+    "snapshots": "../core-1/storm.py {} 120 4 wild old SNAPSHOT_LOG_BYTES=4096 SNAPSHOT_SCRUB_MS=1000 BATCHING_WORLDS=0",
+    "restless": "post.py {} 120 6 REPAIR_GRACE_MS=500 SURVEY_INTERVAL_MS=200 DROP_STOPPED_AFTER_MS=0",
+    "cramped": "sleepers.py {} 120 3 MEMORY_MB=64",
 }
 HERE = os.path.dirname(os.path.abspath(__file__))
 NEW, OLD, FOLDER = map(os.path.abspath, sys.argv[1:4])
@@ -38,7 +45,7 @@ ENV = {"MODULES": f"{FOLDER}/modules", "PROJECT": os.path.abspath(f"{HERE}/../..
        "REPRISE_BEFORE": OLD, "CARGO_NET_OFFLINE": "true", "KEEP": "1", "PYTHONDONTWRITEBYTECODE": "1"}
 BUILD = """from machines import *
 def story(rig):
-    [rig.module(it) for it in (1, 2, 3)], [rig.module(1, f"./{it}") for it in ("post", "edition", "camp")]
+    [rig.module(it) for it in (1, 2, 3)], [rig.module(1, f"./{it}") for it in ("post", "edition", "camp")], [rig.module(it, "./moult") for it in (1, 2, 3)]
     return False, "built"
 del os.environ["KEEP"]
 run(story)"""
@@ -46,10 +53,11 @@ run(story)"""
 
 def play(name):
     home, words = f"{FOLDER}/{name}-{SEED}", SCENES[name].format(SEED + list(SCENES).index(name)).split()
+    settings, words = dict(f"REPRISE_{it}".split("=") for it in words if "=" in it), [it for it in words if "=" not in it]
     os.makedirs(home)
     with open(f"{home}.log", "w") as log:
         run = lambda *words, **more: subprocess.run(["timeout", "-k5", "900", sys.executable, *words], cwd=HERE, env={**ENV, "TMPDIR": home, **more}, stdout=log, stderr=log).returncode
-        code = run(*words)
+        code = run(*words, **settings)
         if name == "spoilt" and code == 0:
             code = run("weather.py", SPOIL=glob.glob(f"{home}/*/record")[0])
     for path in glob.glob(f"{home}/*/*"):
