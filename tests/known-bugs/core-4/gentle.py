@@ -6,7 +6,7 @@ It notes every request that fails at a node which is ready and has not been told
 from machines import *
 import collections, random, re
 import moult, sleepers
-from sleepers import RECORD, now
+from sleepers import now
 
 ASKED, AWAY, MOVES = [], collections.defaultdict(list), []
 
