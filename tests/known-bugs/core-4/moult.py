@@ -228,6 +228,7 @@ def spoil(honest):
 
 def story(rig):
     [rig.module(it, "./moult") for it in (1, 2, 3)]
+    new, rig.program = rig.program, os.environ["REPRISE_OLD"] if "rolling" in WORDS else rig.program
     flags = ["--repair-grace-ms", "6000", "--sleep-after-ms", "100", "--snapshot-log-bytes", "100000"]
     node = rig.found(flags=flags, prepare=lambda it: it.flags.extend(["--zone", f"z{ord(it.name) % 3}"]))[0]
     [rig.join(it, "--zone", f"z{ord(it) % 3}") for it in "defgh"[:sleepers.COUNT - 3]]
@@ -237,6 +238,7 @@ def story(rig):
         rows = "".join(json.dumps(dict(id=id, zone=it[0], gold=it[1], visits=0)) for id, it in first_stock().items())
         need("position" in settle(rig, world, "POST", "import/stock", rows), "the rows")
     rig.must("world", "template", "w0", "--expire-after", 8), settle(rig, "w0", "DELETE", "senders/w1"), rig.await_ready()
+    rig.program = new
     watchers = [watch(rig, world, token) for world in WORLDS[:2] for token in rig.tokens]
     jobs = [(job, it) for it in WORLDS for job in (player, player, player, publisher, operator)] + [(host,)]
     threads = [threading.Thread(target=job, args=(rig, *more), daemon=True) for job, *more in jobs]
