@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """everything.py BINARY LAST_RELEASE FOLDER [SEED] [AT_ONCE] [SCENE…]: runs every recorded storm of the core, and checks each record.
 
-It needs root, loop devices, nft and gcc, and `npm ci` for the scene `mixed`. Three at once take about 35 minutes on a busy machine.
+It needs root, loop devices, nft and gcc, and `npm ci` for the scene `mixed`. Three at once take about 50 minutes on a busy machine.
+A word with `=` in a scene is a setting of its nodes.
 FOLDER gets each scene's log, and the record and nodes' logs of one that fails. It exits with 1 if a promise is broken, and 2 if a scene is.
 """
 import concurrent.futures, glob, os, shutil, subprocess, sys
@@ -32,6 +33,10 @@ SCENES = {
     "misfits": "misfits.py {} 100 5",
     "moult-three": "moult.py {} 150 3 disks",
     "moult-five": "moult.py {} 150 5 wild",
+    "moult-large": "moult.py {} 150 4 large",
+    "moult-rolling": "moult.py {} 70 4 rolling",
+    "moult-clocks": "moult.py {} 120 3 clocks",
+    "costly": "../core-1/storm.py {} 90 3 costly BATCHING_WORLDS=0",
     "batching": "weather.py {} 120 4 usual BATCHING_WORLDS=0",
     "threads": "../core-1/storm.py {} 120 3 heavy GATEWAYS=3 VIEW_ACTORS=3 WRITE_DELAY_MS=0",
     "snapshots": "../core-1/storm.py {} 120 4 wild old SNAPSHOT_LOG_BYTES=4096 SNAPSHOT_SCRUB_MS=1000 BATCHING_WORLDS=0",

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""moult.py SEED SECONDS NODES [WORDS OF sleepers.py]: records worlds whose keys, timers, jobs and reducers are converted again and again, through faults.
+"""moult.py SEED SECONDS NODES [large] [WORDS OF sleepers.py]: records worlds whose keys, timers, jobs and reducers are converted again and again, through faults.
 
 Quotas come and go, timers and outcomes fail and are put back, and matches are made meanwhile. `reprise subscribe` is the watcher.
+`large` has so many rows that most faults strike during a conversion.
 Each run ends by spoiling its record, to show that the checks can fail.
 """
 from machines import *
@@ -24,7 +25,7 @@ def plain(row):
 
 
 def first_stock():
-    return {id: (id % 4 if id in HOT else 9, 100) for id in range(LASTING)}
+    return {id: (id % 4 if id in HOT else 9, 100) for id in [*range(LASTING), *range(10_000, 120_000 * ("large" in WORDS))]}
 
 
 def settle(rig, world, method, path, body=None, seconds=20):
@@ -190,6 +191,8 @@ def check(record):
     for op, it in calls.items():
         what, ran, codes = it["what"], notes[op, it["what"]], [x[0] for x in it["answers"]]
         final = {(x[0], x[1], str(x[2])) for x in it["answers"] if x[0] not in (0, 307, 429, 503, 504)}
+        # Before revision 7 a request that does not fit leaves no receipt.
+        final -= {x for x in final if x[0] == 400 and op in done and it["sent"] < record["began"]}
         owe("RUN-8 one outcome for a key", len(final) == 1 and 409 not in codes, it)
         if what in ("sql", "import"):
             continue
@@ -235,8 +238,8 @@ def story(rig):
     rig.tokens = [rig.token, node.ask("POST", "/v1/guest")[1]["token"]]
     for world in WORLDS:
         rig.must("publish", rig.module(1, "./moult"), "--world", world), settle(rig, world, "PUT", "senders/w1"), settle(rig, world, "PUT", "senders/w0")
-        rows = "".join(json.dumps(dict(id=id, zone=it[0], gold=it[1], visits=0)) for id, it in first_stock().items())
-        need("position" in settle(rig, world, "POST", "import/stock", rows), "the rows")
+        rows = [json.dumps(dict(id=id, zone=it[0], gold=it[1], visits=0)) for id, it in first_stock().items()]
+        [need("position" in settle(rig, world, "POST", "import/stock", "".join(rows[it:it + 20_000])), "the rows") for it in range(0, len(rows), 20_000)]
     rig.must("world", "template", "w0", "--expire-after", 8), settle(rig, "w0", "DELETE", "senders/w1"), rig.await_ready()
     rig.program = new
     watchers = [watch(rig, world, token) for world in WORLDS[:2] for token in rig.tokens]
@@ -273,5 +276,5 @@ def story(rig):
 
 if __name__ == "__main__":
     isolate()
-    Node.__init__ = equip if "disks" in WORDS else Node.__init__
+    Node.__init__ = equip if {"disks", "clocks"} & set(WORDS) else Node.__init__
     run(story)
