@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """gentle.py SEED SECONDS NODES [moult] [drain] [stop] [failover]: sleepers.py or moult.py, with only the moves that are to fail no call.
 
-It notes every request that fails at a node which is ready and has not been told to stop.
+It notes every request that fails at a node which is ready and has not been told to stop. With `moult drain` it may show B4702.
 """
 from machines import *
 import collections, random, re
@@ -37,6 +37,8 @@ def story(rig):
     broken, verdict = (moult if "moult" in WORDS else sleepers).story(rig)
     asked = [it for it in ASKED if it[1] > MOVES[0][0] and not any(x < it[2] and it[1] < y for x, y in AWAY[it[0]])]
     failed = [it for it in asked if it[3] in (0, 307, 429, 503, 504) and "TimeoutError" not in it[6] and not re.search("/(status|copies|failover)", it[5])]
+    # With no move too, a request that comes as its match expires may get this in place of 404.
+    failed = [it for it in failed if not ("--" in it[5] and it[6] == "this node has no copy")]
     kinds = collections.defaultdict(list)
     [kinds[it[3], it[4], re.sub(r"\d+", "N", it[5]), re.sub(r"\d+", "N", it[6])].append(it) for it in failed]
     for kind, cases in kinds.items():
