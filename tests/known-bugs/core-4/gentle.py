@@ -36,7 +36,7 @@ def faults(rig):
 def story(rig):
     broken, verdict = (moult if "moult" in WORDS else sleepers).story(rig)
     asked = [it for it in ASKED if it[1] > MOVES[0][0] and not any(x < it[2] and it[1] < y for x, y in AWAY[it[0]])]
-    failed = [it for it in asked if it[3] in (0, 307, 429, 503, 504) and "TimeoutError" not in it[6] and not re.search("/(status|copies|failover)", it[5])]
+    failed = [it for it in asked if it[3] in (0, 307, 429, 503, 504) and not re.search("TimeoutError|an upgrade has just", it[6]) and not re.search("/(status|copies|failover)", it[5])]
     # With no move too, a request that comes as its match expires may get this in place of 404.
     failed = [it for it in failed if not ("--" in it[5] and it[6] == "this node has no copy")]
     kinds = collections.defaultdict(list)

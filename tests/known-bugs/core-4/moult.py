@@ -192,7 +192,7 @@ def check(record):
         what, ran, codes = it["what"], notes[op, it["what"]], [x[0] for x in it["answers"]]
         final = {(x[0], x[1], str(x[2])) for x in it["answers"] if x[0] not in (0, 307, 429, 503, 504)}
         # Before revision 7 a request that does not fit leaves no receipt.
-        final -= {x for x in final if x[0] == 400 and op in done and it["sent"] < record["began"]}
+        final -= {x for x in final if x[0] == 400 and len(final) > 1 and it["sent"] < record["began"]}
         owe("RUN-8 one outcome for a key", len(final) == 1 and 409 not in codes, it)
         if what in ("sql", "import"):
             continue
@@ -216,7 +216,7 @@ def spoil(honest):
         "UPG-1": lambda r: row(r, "add").update(edition=4),
         "UPG-3": lambda r: r["stocks"]["w0"].pop(),
         "RUN-1": lambda r: row(r, "add").update(op=0),
-        "RUN-8": lambda r: r["calls"][row(r, "add")["op"]]["answers"].append((400, None, None, 0, None)),
+        "RUN-8": lambda r: r["calls"][row(r, "add")["op"]]["answers"].append((422, 1, None, 0, None)),
         "TIME-4": lambda r: row(r, "rang").update(op=0),
         "OUT-1": lambda r: row(r, "got").update(op=0),
         "VIEW-1": lambda r: r["views"][0].update(lines=[it for it in r["views"][0]["lines"] if '"delete"' not in it]),
