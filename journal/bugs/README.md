@@ -324,6 +324,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4601](backups/B4601-removed-copies-keep-their-memory.md) | While the archive is away, copies that have been moved keep sleeping worlds from waking |
 | [B4403](backups/B4403-german-short-forms-are-converted.md) | A German spreadsheet still converted `5. Mrz 2027` |
 | [B5001](backups/B5001-lagging-world-called-unopened.md) | A restore left out a world whose archive lacked its module, and exited 0 |
+| [B4903](backups/B4903-successor-that-is-not-live.md) | A restore misses a successor that is not live just then |
+| [B4904](backups/B4904-time-before-an-accepted-loss.md) | `restore --all --at` fails for a time before an accepted loss |
+| [B4906](backups/B4906-restore-is-cut-before-the-terms.md) | A lone restore that is cut as its world opens leaves a template or a match without its terms |
+| [B4907](backups/B4907-position-after-two-restores.md) | A position goes down after restores in quick succession and a lost cluster |
+| [B4908](backups/B4908-more-sleepers-than-fit.md) | `restore --all` cannot bring back a cluster that held more sleeping worlds than fit in its memory |
+| [B4911](backups/B4911-drill-beside-play.md) | A drill of every world fails on a sound archive if it takes over 30 s beside play |
+| [B4912](backups/B4912-lost-just-after-a-rewind.md) | If the cluster is lost just after a rewind, `restore --all` leaves the world out and exits with 0 |
+| [B4914](backups/B4914-all-brings-back-a-passing-world.md) | `restore --all --at` in the same cluster brings back a world beside a peer that has undone their trade |
+| [B4916](backups/B4916-time-within-a-rewind.md) | `restore --all --at` for a time within a rewind gives the spare in place of the world |
 
 ## The fleet
 
@@ -403,6 +412,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3902](fleet/B3902-sleeper-refuses-its-first-local-read.md) | A sleeping copy still refused the local read that woke it, while its world waited |
 | [B4101](fleet/B4101-outage-keeps-a-world-asleep.md) | While the archive was away, idle worlds kept their memory, and a sleeping one could not wake |
 | [PORT-1](fleet/PORT-1-no-build-for-other-systems.md) | The node did not compile for macOS or Windows |
+| [B4702](fleet/B4702-drain-fails-requests.md) | A drain still fails a few requests at the drained node |
 
 ## Messages and calls
 
@@ -472,6 +482,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4105](matches/B4105-overdue-match-stops-an-import.md) | One overdue match stopped an import to a pattern |
 | [B4404](matches/B4404-piecemeal-import-stops-at-an-overdue-match.md) | `import --piecemeal` of an export still stops at an overdue match |
 | [B4405](matches/B4405-failover-brings-a-match-back.md) | A failover of an overdue match let players past `--max-matches` |
+| [B4707](matches/B4707-match-begins-before-its-rows.md) | A match of a template whose time is ahead begins before its own rows |
 
 ## Modules and upgrades
 
@@ -710,6 +721,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4106, B4107](clients/B4106-page-and-its-issuer.md) | A React page stayed a guest after its issuer was back, or lost its anonymous account |
 | [B4401](clients/B4401-last-calls-go-to-the-next-player.md) | With an inline function, one player's last calls still ran as the next |
 | [B4406](clients/B4406-restored-player-is-taken-for-anonymous.md) | A page that first got an anonymous account held no calls for its real player |
+| [B4801](clients/B4801-rust-result-is-misread.md) | A Rust client read a live sum of 150 as 2⁶³ + 150 after a plain widening |
+| [B4802](clients/B4802-rust-call-is-reinterpreted.md) | A Rust `Client::call` of 50 committed as −2⁶³ + 50 |
 
 ## Abuse and overload
 
