@@ -1,6 +1,6 @@
 # B4005. A spreadsheet rewrote text that names a weekday as a date
 
-**Found by** the outside check of clients at b27bd50b. 495c5681 has it too.
+**Open** in part. **Found by** the outside check of clients at b27bd50b. 495c5681 has it too.
 
 **How it showed.** With "detect special numbers" on, LibreOffice saved `Mon Jan 5` as `01/05/27`, and the import stored that.
 

@@ -1,6 +1,6 @@
 # B4011. An archive that is emptied slowly is not sent a sleeping world again
 
-**Found by** the outside check of clients at b27bd50b, which tried the fix of DOUBT-1.
+**Open** in part. **Found by** the outside check of clients at b27bd50b, which tried the fix of DOUBT-1.
 
 **How it showed.** The heartbeats were removed, as a recursive deletion does first, and a sleeping world's folder 25 s later. After 90 s that world could not be restored, and no copy had an alarm. With all removed at once, it was back in 12 to 18 s.
 

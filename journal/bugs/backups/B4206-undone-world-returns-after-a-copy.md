@@ -1,6 +1,6 @@
 # B4206. An undone world returns if its only peer lives on only as a copy
 
-**Found by** the outside check of the fixes for copies and for restores in steps. b27bd50b has it too.
+**Open** in part. **Found by** the outside check of the fixes for copies and for restores in steps. b27bd50b has it too.
 
 **How it showed.** `restore --all --at T` undoes a world that the hub had paid. The hub, the only world of that restore, is copied under a new name and deleted. After the next loss, `restore --all` exits with 0 and brings the undone world back, with a coin that no one sent.
 

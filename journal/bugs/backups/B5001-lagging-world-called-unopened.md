@@ -1,6 +1,6 @@
 # B5001. A restore left out a world whose archive lacked its module, and exited 0
 
-**Found by** CI, when `a_time_that_has_passed_a_drill_still_does_once_the_last_node_has_stopped_serving` failed. It had passed 17 runs of 17, and failed 2 of the next 200.
+**Open** in part. **Found by** CI, when `a_time_that_has_passed_a_drill_still_does_once_the_last_node_has_stopped_serving` failed. It had passed 17 runs of 17, and failed 2 of the next 200.
 
 **How it showed.** A world is published, and its primary dies before its first segment is sent. A drill to the present passes, and lists the world as `unopened`. A moment later the archive has the world, and the same drill fails, since no one has vouched for it.
 The second answer was right. A real restore at the first moment would have left out a world that had a module, and said that it had none. So it did if a world's whole log had gone from the archive.

@@ -1,6 +1,6 @@
 # B4802. A Rust `Client::call` of 50 committed as −2⁶³ + 50
 
-**Found by** the last outside check of clients. 495c5681 has it too.
+**Open** in part. **Found by** the last outside check of clients. 495c5681 has it too.
 
 **How it showed.** A backend without bindings called `put` with `(1_u32, 50_u64)`, and a release made the second parameter an `i64`. The next call committed with −9223372036854775758. With no release at all, a bare `1` was an `i32`, and committed for the id 2147483649. RUN-19 says that a call is the one that was meant, or is refused.
 

@@ -1,6 +1,6 @@
 # B4402. A parameter with no type makes a float of a long id
 
-**Found by** the outside check of [B4002's fix](B4002-two-parameters-are-taken-as-whole.md), which brought back the part with a remainder. 495c5681 has all of it.
+**Open** in part. **Found by** the outside check of [B4002's fix](B4002-two-parameters-are-taken-as-whole.md), which brought back the part with a remainder. 495c5681 has all of it.
 
 **How it showed.** Through asyncpg, with an id of 17 digits, `SET rating = seed % $1` stored 288 for 283, and `SET rating = seed - $1` stored 16 for 5. There was no error.
 

@@ -1,6 +1,6 @@
 # B4805. A pooled connection rounded its arguments to a column's former type
 
-**Found by** an outside check of clients across a publish. 495c5681 has it too.
+**Open** in part. **Found by** an outside check of clients across a publish. 495c5681 has it too.
 
 **How it showed.** Through asyncpg, a connection had run `UPDATE item SET gold = $1` while `gold` was an `f32`. After a publish made it an `f64`, 123456789.25 was stored as 123456790, with no error.
 
