@@ -17,4 +17,7 @@ The scenario `loss_is_accepted_while_the_archive_fails` shows it, and the finder
 - *Keep the era's first proven snapshot until it has been sent.* That restores the points after the loss. But it must outlast restarts and failovers, and hold a world's size of disk on nodes that may have none to spare.
 - *Let a restore begin in the earlier life,* where the logs join up. With the first, that would mend both. It changes how every reader of the archive finds a starting point, and must tell a log that joins from one that was given up.
 
+**The attempt.** [A patch](B4102-first-snapshot.patch) builds the second in memory alone: the new era's primary keeps its first proven snapshot until the archive has one.
+In one run of the finder's script, the points that could not be restored fell from 10 to 9 of ten before the loss, and from 8 to none after it. It was not landed, since it mends only half, a restart or a failover forgets the snapshot, and it was not tried on full disks.
+
 **Test.** `operator-1/b4102_accepted_loss_in_an_outage.py` in `tests/known-bugs` is expected to fail.
