@@ -1,12 +1,12 @@
 # B4904. `restore --all --at` fails for a time before an accepted loss
 
-**Open.** **Found by** the outside check of restores and upgrades at dae2a5ad. 495c5681 has it too.
+**Open.** **Found by** an outside check of restores. 495c5681 has it too.
 
-**How it shows.** After a time and a snapshot, two disks are wiped and the loss is accepted. A later `restore --all --at` for that time fails, saying that the recording does not go back so far, and the world's peers fail with it. `backups` shows the time in the earlier life, which each such world must be given by `--life`.
-The manual says that `--all` takes the life that had the name then. It passes if there was no snapshot before the loss.
+**How it showed.** A world took a snapshot, lost two disks, and went on after `recover --accept-loss`. A later `restore --all --at` to a time before that snapshot failed for it and its peers: "the recording goes back only to position 10". Each needed its `--life`.
 
-**Cause, as read.** `find_among` in `cli/src/backup/plan.rs` tries only each world's last era, which begins at a snapshot.
+**Cause.** `find_among` tries only a world's last life, which begins at a snapshot.
 
-**No fix was tried.** It could try the era that was current at the time.
+**The attempt.** [A patch](B4904-earlier-life.patch) tries the same world's earlier lives when the time is before the last one's start. It takes one only if that reaches the time, even with `--assume-idle`, since the world went on elsewhere.
+The finder's script fails without it and passes with it, in one run each. It was not landed, since there was no time for a test in CI or for a run of the other restores' tests. Its note still names the last life, and a later step would look for the restored position in that life.
 
-**Test.** `operator-1/b4904_time_before_an_accepted_loss.py` in `tests/known-bugs` is expected to show it.
+**Test.** `operator-1/b4904_time_before_an_accepted_loss.py` is expected to show it.
