@@ -222,6 +222,8 @@ features! {
     routine_parcels: 7,
     /// The end of a followed upgrade is retained, like the receipt of its publish.
     retains_followed_upgrades: 7,
+    /// A step in the world's time takes little from the days for which a webhook is remembered.
+    webhooks_outlast_leaps: 7,
 
     // The directory.
 

@@ -211,7 +211,10 @@ pub(crate) const MAX_SETTINGS: usize = 256;
 pub const MAX_SETTING_BYTES: usize = 8 << 10;
 /// How long a webhook's id is remembered. Providers retry for up to three days.
 pub(crate) const DELIVERY_LIFETIME: Duration = Duration::from_secs(4 * 24 * 3600);
-/// How many of those a world remembers. It refuses more, and the provider tries again.
+/// While there is room, it is also remembered until this many gaps of [`MAX_COUNTED_GAP`] or more lie between it and
+/// the present. That is four days, with a few to spare for leaps.
+pub(crate) const DELIVERY_LIFETIME_GAPS: usize = 100;
+/// How many of those ids a world remembers. It refuses more, and the provider tries again.
 pub(crate) const MAX_DELIVERIES: usize = 200_000;
 /// The messages that go in one input of their receiver.
 pub(crate) const MAX_PARCEL_MESSAGES: usize = 32;

@@ -93,6 +93,10 @@ impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
         self.entries.range(later).map(|it| it.0)
     }
 
+    pub(crate) fn last_key_through(&self, key: K) -> Option<&K> {
+        self.entries.range(..=key).next_back().map(|it| it.0)
+    }
+
     pub(crate) fn insert(&mut self, key: K, value: V) {
         let old = self.entries.get(&key).map(|it| it.1).unwrap_or_default();
         let new = Summary::of(&key, &value);

@@ -266,6 +266,36 @@ fn a_webhook_runs_once_over_three_days_and_a_restore_unless_it_failed() {
 }
 
 #[test]
+fn a_leap_of_the_worlds_time_leaves_a_webhook_its_four_days_and_little_more() {
+    let (mut west, _) = pair();
+    let knows_first_after = |stage: &mut Stage, hours, number| {
+        stage.wait(Duration::from_hours(hours));
+        value(stage.ask(webhook(number)));
+        stage.world.outside().has_taken(&0u128.to_le_bytes())
+    };
+    value(west.ask(webhook(0)));
+    assert!(knows_first_after(&mut west, 5 * 24, 1));
+    value(west.ask(webhook(0)));
+    assert_eq!(notes(&west), 2);
+
+    let mut again = restored(&west, 3);
+    again.now = west.now;
+    assert!((2..=97).all(|it| knows_first_after(&mut again, 1, it)));
+    assert!(!(98..=102).all(|it| knows_first_after(&mut again, 1, it)));
+}
+
+#[test]
+fn a_world_that_webhooks_have_filled_in_one_burst_has_room_again_after_four_days() {
+    let (_, mut east) = pair();
+    (0..2000).for_each(|it| _ = value(east.ask(webhook(it))));
+    value(east.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
+    east.wait(Duration::from_hours(97));
+
+    let mut answers = (0..500).map(|_| east.ask(webhook(2000)));
+    assert!(answers.any(|it| matches!(it, Answer::Ran(_))));
+}
+
+#[test]
 fn a_receiver_learns_nothing_with_which_to_speak_for_its_sender_elsewhere() {
     let (mut west, mut east) = pair();
     value(west.ask(invoke("ship", "north".to_owned())));
