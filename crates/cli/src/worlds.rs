@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-use crate::api::{Cluster, Request, Target, path_step};
+use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{list, plain};
 
 #[derive(clap::Args)]
@@ -18,27 +18,49 @@ pub(crate) struct Worlds {
 impl Worlds {
     /// In the order given, so that the first can be a canary.
     pub(crate) fn targets(&self) -> Result<Vec<Target>> {
-        let mut names: Vec<String> = Vec::new();
+        let mut targets: Vec<Target> = Vec::new();
         for pattern in &self.worlds {
             let mut found = self.matching(pattern)?;
-            found.retain(|name| !names.contains(name));
-            names.extend(found);
+            found.retain(|new| targets.iter().all(|it| it.world != new.world));
+            targets.extend(found);
         }
-        let target = |world| Target::named(world, self.cluster.clone());
-        Ok(names.into_iter().map(target).collect())
+        Ok(targets)
     }
 
-    fn matching(&self, pattern: &str) -> Result<Vec<String>> {
+    /// A pattern means the very worlds that are listed, so it never creates one.
+    fn matching(&self, pattern: &str) -> Result<Vec<Target>> {
+        let named = |world| Target::named(world, self.cluster.clone());
         let Some((start, end)) = pattern.split_once('*') else {
-            return Ok(vec![pattern.to_owned()]);
+            return Ok(vec![named(pattern.to_owned())]);
         };
         let answer = self.cluster.send(&Request::get("worlds"))?;
-        let names = list(&answer["worlds"]).iter().map(|it| plain(&it["name"]));
-        let matches = |name: &String| name.strip_prefix(start).is_some_and(|it| it.ends_with(end));
-        let mut found: Vec<_> = names.filter(matches).collect();
+        let listed = list(&answer["worlds"]).iter().map(|it| Target {
+            may_expire: it["match"].is_object(),
+            ..named(plain(&it["name"])).pinned_by(it)
+        });
+        let matches = |name: &str| name.strip_prefix(start).is_some_and(|it| it.ends_with(end));
+        let mut found = Vec::from_iter(listed.filter(|it| matches(&it.world)));
         ensure!(!found.is_empty(), "no world's name is like `{pattern}`");
-        found.sort();
+        found.sort_by(|one, other| one.world.cmp(&other.world));
         Ok(found)
+    }
+}
+
+impl Target {
+    /// Passes over a failure that came of a match having expired since a pattern found it.
+    pub(crate) fn unless_expired<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        let refusal = result
+            .as_ref()
+            .err()
+            .and_then(|it| it.downcast_ref::<Refusal>());
+        let has_expired = self.may_expire
+            && refusal.is_some_and(|it| it.is_not_found() || it.is_transient())
+            && self.listed().is_err_and(|it| it.is_not_found());
+        if has_expired {
+            eprintln!("note: the match {} has ended meanwhile", self.world);
+            return Ok(None);
+        }
+        result.map(Some)
     }
 }
 

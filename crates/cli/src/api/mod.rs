@@ -42,6 +42,9 @@ pub(crate) struct Target {
     /// Which of the worlds that have had the name is meant, once that has been looked up.
     #[arg(skip)]
     pub(crate) nonce: Option<WorldNonce>,
+    /// Whether it is a match that a pattern has found, and that the command can do without.
+    #[arg(skip)]
+    pub(crate) may_expire: bool,
     #[command(flatten)]
     pub(crate) cluster: Cluster,
 }
@@ -258,6 +261,7 @@ impl Target {
         Self {
             world,
             nonce: None,
+            may_expire: false,
             cluster,
         }
     }

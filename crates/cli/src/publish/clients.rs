@@ -15,7 +15,8 @@ use crate::past::show;
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn confirm(plans: &[Plan]) -> Result<()> {
-    let clients = plans.iter().map(clients_at_risk).sum::<Result<u64>>()?;
+    let count = |it: &Plan| it.target.unless_expired(clients_at_risk(it)).transpose();
+    let clients = plans.iter().filter_map(count).sum::<Result<u64>>()?;
     if clients == 0 {
         return Ok(());
     }

@@ -69,9 +69,10 @@ impl Publish {
 
         // Every plan is seen and agreed to before any world is touched.
         let bar = output.bar("compiling and planning", targets.len() as u64);
-        let plans = bar
-            .wrap_iter(targets.into_iter())
-            .map(|it| Plan::ask(it, &release));
+        let plans = bar.wrap_iter(targets.into_iter()).filter_map(|it| {
+            it.unless_expired(Plan::ask(it.clone(), &release))
+                .transpose()
+        });
         let plans = plans.collect::<Result<Vec<_>>>()?;
         bar.finish_and_clear();
         if self.plan || !output.json {
@@ -88,7 +89,10 @@ impl Publish {
         }
 
         if let [only] = &plans[..] {
-            let position = release.carry_out(only, &output.spinner("publishing"))?;
+            let published = release.carry_out(only, &output.spinner("publishing"));
+            let Some(position) = only.target.unless_expired(published)? else {
+                return Ok(());
+            };
             let summary = || format!("published to {} at position {position}", only.target.world);
             return output.show(
                 &json!({"position": position, "steps": only.steps, "unused": only.unused}),

@@ -31,14 +31,14 @@ pub(super) struct Rollout<'a> {
 impl Rollout<'_> {
     pub(super) fn run(&self, plans: &[Plan]) -> Result<()> {
         let bar = self.output.bar("publishing", plans.len() as u64);
-        let mut rest = plans;
-        for number in 0.. {
+        let (mut rest, mut number) = (plans, 0);
+        while !rest.is_empty() {
             let size = self.sizes[number.min(self.sizes.len() - 1)];
             let stage;
             (stage, rest) = rest.split_at(rest.len().min(size.into()));
 
             let soak = (!rest.is_empty()).then_some(self.soak);
-            self.run_stage(stage, soak, &bar).with_context(|| {
+            let has_survivors = self.run_stage(stage, soak, &bar).with_context(|| {
                 let untouched: Vec<_> = rest.iter().map(|it| it.target.world.as_str()).collect();
                 match &untouched[..] {
                     [] => "the last stage failed".to_owned(),
@@ -49,14 +49,14 @@ impl Rollout<'_> {
                     ),
                 }
             })?;
-            if rest.is_empty() {
-                break;
-            }
+            // A stage whose matches have all expired has tried nothing out, so the next is no larger.
+            number += usize::from(has_survivors);
         }
         Ok(())
     }
 
-    fn run_stage(&self, stage: &[Plan], soak: Option<Duration>, bar: &ProgressBar) -> Result<()> {
+    /// Returns whether any of its worlds has lasted to the end of it.
+    fn run_stage(&self, stage: &[Plan], soak: Option<Duration>, bar: &ProgressBar) -> Result<bool> {
         let publish = |plan: &Plan| {
             let (world, quiet) = (&plan.target.world, ProgressBar::hidden());
             let position = self.release.carry_out(plan, &quiet)?;
@@ -66,7 +66,8 @@ impl Rollout<'_> {
             bar.inc(1);
             soak.map_or(Ok(()), |soak| check_health(plan, position, soak))
         };
-        let results: Vec<Result<()>> = thread::scope(|scope| {
+        let publish = |plan: &Plan| plan.target.unless_expired(publish(plan));
+        let results: Vec<Result<Option<()>>> = thread::scope(|scope| {
             let threads: Vec<_> = stage.iter().map(|it| scope.spawn(|| publish(it))).collect();
             let ended = threads.into_iter().map(|thread| thread.join());
             ended
@@ -74,11 +75,12 @@ impl Rollout<'_> {
                 .collect()
         });
 
+        let has_survivors = results.iter().any(|it| matches!(it, Ok(Some(()))));
         let failures = stage.iter().zip(results).filter_map(|(plan, result)| {
             Some(format!("{}: {:#}", plan.target.world, result.err()?))
         });
         match Vec::from_iter(failures).join("\n") {
-            failures if failures.is_empty() => Ok(()),
+            failures if failures.is_empty() => Ok(has_survivors),
             failures => bail!(failures),
         }
     }

@@ -112,6 +112,7 @@ impl Import {
                 .begin(target, &bar)
                 .context(NOTHING)
                 .and_then(|it| it.run(&sources, output, targets.len() > 1));
+            let imported = target.unless_expired(imported).map(drop);
             match targets.len() {
                 1 => imported,
                 all => imported.with_context(|| {

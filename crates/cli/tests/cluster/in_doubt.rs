@@ -95,18 +95,20 @@ fn a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later() {
     assert!(held.iter().all(|it| it.starts_with("GET /v1/alive ")));
 }
 
-/// The URL of a node that answers each request according to its first line. For a 307, it gives
+/// The URL of a node that answers each request according to its head. For a 307, it gives
 /// another node's URL in place of the body.
-fn pretend(answer: impl Fn(&str) -> (u16, &'static str) + Clone + Send + 'static) -> String {
+pub(crate) fn pretend(
+    answer: impl Fn(&str) -> (u16, &'static str) + Clone + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             let answer = answer.clone();
             thread::spawn(move || {
-                let mut line = String::new();
-                _ = BufReader::new(&stream).read_line(&mut line);
-                let (status, body) = answer(&line);
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+                let (status, body) = answer(&head.join("\n"));
                 let (head, body) = match status {
                     307 => (format!("307 No\r\nLocation: {body}/v1/there"), ELSEWHERE),
                     _ => (format!("{status} No"), body),
