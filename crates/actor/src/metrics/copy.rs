@@ -202,7 +202,17 @@ impl CopyMeter {
         let labels = &[("world", world)];
         page.add_flag(SERVING, labels, status.refusal.is_none());
         page.add_flag(VOTES, labels, status.votes);
-        if status.is_asleep && status.refusal.is_none() {
+
+        // A world may sleep with what an alert rings for. The figures are then those from when it was last awake.
+        let is_asleep = status.is_asleep && status.refusal.is_none();
+        let ((failed, discarded), outside) = (*lock(&self.failed_timers), self.outside());
+        let alarms = super::outside::alarms(&outside).into_iter();
+        for (family, value) in alarms.chain([(FAILED_TIMERS, failed)]) {
+            if value > 0 || !is_asleep {
+                page.add(family, labels, value);
+            }
+        }
+        if is_asleep {
             return page.add_flag(ASLEEP, labels, true);
         }
         for role in [
@@ -246,10 +256,8 @@ impl CopyMeter {
             page.add(MEMORY, &[labels[0], ("purpose", purpose)], bytes);
         }
 
-        let (failed, discarded) = *lock(&self.failed_timers);
-        page.add(FAILED_TIMERS, labels, failed);
         page.add(DISCARDED_TIMERS, labels, discarded);
-        super::outside::write(&self.outside(), world, page);
+        super::outside::write(&outside, world, page);
 
         self.lanes.write(world, page);
         page.add_micros(BUSY, labels, self.busy_us.get());

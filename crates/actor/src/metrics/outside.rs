@@ -31,15 +31,21 @@ const RECEIVED: Family = Family(
 );
 const WEBHOOKS: Family = Family("reprise_world_webhooks_total", "Webhooks that have run.");
 
-/// A world that has had no such dealings has only the series that alerts read.
-pub(super) fn write(outside: &Outside, world: &str, page: &mut Page) {
-    let (outbox, totals, labels) = (&outside.outbox, outside.totals, &[("world", world)]);
+/// The series that alerts read. Each is 0 if there is nothing to ring for.
+pub(super) fn alarms(Outside { outbox, .. }: &Outside) -> [(Family, u64); 2] {
     let heads = outbox
         .queues()
         .filter_map(|it| outbox.after(it.0, 0).next());
     let Timestamp(oldest_us) = heads.map(|it| it.sent_at).min().unwrap_or_default();
-    page.add(OLDEST, labels, oldest_us / 1_000_000);
-    page.add(FAILED, labels, outbox.failed_count());
+    [
+        (OLDEST, u64::try_from(oldest_us / 1_000_000).unwrap_or(0)),
+        (FAILED, outbox.failed_count() as u64),
+    ]
+}
+
+/// The others, which a world that has had no such dealings lacks.
+pub(super) fn write(outside: &Outside, world: &str, page: &mut Page) {
+    let (outbox, totals, labels) = (&outside.outbox, outside.totals, &[("world", world)]);
     if outside.news() == 0 && totals.webhooks == 0 {
         return;
     }
