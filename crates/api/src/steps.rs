@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use reprise_actor::{
-    Admit, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
-    ToReplicator, Until, date_of_key, hash_of_key, unknown_world,
+    Admit, ENDED, FleetRequest, OutsideRequest, Payer, Proposal, Publication, RequestKind, Ticket,
+    ToExecutor, ToReplicator, Until, date_of_key, hash_of_key, unknown_world,
 };
 use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
@@ -218,6 +218,9 @@ impl Api<'_> {
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if (!is_serving || is_unfilled) && !is_synced => Ok(self.sync(world, ticket)),
+            kind if is_unfilled && changes_an_empty_world(kind) => {
+                Err(self.no_module(world, pending))
+            }
             _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),
@@ -514,10 +517,27 @@ impl Api<'_> {
         world: WorldId,
         pending: &PendingRequest,
     ) -> Result<Arc<Catalog>, Error> {
-        self.host.route(world).catalog().cloned().ok_or_else(|| {
-            (self.directory.unfilled(world)).unwrap_or_else(|| unknown_world(&pending.name))
-        })
+        let catalog = self.host.route(world).catalog().cloned();
+        catalog.ok_or_else(|| self.no_module(world, pending))
     }
+
+    fn no_module(&self, world: WorldId, pending: &PendingRequest) -> Error {
+        (self.directory.unfilled(world)).unwrap_or_else(|| unknown_world(&pending.name))
+    }
+}
+
+/// Whether a world with no module would take it. In a match, it would then prevent the filling, or be erased by it.
+/// A quota is left out, since the directory keeps that, and a match may need a larger one to be filled at all.
+fn changes_an_empty_world(kind: &RequestKind) -> bool {
+    matches!(
+        kind,
+        RequestKind::Publish(_)
+            | RequestKind::Restore { .. }
+            | RequestKind::Outside {
+                request: OutsideRequest::Order(_),
+                ..
+            }
+    )
 }
 
 /// Whether this copy must have caught up with every acknowledged write before it answers.

@@ -3,6 +3,10 @@
 #[path = "greetings/overdue_matches.rs"]
 mod overdue_matches;
 mod rig;
+#[path = "greetings/sleepers_metrics.rs"]
+mod sleepers_metrics;
+#[path = "greetings/unfilled_matches.rs"]
+mod unfilled_matches;
 
 use std::time::Duration;
 
