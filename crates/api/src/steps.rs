@@ -218,9 +218,7 @@ impl Api<'_> {
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if (!is_serving || is_unfilled) && !is_synced => Ok(self.sync(world, ticket)),
-            kind if is_unfilled && changes_an_empty_world(kind) => {
-                Err(self.no_module(world, pending))
-            }
+            kind if is_unfilled && needs_no_module(kind) => Err(self.no_module(world, pending)),
             _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),
@@ -230,10 +228,9 @@ impl Api<'_> {
             }
             RequestKind::Outline { sql, declared } => {
                 self.host.on_planned(None);
-                (self
-                    .catalog(world, pending)?
-                    .outline(sql, declared, pending.caller))
-                .map(|outline| Step::Respond(json!(outline)))
+                let catalog = self.catalog(world, pending)?;
+                let outline = catalog.outline(sql, declared, pending.caller);
+                outline.map(|it| Step::Respond(json!(it)))
             }
             RequestKind::Schema => Ok(Step::Respond(describe::schema(
                 self.catalog(world, pending)?.schema(),
@@ -526,9 +523,9 @@ impl Api<'_> {
     }
 }
 
-/// Whether a world with no module would take it. In a match, it would then prevent the filling, or be erased by it.
+/// Whether it changes even a world with no module. In a match, it would then prevent the filling, or be erased by it.
 /// A quota is left out, since the directory keeps that, and a match may need a larger one to be filled at all.
-fn changes_an_empty_world(kind: &RequestKind) -> bool {
+fn needs_no_module(kind: &RequestKind) -> bool {
     matches!(
         kind,
         RequestKind::Publish(_)

@@ -18,7 +18,7 @@ use reprise_actor::{
     StateGeneration, Status, Ticket, ToExecutor, ToGateway, ToReplicator, Tuning,
     UnauditedDirectory,
 };
-use reprise_directory::{Duty, Newcomer, calls};
+use reprise_directory::{Duty, Newcomer, Template, calls, set_template};
 use reprise_node::Gateway;
 use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, Runtime};
@@ -268,6 +268,18 @@ fn orders_after_hello(player: Identity) -> Vec<&'static str> {
 /// It lists one node, and one world.
 fn directory() -> DirectorySnapshot {
     directory_after(Vec::new())
+}
+
+/// Lets that world have one match.
+fn make_template() -> Invocation {
+    let terms = Template {
+        world: WorldId(1),
+        max_matches: 1,
+        per_player: 0,
+        admits_guests: false,
+        expire_after_s: 1,
+    };
+    set_template(WorldId(1), Some(terms))
 }
 
 fn directory_after(more: Vec<Invocation>) -> DirectorySnapshot {

@@ -1,6 +1,6 @@
 //! What a gateway lets through to an overdue match whose place another has taken.
 
-use reprise_directory::{Template, create_match, set_overdue, set_template};
+use reprise_directory::{create_match, set_overdue};
 
 use super::*;
 
@@ -8,16 +8,9 @@ const OVERDUE: WorldId = WorldId(2);
 
 /// The refusal of a request, if any, and whether the match is told that it is in use.
 fn ask(token: &str, kind: RequestKind) -> (Option<ErrorCode>, bool) {
-    let terms = Template {
-        world: WorldId(1),
-        max_matches: 1,
-        per_player: 0,
-        admits_guests: false,
-        expire_after_s: 1,
-    };
     let make = |key, nonce| create_match(WorldId(1), key, Identity::OWNER, nonce, &[]);
     let directory = directory_after(vec![
-        set_template(WorldId(1), Some(terms)),
+        make_template(),
         make("x", 2),
         set_overdue(OVERDUE, true),
         make("y", 3),

@@ -1,7 +1,7 @@
 //! What a gateway tells an operator who would change a match that still waits for its template's rows.
 
 use reprise_actor::{OutsideRequest, Publication, Until};
-use reprise_directory::{Template, create_match, set_template};
+use reprise_directory::create_match;
 use reprise_types::Revision;
 use reprise_types::input::Restoration;
 use reprise_types::outside::Order;
@@ -12,15 +12,8 @@ const UNFILLED: WorldId = WorldId(2);
 
 /// The refusal of a request, or `None` if it is answered or goes to the log.
 fn refusal(world: (&str, WorldId), kind: RequestKind) -> Option<ErrorCode> {
-    let terms = Template {
-        world: WorldId(1),
-        max_matches: 1,
-        per_player: 0,
-        admits_guests: false,
-        expire_after_s: 1,
-    };
     let directory = directory_after(vec![
-        set_template(WorldId(1), Some(terms)),
+        make_template(),
         create_match(WorldId(1), "x", Identity::OWNER, 2, &[]),
     ]);
     let serving = Status {
