@@ -109,6 +109,7 @@ mod time_travel;
 mod tutorial;
 mod typescript;
 mod unindexed;
+mod unopened_lives;
 mod unversioned;
 mod upgrades;
 mod users_files;
