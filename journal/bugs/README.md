@@ -451,6 +451,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1112](messages/B1112-hung-directory-holds-messages.md) | Messages to no world stay in the outbox, if the directory's executor hangs on a node |
 | [B4301](messages/B4301-correction-lifts-a-refusal.md) | A corrected request lifted the refusal of the first, for a token that was issued again |
 | [B4501](messages/B4501-new-token-reuses-a-key.md) | Under a reissued token, another call under a used key runs |
+| [B4703](messages/B4703-leap-forgets-webhooks.md) | A step of the world's time made it forget its webhooks |
+| [B4704](messages/B4704-sleep-silences-alarms.md) | Sleep silenced the alerts for failed timers, failed outcomes and a stalled outbox |
 
 ## Matches
 
@@ -483,6 +485,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4404](matches/B4404-piecemeal-import-stops-at-an-overdue-match.md) | `import --piecemeal` of an export still stops at an overdue match |
 | [B4405](matches/B4405-failover-brings-a-match-back.md) | A failover of an overdue match let players past `--max-matches` |
 | [B4707](matches/B4707-match-begins-before-its-rows.md) | A match of a template whose time is ahead begins before its own rows |
+| [B4701](matches/B4701-publish-empties-a-match.md) | A publish that reached a match before it was filled left it empty |
+| [B4705](matches/B4705-publish-revives-a-match.md) | A publish to a pattern made lasting worlds of matches that expired meanwhile |
 
 ## Modules and upgrades
 

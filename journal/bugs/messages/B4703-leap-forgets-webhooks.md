@@ -1,6 +1,6 @@
 # B4703. A step of the world's time made it forget its webhooks
 
-**Found by** the outside check of the core. Release 495c5681 has it too.
+**Open** in part. **Found by** the outside check of the core. Release 495c5681 has it too.
 
 **How it showed.** Clocks that were five days slow were put right and accepted. The next webhook dropped the id of one that was 15 s old, whose retry then ran again.
 
