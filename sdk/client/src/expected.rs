@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_types::evolution::{
-    can_read, can_widen, converted_column, may_overflow, parse_type, project, translate, widen,
+    can_read, can_widen, converted_column, may_overflow, old_row, parse_type, project, translate,
+    widen,
 };
 use reprise_types::{Bytes, Error, ErrorCode, Field, Reducer, Schema, Table, TableId, Type};
 
@@ -41,9 +42,24 @@ impl Expected {
         let shape = self.tables.iter().find(|shape| shape.table == table.name);
         shape.map_or(Ok(()), |shape| {
             shape.places_in(&table.columns)?;
-            shape.check_conversion(schema)?;
+            shape.check_conversion(schema, |_| true)?;
             check_key(shape.key.iter().copied(), table)
         })
+    }
+
+    /// Fails if a query names a table, and a column of it that has been converted since the bindings were written.
+    pub(crate) fn check_query(&self, sql: &str, schema: &Schema) -> Result<(), Error> {
+        // Text in quotes is left out, unless there may be a comment, whose quotes need not pair up.
+        let may_have_comment = sql.contains("--") || sql.contains("/*");
+        let code = sql
+            .split('\'')
+            .step_by(if may_have_comment { 1 } else { 2 });
+        let words = code.flat_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_'));
+        let is_named = |name: &str| words.clone().any(|it| it.eq_ignore_ascii_case(name));
+        let converted = schema.reducers.iter().filter_map(old_row);
+        let shapes = converted.filter_map(|old| self.tables.iter().find(|it| it.table == old.0));
+        (shapes.filter(|it| is_named(it.table)))
+            .try_for_each(|it| it.check_conversion(schema, is_named))
     }
 
     pub(crate) fn widened_columns(&self, schema: &Schema) -> Vec<Widened> {
@@ -128,8 +144,12 @@ pub(crate) fn growable(description: &str) -> Option<Type> {
 }
 
 impl Shape {
-    /// Fails if a migration function has converted one of its columns since the bindings were written.
-    pub(crate) fn check_conversion(&self, schema: &Schema) -> Result<(), Error> {
+    /// Fails if a migration function has converted one of its used columns since the bindings were written.
+    pub(crate) fn check_conversion(
+        &self,
+        schema: &Schema,
+        is_used: impl Fn(&str) -> bool,
+    ) -> Result<(), Error> {
         let Some(live) = schema.table_id(self.table).map(|id| schema.table(id)) else {
             return Ok(());
         };
@@ -140,7 +160,11 @@ impl Shape {
             ))
         };
         let known = Vec::from_iter(self.columns.iter().filter_map(field));
-        converted_column(&known, live, schema).map_or(Ok(()), |Field { name, ty }| {
+        // It takes every column to tell whether the bindings are older than the function.
+        let used = Vec::from_iter(known.iter().filter(|it| is_used(&it.name)).cloned());
+        let converted =
+            converted_column(&known, live, schema).and(converted_column(&used, live, schema));
+        converted.map_or(Ok(()), |Field { name, ty }| {
             let now = "converted by a migration".to_owned();
             compare(
                 &format!("{}.{name}", self.table),

@@ -117,7 +117,9 @@ namespace Reprise
             var found = new TaskCompletionSource<PackedRows>();
             Fetch(query, query, freshness, found);
             session.SendRequests();
-            return query.Unpack(await found.Task, session.Schema);
+            var rows = query.Unpack(await found.Task, session.Schema);
+            cache.CheckQuery(query.ToString(), session.Schema);
+            return rows;
         }
 
         /// <summary>Runs any <c>SELECT</c> once.</summary>

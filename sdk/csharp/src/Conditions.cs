@@ -51,6 +51,9 @@ namespace Reprise
         /// <summary>With null, it keeps the rows that have a value.</summary>
         public Condition Ne(T value) => value == null ? Is("IS NOT NULL") : Is($"<> {Literal(value)}");
 
+        /// <summary>Whether it is the same variant as this value, whatever the payload of either. No query can compare payloads.</summary>
+        public Condition HasVariantOf(T value) => value is IHasPayload ? Is($"= {Literal(value.ToString())}") : Eq(value);
+
         public Condition Lt(T value) => Is($"< {Literal(value)}");
         public Condition Le(T value) => Is($"<= {Literal(value)}");
         public Condition Gt(T value) => Is($"> {Literal(value)}");
@@ -77,6 +80,11 @@ namespace Reprise
         private string Literal(object value)
         {
             if (value == null) throw new ArgumentNullException(Name, "no value is above or below null");
+            if (value is IHasPayload)
+            {
+                var problem = $"`{Name}` cannot be compared with a variant's payload: use `HasVariantOf`";
+                throw new RepriseException(ErrorCode.BadArguments, problem);
+            }
             if (value is Timestamp) return Literal(((Timestamp)value).Microseconds);
             if (value is Duration) return Literal(((Duration)value).Microseconds);
             if (value is byte[]) return $"X'{BitConverter.ToString((byte[])value).Replace("-", "")}'";
@@ -94,6 +102,9 @@ namespace Reprise
             return value.ToString("G17", CultureInfo.InvariantCulture);
         }
     }
+
+    /// <summary>For bindings: marks a variant that has a payload.</summary>
+    public interface IHasPayload { }
 
     /// <summary>The world's name for a variant that C# has to spell in another way.</summary>
     [AttributeUsage(AttributeTargets.Field)]

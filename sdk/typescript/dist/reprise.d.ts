@@ -220,8 +220,8 @@ declare class RowSet {
 	set schema(schema: TableSchema | undefined);
 	/** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
 	checkFit(columns: Field[]): Narrower | undefined;
-	/** Throws if a migration function takes a row that the bindings can read, and changes a column's type. */
-	checkConversion({ tables, reducers }: Schema): void;
+	/** Throws if a migration function takes a row that the bindings can read, and changes the type of a column that is used. */
+	checkConversion({ tables, reducers }: Schema, isUsed?: (_column: string) => boolean): void;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
 	checkKey(key: Field[]): void;
 	/** The rows that have these values. */

@@ -112,6 +112,7 @@ export class Cache {
   update(dropped: number[], added: Added[], delta: Uint8Array): void {
     for (const query of dropped) this.#drop(query);
     for (const [query, table, sql] of added) {
+      this.checkQuery(sql, this.#schema);
       if (table === OWN_RESULT) this.#addResult(query, sql);
       else this.#add(query, table, sql);
     }
@@ -123,6 +124,15 @@ export class Cache {
       while (operations.remaining > 0) this.#apply(source, operations);
     }
     this.#notes.forEach(settle);
+  }
+
+  /** Throws if a query names a table, and a column of it that has been converted since the bindings were written. */
+  checkQuery(sql: string, schema: Schema): void {
+    const words = wordsOf(sql);
+    const isNamed = (name: string) => words.has(name.toLowerCase());
+    for (const [name, table] of this.#tables) {
+      if (isNamed(name)) table.checkConversion(schema, isNamed);
+    }
   }
 
   /** The hash of one query's rows. A value that does not pack as it came only has them sent again. */
@@ -145,6 +155,7 @@ export class Cache {
   carryOver(schema: Schema, kept: ColumnSource[][]): void {
     this.schema = schema;
     for (const [query, { table: old, sql, hasOwnResult }] of this.#sources) {
+      this.checkQuery(sql, schema);
       if (hasOwnResult) continue;
       const id = schema.tables.findIndex(({ name }) => name === old.name);
       const source = this.#add(query, id, sql);
@@ -244,6 +255,12 @@ export class Cache {
     if (!shown.touched.has(key)) this.#notes.push({ shown, key });
     shown.touched.add(key);
   }
+}
+
+/** In lower case. Text in quotes is left out, unless there may be a comment, whose quotes need not pair up. */
+function wordsOf(sql: string): Set<string> {
+  const code = /--|\/\*/.test(sql) ? sql : sql.replace(/'[^']*'/g, " ");
+  return new Set(code.toLowerCase().split(/\W+/));
 }
 
 /** Takes the columns and the key of a query that has a result of its own. */

@@ -123,6 +123,7 @@ export class Client {
       const table = this.#cache.table(query.table);
       const narrow = table.checkFit(found.columns);
       table.checkConversion(this.schema);
+      this.#cache.checkQuery(sql, this.schema);
       if (narrow) found.rows.forEach(narrow);
       return found;
     });

@@ -89,8 +89,8 @@ export class RowSet {
     return narrower(known, { kind: "struct", fields: columns }, this.name);
   }
 
-  /** Throws if a migration function takes a row that the bindings can read, and changes a column's type. */
-  checkConversion({ tables, reducers }: Schema): void {
+  /** Throws if a migration function takes a row that the bindings can read, and changes the type of a column that is used. */
+  checkConversion({ tables, reducers }: Schema, isUsed = (_column: string) => true): void {
     const known = Object.entries(this.expected);
     const live = tables.find((it) => it.name === this.name)?.columns ?? [];
     const isRetyped = (name: string, type: string) =>
@@ -105,7 +105,8 @@ export class RowSet {
         );
       const retyped = fields.filter((it) => isRetyped(it.name, describe(it.type)));
       const converted = known.find(
-        ([name, type]) => isRetyped(name, type) && retyped.some((it) => it.name === name),
+        ([name, type]) =>
+          isUsed(name) && isRetyped(name, type) && retyped.some((it) => it.name === name),
       );
       if (converted && known.every(isTaken))
         throw outdated(`${this.name}.${converted[0]}`, converted[1], "converted by a migration");

@@ -1,9 +1,13 @@
-// What the conformance suite cannot reach, since its players all have bindings.
+// What the conformance suite does not reach, and what needs no node.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Cache } from "../src/cache.ts";
+import { valueText } from "../src/matching.ts";
 import { Signal } from "../src/signal.ts";
+import { Writer } from "../src/wire/bytes.ts";
+import { parse } from "../src/wire/evolution.ts";
+import { pack } from "../src/wire/values.ts";
 
 function schemaWith(...variants) {
   const id = { name: "id", type: { kind: "u8" } };
@@ -38,4 +42,52 @@ test("a callback that was added twice is removed once by each unsubscribe", () =
   signal.emit("hello");
 
   assert.deepEqual(heard, ["hello"]);
+});
+
+test("a plain variant that has gained an optional field is sent and found without it", () => {
+  const price = parse("(Gold: {tip: option<u8>} | Gems: {count: u8})");
+  const writer = new Writer();
+
+  pack(writer, price, { tag: "Gold" }, "by");
+  pack(writer, price, "Gold", "by");
+
+  assert.deepEqual([...writer.finish()], [0, 0, 0, 0]);
+  assert.equal(
+    valueText(price, { tag: "Gold" }, "by"),
+    valueText(price, { tag: "Gold", value: { tip: null } }, "by"),
+  );
+  assert.throws(() => pack(writer, price, { tag: "Gems" }, "by"), { code: "bad_arguments" });
+});
+
+test("a query may not name a column that a migration function has converted", () => {
+  const table = (name, row) => ({ name, columns: parse(row).fields, indexes: [] });
+  const takes = { name: "item", type: parse("{id: u8, ore: u8, gold: u8}") };
+  const before = {
+    tables: [table("got", "{id: u8}"), table("item", "{id: u8, ore: u8, gold: u8}")],
+    reducers: [],
+  };
+  const after = {
+    tables: [table("got", "{id: u8}"), table("item", "{id: u8, ore: u16, gold: u16}")],
+    reducers: [{ trigger: "migration", parameters: [takes] }],
+  };
+  const watch = (schema, id, sql) => {
+    const cache = new Cache();
+    cache.table("item").expected = { id: "u8", ore: "u8", gold: "u8" };
+    cache.schema = schema;
+    cache.update([], [[0, id, sql]], new Uint8Array());
+    return cache;
+  };
+  const refusal = { code: "outdated_client", message: /item\.gold/ };
+
+  for (const [id, sql] of [
+    [65535, "SELECT id, GOLD FROM item"],
+    [65535, "SELECT id, /* it's */ gold FROM item"],
+    [0, 'SELECT a.* FROM "got" a JOIN "item" b ON a."id" = b."id" WHERE b."gold" > 100'],
+  ]) {
+    assert.throws(() => watch(after, id, sql), refusal);
+    const cache = watch(before, id, sql);
+    assert.throws(() => cache.carryOver(after, [[], []]), refusal);
+  }
+  watch(after, 65535, "SELECT id FROM item WHERE name = 'it''s gold'");
+  watch(after, 65535, "SELECT gold FROM got");
 });

@@ -279,7 +279,7 @@ internal static class Player
             .Where(it => it.Float.Eq(row.Float) & it.Double.Eq(row.Double) & it.Type.Eq(row.Type))
             .Where(it => it.Blob.Eq(row.Blob) & it.Sample_.Eq(row.Sample_) & it.Time.Eq(row.Time))
             .Where(it => it.Span.Eq(row.Span) & it.Maybe.Ne(1) & it.Note.IsNull())
-            .Where(it => it.Mood.Eq(row.Mood) & it.Figure.Eq(row.Figure));
+            .Where(it => it.Mood.Eq(row.Mood) & it.Figure.HasVariantOf(row.Figure));
         return (await world.Query(alike.OrderBy(it => it.Id))).Select(sample => sample.Id.ToString());
     }
 

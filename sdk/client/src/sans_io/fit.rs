@@ -17,6 +17,7 @@ impl Core {
             ServerMessage::Subscribed {
                 result: Ok(swap), ..
             } => {
+                (self.view.asked()).try_for_each(|sql| expected.check_query(sql, &self.schema))?;
                 let tables = swap.tables.iter().map(|id| usize::from(id.0));
                 let mut tables = tables.filter_map(|place| self.schema.tables.get(place));
                 return tables.try_for_each(|table| self.check_table(table));
@@ -71,8 +72,10 @@ impl Core {
         Ok(())
     }
 
-    /// Checks the newest form of each table whose rows are in the cache.
+    /// Checks the newest form of each table whose rows are in the cache, and of each column that a query names.
     fn check_view(&self) -> Result<(), Error> {
+        let expected = self.config.expected;
+        (self.view()).try_for_each(|(_, sql)| expected.check_query(sql, &self.schema))?;
         let cache = self.cache();
         let held = self.view().filter_map(|(query, _)| cache.source(query));
         let renewed = held.filter_map(|id| self.schema.table_id(&cache.schema().table(id).name));

@@ -87,6 +87,11 @@ impl View {
         self.in_flight.is_some()
     }
 
+    /// The queries that the node's next answer adds.
+    pub(super) fn asked(&self) -> impl Iterator<Item = &str> {
+        (self.in_flight.iter()).flat_map(|asked| asked.add.iter().map(|(_, sql)| &sql[..]))
+    }
+
     pub(super) fn deadline(&self) -> Option<Moment> {
         match self.state {
             State::Restoring { ask_at, .. } if self.in_flight.is_none() => Some(ask_at),

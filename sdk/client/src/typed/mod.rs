@@ -110,8 +110,12 @@ impl<Tables: Bindings> World<Tables> {
                 }
                 _ => {
                     let layout = Layout::of::<R>(&found.columns)?;
+                    let sql = query.to_string();
                     self.client
-                        .read(|core| R::SHAPE.check_conversion(core.schema()))
+                        .read(move |core| {
+                            R::SHAPE.check_conversion(core.schema(), |_| true)?;
+                            Tables::EXPECTED.check_query(&sql, core.schema())
+                        })
                         .await??;
                     rows.truncate(usize::try_from(wanted).unwrap_or(usize::MAX));
                     return rows.into_iter().map(|row| layout.unpack(row)).collect();

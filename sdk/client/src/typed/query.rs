@@ -21,6 +21,11 @@ pub trait Literal {
     fn is_null(&self) -> bool {
         false
     }
+
+    /// Whether it is a variant with a payload, of which SQL writes only the name.
+    fn has_payload(&self) -> bool {
+        false
+    }
 }
 
 macro_rules! literals {
@@ -54,9 +59,17 @@ impl<T: Literal> Literal for Option<T> {
     fn is_null(&self) -> bool {
         self.is_none()
     }
+
+    fn has_payload(&self) -> bool {
+        self.as_ref().is_some_and(T::has_payload)
+    }
 }
 
 /// A column of `R` that holds a `T`.
+///
+/// # Panics
+///
+/// If it is compared with a variant that has a payload. See [`has_variant_of`](Self::has_variant_of).
 pub struct Column<R, T> {
     name: &'static str,
     types: PhantomData<fn(R) -> T>,
@@ -66,7 +79,7 @@ macro_rules! comparisons {
     ($($method:ident $operator:literal)*) => {$(
         #[doc = concat!("`column ", $operator, " value`")]
         pub fn $method(self, value: T) -> Condition<R> {
-            self.is(format!("{} {}", $operator, value.sql()))
+            self.is(format!("{} {}", $operator, self.whole(&value)))
         }
     )*};
 }
@@ -82,7 +95,15 @@ impl<R, T: Literal> Column<R, T> {
     pub fn eq(self, value: T) -> Condition<R> {
         match value.is_null() {
             true => self.is(IS_NULL),
-            false => self.is(format!("= {}", value.sql())),
+            false => self.is(format!("= {}", self.whole(&value))),
+        }
+    }
+
+    /// Whether it is the same variant as this value, whatever the payload of either.
+    pub fn has_variant_of(self, value: T) -> Condition<R> {
+        match value.has_payload() {
+            true => self.is(format!("= {}", value.sql())),
+            false => self.eq(value),
         }
     }
 
@@ -90,7 +111,7 @@ impl<R, T: Literal> Column<R, T> {
     pub fn ne(self, value: T) -> Condition<R> {
         match value.is_null() {
             true => self.is(IS_NOT_NULL),
-            false => self.is(format!("<> {}", value.sql())),
+            false => self.is(format!("<> {}", self.whole(&value))),
         }
     }
 
@@ -99,7 +120,7 @@ impl<R, T: Literal> Column<R, T> {
     /// Whether it is one of these. With none, it holds for no row.
     pub fn among(self, values: impl IntoIterator<Item = T>) -> Condition<R> {
         let (nulls, present): (Vec<_>, Vec<_>) = values.into_iter().partition(T::is_null);
-        let present = Vec::from_iter(present.iter().map(T::sql));
+        let present = Vec::from_iter(present.iter().map(|it| self.whole(it)));
         let listed = self.is(format!("IN ({})", present.join(", ")));
         match (nulls.is_empty(), present.is_empty()) {
             // SQL has no empty list. The node sees that no row can match this, and reads none.
@@ -108,6 +129,16 @@ impl<R, T: Literal> Column<R, T> {
             (false, true) => self.is(IS_NULL),
             (false, false) => self.is(IS_NULL).or(listed),
         }
+    }
+
+    /// The value's SQL, which must leave nothing out.
+    fn whole(&self, value: &T) -> String {
+        let name = self.name;
+        assert!(
+            !value.has_payload(),
+            "`{name}` cannot be compared with a variant's payload: use `has_variant_of`"
+        );
+        value.sql()
     }
 
     fn is(&self, test: impl Into<String>) -> Condition<R> {

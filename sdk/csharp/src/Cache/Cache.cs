@@ -7,6 +7,7 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
+using System.Text.RegularExpressions;
 
 namespace Reprise
 {
@@ -64,6 +65,7 @@ namespace Reprise
 
         public void Add(int query, int table, string sql)
         {
+            CheckQuery(sql, Schema);
             if (!sources.TryGetValue(query, out var source))
             {
                 sources[query] = source = new Source { Sql = sql, HasOwnResult = table == OwnResult };
@@ -71,6 +73,16 @@ namespace Reprise
                 if (!isAskedFor && source.HasOwnResult) source.Result = new LiveResult(sql);
             }
             if (!source.HasOwnResult) Point(source, table);
+        }
+
+        /// <summary>Throws if a query names a table, and a column of it that has been converted since the bindings were written.</summary>
+        public void CheckQuery(string sql, Schema schema)
+        {
+            if (schema.OldRows.Count == 0) return;
+            // Text in quotes is left out, unless there may be a comment, whose quotes need not pair up.
+            var code = sql.Contains("--") || sql.Contains("/*") ? sql : Regex.Replace(sql, "'[^']*'", " ");
+            var words = new HashSet<string>(Regex.Split(code, @"\W+"), StringComparer.OrdinalIgnoreCase);
+            foreach (var table in mirrors.Where(it => words.Contains(it.Key))) table.Value.Shape.CheckConversion(schema, words);
         }
 
         private void Point(Source source, int table)
@@ -113,6 +125,7 @@ namespace Reprise
         public void CarryOver(Upgrade upgrade)
         {
             Schema = upgrade.Schema;
+            foreach (var source in sources.Values) CheckQuery(source.Sql, Schema);
             var names = Schema.Tables.Select(table => table.Name).ToList();
             foreach (var source in sources.Values.Where(source => !source.HasOwnResult))
             {

@@ -41,13 +41,15 @@ namespace Reprise
         }
 
         /// <summary>Throws if a migration function takes a row that the bindings can read, and changes a column's type.</summary>
-        internal void CheckConversion(Schema schema)
+        /// <remarks>With <paramref name="used"/>, only those columns count.</remarks>
+        internal void CheckConversion(Schema schema, ISet<string> used = null)
         {
             var live = schema.Tables.Where(it => it.Name == Table).SelectMany(it => it.Columns).ToList();
             Func<string, string, bool> isRetyped = (name, type) => live.Any(it => it.Name == name && it.Type.ToString() != type);
             foreach (var row in schema.OldRows.Where(it => it.Name == Table && CanRead(it.Type.Parts)))
             {
-                var retyped = row.Type.Parts.Where(it => isRetyped(it.Name, it.Type.ToString())).Select(it => it.Name);
+                var retyped = row.Type.Parts.Where(it => isRetyped(it.Name, it.Type.ToString()))
+                    .Select(it => it.Name).Where(name => used == null || used.Contains(name));
                 var converted = columns.FirstOrDefault(it => isRetyped(it.Key, it.Value) && retyped.Contains(it.Key));
                 if (converted.Key == null) continue;
                 throw RepriseException.Outdated($"{Table}.{converted.Key}", converted.Value, "converted by a migration");

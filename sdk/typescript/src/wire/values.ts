@@ -202,7 +202,14 @@ export function variantOf(
   const given = typeof value === "string" ? { tag: value } : value;
   if (!isFieldsOf(VARIANT_FIELDS, given, path)) return undefined;
   const variant = variants.find(({ name }) => name === given["tag"]);
-  return variant && [variant, given["value"]];
+  if (!variant) return undefined;
+  // A game may know the variant from before it gained its optional fields.
+  const isPlainStill = given["value"] === undefined && isAllOptional(variant.type);
+  return [variant, isPlainStill ? {} : given["value"]];
+}
+
+function isAllOptional(type: Type): boolean {
+  return type.kind === "struct" && type.fields.every((it) => it.type.kind === "option");
 }
 
 /** A row's key as deltas give it: packed, except that text and bytes are escaped and ended. */

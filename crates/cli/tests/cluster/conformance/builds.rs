@@ -1,6 +1,7 @@
 //! Generating each language's bindings with the `reprise` binary, and building its player.
 
 use std::fs;
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
 use std::sync::LazyLock;
@@ -8,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_types::{ErrorCode, wire};
 
+use super::world::{Figure, Sample};
 use crate::rig::{assert_says, repository, run};
 
 pub(super) fn typescript_player() -> Command {
@@ -146,21 +148,56 @@ fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
 
 #[test]
 fn a_csharp_query_takes_no_step_after_its_limit_but_a_lower_limit() {
-    let folder = tempfile::tempdir().unwrap();
-    let program = folder.path().join("Steps.exe");
-    run(Command::new("mcs")
-        .current_dir(repository("sdk/csharp/src"))
-        .args(["-langversion:7", "-recurse:*.cs"])
-        .arg(format!("-out:{}", program.display()))
-        .arg(repository("tests/conformance/csharp/Steps.cs")));
-
-    let printed = Command::new("mono").arg(program).output().unwrap().stdout;
+    let printed = run_csharp("Steps", &repository("sdk/csharp/src"));
 
     let limited = [2, 1].map(|it| format!("SELECT a.* FROM \"score\" a LIMIT {it}\n"));
     let refused =
         ["Where", "OrderBy", "Join", "Join"].map(|it| format!("`{it}` must come before `Limit`\n"));
-    assert_eq!(
-        String::from_utf8_lossy(&printed),
-        limited.concat() + &refused.concat()
+    assert_eq!(printed, limited.concat() + &refused.concat());
+}
+
+#[test]
+fn a_csharp_query_is_refused_if_it_compares_a_payload_or_names_a_converted_column() {
+    let printed = run_csharp("Refusals", &generate("csharp"));
+
+    let expected = [
+        &["BadArguments figure"; 3][..],
+        &[r#"a."figure" = 'Nothing'"#, r#"a."figure" = 'Circle'"#],
+        &["OutdatedClient item.gold"; 3],
+        &["watched"; 2],
+    ];
+    assert_eq!(Vec::from_iter(printed.lines()), expected.concat());
+}
+
+#[test]
+fn a_rust_query_is_refused_if_it_compares_a_payload() {
+    for refusal in [
+        catch_unwind(|| Sample::FIGURE.eq(Figure::Circle(5))),
+        catch_unwind(|| Sample::FIGURE.ne(Figure::Circle(5))),
+        catch_unwind(|| Sample::FIGURE.le(Figure::Path(Vec::new()))),
+        catch_unwind(|| Sample::FIGURE.among([Figure::Nothing, Figure::Circle(5)])),
+    ] {
+        let message = refusal.unwrap_err().downcast::<String>().unwrap();
+        assert_says(&message, "`figure` cannot be compared");
+    }
+
+    let (plain, circle) = (Sample::FIGURE.eq(Figure::Nothing), Figure::Circle(5));
+    let either = Sample::all().filter(plain.or(Sample::FIGURE.has_variant_of(circle)));
+    assert_says(
+        &either.to_string(),
+        r#"= 'Nothing' OR a."figure" = 'Circle'"#,
     );
+}
+
+/// What one of the suite's programs prints, once it is compiled with all the source in a folder.
+fn run_csharp(name: &str, source: &Path) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let program = folder.path().join("Program.exe");
+    run(Command::new("mcs")
+        .current_dir(source)
+        .args(["-langversion:7", "-recurse:*.cs"])
+        .arg(format!("-out:{}", program.display()))
+        .arg(repository(&format!("tests/conformance/csharp/{name}.cs"))));
+    let printed = Command::new("mono").arg(program).output().unwrap().stdout;
+    String::from_utf8(printed).unwrap()
 }

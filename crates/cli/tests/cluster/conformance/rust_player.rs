@@ -300,7 +300,11 @@ impl Player {
             .filter(Sample::BLOB.eq(row.blob).and(Sample::SAMPLE.eq(row.sample)))
             .filter(Sample::TIME.eq(row.time).and(Sample::SPAN.eq(row.span)))
             .filter(Sample::MAYBE.ne(Some(1)).and(Sample::NOTE.is_null()))
-            .filter(Sample::MOOD.eq(row.mood).and(Sample::FIGURE.eq(row.figure)));
+            .filter(
+                Sample::MOOD
+                    .eq(row.mood)
+                    .and(Sample::FIGURE.has_variant_of(row.figure)),
+            );
         let found = self.world.fetch(alike.order_by(Sample::ID)).await?;
         Ok(found.iter().map(|sample| sample.id.to_string()).collect())
     }

@@ -849,6 +849,10 @@ impl typed::Literal for Figure {
             Self::Unrecognized(_) => "an unrecognized variant",
         })
     }
+
+    fn has_payload(&self) -> bool {
+        matches!(self, Self::Circle(_) | Self::Path(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
@@ -868,6 +872,10 @@ impl typed::Literal for Cargo {
             Self::Payload(_) => "Payload",
             Self::Unrecognized(_) => "an unrecognized variant",
         })
+    }
+
+    fn has_payload(&self) -> bool {
+        matches!(self, Self::Value(_) | Self::Payload(_))
     }
 }
 
@@ -891,6 +899,10 @@ impl typed::Literal for Choice {
             Self::Unrecognized(_) => "an unrecognized variant",
         })
     }
+
+    fn has_payload(&self) -> bool {
+        matches!(self, Self::Value(_) | Self::Packing(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
@@ -910,6 +922,10 @@ impl typed::Literal for BidError {
             Self::Outbid(_) => "Outbid",
             Self::Unrecognized(_) => "an unrecognized variant",
         })
+    }
+
+    fn has_payload(&self) -> bool {
+        matches!(self, Self::Outbid(_))
     }
 }
 
