@@ -23,7 +23,6 @@ use super::deleted::Deleted;
 use super::departures::{Departures, forebears};
 use super::jobs::side_by_side;
 use super::rewind::rewound_id;
-use super::unopened::undeleted;
 use crate::api::{Cluster, Target};
 use crate::output::Output;
 use crate::past::live::state_at;
@@ -124,6 +123,8 @@ pub(super) struct Planned {
     parent: Option<Attempt>,
     /// The worlds whose place it has taken.
     pub forebears: Vec<Ancestor>,
+    /// The nonces of the others that it comes from, through a copy.
+    pub originals: Vec<u64>,
     /// How the new world takes its place, unless that is a copy.
     pub succession: Succession,
     /// Whether its recording ends before the time that was asked for, and nothing shows that it was idle since.
@@ -471,11 +472,7 @@ impl Planner<'_> {
                 true => {
                     self.check_not_rewound(name, life)?;
                     let time = life.deletion()?.unwrap_or_default().time;
-                    Ok(Found::Deleted(
-                        undeleted(&lineage.unopened)?,
-                        life.clone(),
-                        time,
-                    ))
+                    Ok(Found::Deleted(lineage.may_have_run()?, life.clone(), time))
                 }
                 false => self.replay_life(name, life.clone()).map(|mut it| {
                     it.nonces.extend(&passed);
@@ -492,10 +489,7 @@ impl Planner<'_> {
             }
         }
         ensure!(self.scope == Scope::All, "it had no module by then");
-        Ok(Found::LeftOut(
-            Outcome::Unopened,
-            undeleted(&lineage.unopened)?,
-        ))
+        Ok(Found::LeftOut(Outcome::Unopened, lineage.may_have_run()?))
     }
 
     fn was_restored_to_the_point(&self, life: &Archive) -> Result<bool> {
@@ -577,7 +571,9 @@ impl Planner<'_> {
             })?;
         let (standing, outside) = (Standing::of(&state.world), state.world.outside().clone());
         let parent = Attempt::that_made(&state);
-        let forebears = forebears(state.world.ancestors()).to_vec();
+        let ancestors = state.world.ancestors();
+        let forebears = forebears(ancestors).to_vec();
+        let originals = &ancestors[..ancestors.len() - forebears.len()];
         let former = parent
             .map(|it| it.life.nonce)
             .into_iter()
@@ -599,6 +595,7 @@ impl Planner<'_> {
             parent,
             ends_early,
             forebears,
+            originals: originals.iter().map(|it| it.nonce).collect(),
             succession: self.succession(),
             is_deleted: false,
             destinations: outside.outbox.queues().map(|it| it.0.to_string()).collect(),
