@@ -10,6 +10,6 @@
 
 **Not checked.** SQL that runs once, whose answer carries its types and uses no bindings. A program without bindings has nothing to compare.
 
-**Tests.** `conversions.rs` in the Rust client's `tests/core`, `cache.test.js`, and `Refusals.cs` in the conformance suite. None needs a node.
+**Tests.** `conversions.rs` in the Rust client's `tests/core`, `cache.test.js`, and `Refusals.cs` in the conformance suite. None needs a node, and each was seen to fail.
 
 **Cost.** An old client also closes if its query names the converted table and has the column's name for something else, such as the other table of a join. One pass over each query's text as it enters the view (reasoned).

@@ -10,6 +10,6 @@
 
 **Not chosen.** Comparing payloads would be a new feature of the query engine. A second generated enum of names would refuse at compile time, but also stops `eq(Figure::Nothing)` from compiling, which is right today. Rust could have sent a name that the node refuses, but the node's hint, to write a variant's name in quotes, would mislead.
 
-**Tests.** `a_rust_query_is_refused_if_it_compares_a_payload` and `a_csharp_query_is_refused_if_it_compares_a_payload_or_names_a_converted_column`, in `conformance/builds.rs`. The players' `match` had the mistake itself, and now asks for the variant.
+**Tests.** `a_rust_query_is_refused_if_it_compares_a_payload` and `a_csharp_query_is_refused_if_it_compares_a_payload_or_names_a_converted_column`, in `conformance/builds.rs`. Both were seen to fail. The players' `match` had the mistake itself, and now asks for the variant.
 
 **Cost.** A game that passed any payload to mean the variant must change that call, and learns so only when it runs. To order by `<` among variants with payloads takes SQL. No time (reasoned).

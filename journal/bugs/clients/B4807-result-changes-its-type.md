@@ -6,7 +6,7 @@
 
 **Cause.** A result of its own is unpacked by the types that the node sends with it. Bindings have no type for it to be narrowed to.
 
-**What was tried.** The description of such a result was read on a real node. It has each column's name and type, and nothing of where the column comes from. [B4803](B4803-converted-column-in-a-query.md)'s search of the query's words is enough to refuse by, but not to convert by: a total or a column under another name would be missed, or narrowed to a namesake's type. Refusing would close clients that the plan says carry on. Keeping the types that a result first had helps only until the game next starts. No code was written.
+**What was tried.** The description of such a result was read on a real node. It has each column's name and type, and nothing of where the column comes from: `SELECT id AS gold` is described just as a `u32` column `gold` is. [B4803](B4803-converted-column-in-a-query.md)'s search of the query's words is enough to refuse by, but not to convert by: a total or a column under another name would be missed, or narrowed to a namesake's type. Refusing would close clients that the plan says carry on. Keeping the types that a result first had helps only until the game next starts. No code was written.
 
 **What would do.** The node could say which column each result's column comes from, which changes the protocol and all three clients. Totals would also need the rule for their types in each client.
 

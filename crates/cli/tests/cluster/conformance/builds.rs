@@ -184,7 +184,7 @@ fn a_rust_query_is_refused_if_it_compares_a_payload() {
     let (plain, circle) = (Sample::FIGURE.eq(Figure::Nothing), Figure::Circle(5));
     let either = Sample::all().filter(plain.or(Sample::FIGURE.has_variant_of(circle)));
     assert_says(
-        &either.to_string(),
+        either.to_string(),
         r#"= 'Nothing' OR a."figure" = 'Circle'"#,
     );
 }
