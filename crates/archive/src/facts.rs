@@ -12,6 +12,7 @@ use reprise_types::{FoundingId, LogIndex, Position, Timestamp, WorldId, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::error::at;
 use crate::limits::MAX_NAMESAKES;
 use crate::names::Name;
 use crate::{Archive, ArchiveError, Result, Timeline};
@@ -138,6 +139,21 @@ impl Archive {
             [] => Ok(Some(Deletion::default())),
             body => self.parse(&Mark::Deleted, body).map(Some),
         }
+    }
+
+    /// Whether the world had been deleted by that time, if that can be told. An empty mark has only its file's date.
+    /// A late one means nothing if the log's are late too, as in a copy of the archive.
+    pub fn was_deleted_by(&self, time: Timestamp) -> Result<Option<bool>> {
+        let deletion = self.deletion()?;
+        if deletion != Some(Deletion::default()) {
+            return Ok(Some(deletion.is_some_and(|it| it.time <= time)));
+        }
+        let path = self.path(Mark::Deleted);
+        Ok(match self.bucket.date(&path).map_err(at(&path))? {
+            Some(date) if date <= time => Some(true),
+            Some(_) if !self.segments_by(time)?.is_empty() => Some(false),
+            _ => None,
+        })
     }
 
     /// Writes whichever of the facts it lacks. `earlier` are those that this copy last tried to record.

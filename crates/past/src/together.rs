@@ -11,13 +11,13 @@ use anyhow::{Context, Result};
 use reprise_types::{Position, Timestamp};
 use reprise_world::{Output, World};
 
-use crate::{Past, Point};
+use crate::{Parting, Past, Point};
 
 /// A position of each history, by its nonce.
 pub type Cut = BTreeMap<u64, Position>;
 
 /// What a world has heard from a history once it has given up on that.
-const GIVEN_UP: Position = Position(u64::MAX);
+pub(crate) const GIVEN_UP: Position = Position(u64::MAX);
 
 /// As much of a state as it takes to compare it with others, so that they need not all be in memory.
 #[derive(Clone, Debug)]
@@ -58,10 +58,10 @@ struct TooFarBack {
 }
 
 /// The first input after which something held.
-struct Turn {
-    before: Position,
-    time: Timestamp,
-    after: World,
+pub(crate) struct Turn {
+    pub before: Position,
+    pub time: Timestamp,
+    pub after: World,
 }
 
 impl Standing {
@@ -127,7 +127,8 @@ pub fn make_consistent(members: &mut [Member<'_>], absent: &Cut, limit: Duration
                 })
             };
             let name = member.name;
-            let turn = member.first_turn(|it| overtaken(it).is_some())?;
+            let turn =
+                (member.past).first_turn(member.standing.position, |it| overtaken(it).is_some())?;
             let turn = turn.with_context(|| {
                 format!("the recording of `{name}` does not go back to where the others stand")
             })?;
@@ -152,9 +153,9 @@ pub fn make_consistent(members: &mut [Member<'_>], absent: &Cut, limit: Duration
 }
 
 impl Member<'_> {
-    /// How far it had heard from each history that it has given up on, unless the giving up is to be undone.
+    /// How much it needs of each history that it has given up on, unless the giving up is to be undone.
     ///
-    /// Its messages there ended as unknown, which is true wherever that history stands. So it goes back for them only
+    /// A message that ended as unknown did so truly wherever that history stands. So it goes back for those only
     /// if the other was deleted just before it ended, as when both make way for this restore.
     fn last_words(&self, members: &[Self], cut: &Cut, limit: Duration) -> Result<Cut> {
         let mut last_words = Cut::new();
@@ -162,31 +163,45 @@ impl Member<'_> {
             if heard != GIVEN_UP || !cut.contains_key(&nonce) {
                 continue;
             }
-            let heard = |it: &World| it.outside().correspondent(nonce).map(|it| it.position);
-            let turn = self.first_turn(|it| heard(it) == Some(GIVEN_UP))?;
-            let is_deleted = (members.iter()).any(|it| it.standing.nonce == nonce && it.is_deleted);
-            let last_word = match turn.map(|it| (it.before, it.time)) {
-                Some((_, time)) if is_deleted && self.standing.time.since(time) <= limit => {
-                    continue;
+            let deleted = (members.iter()).find(|it| it.standing.nonce == nonce && it.is_deleted);
+            let last_word = match (self.past.parting(&self.standing, nonce)?, deleted) {
+                (Some(parting), Some(peer)) if self.standing.time.since(parting.time) <= limit => {
+                    peer.bears_out(&parting)?
                 }
-                Some((before, _)) => self.standing_at(before)?.heard.remove(&nonce),
-                None => None,
+                (parting, _) => Some(parting.map(|it| it.last_word).unwrap_or_default()),
             };
-            last_words.insert(nonce, last_word.unwrap_or_default());
+            last_words.extend(last_word.map(|it| (nonce, it)));
         }
         Ok(last_words)
+    }
+
+    /// The position from which it agrees with what a sender has read in its final receipts, if it does where it stands.
+    fn bears_out(&self, parting: &Parting) -> Result<Option<Position>> {
+        let end = self.standing.position;
+        let agrees = |it: &World| parting.run_in(it) == parting.delivered;
+        if !parting.is_exact || !agrees(&self.past.state_at(Point::Position(end))?.world) {
+            return Ok(None);
+        }
+        let turn = (parting.delivered > 0).then(|| self.past.first_turn(end, agrees));
+        let taken = turn.transpose()?.flatten().map(|it| it.after.position());
+        Ok(Some(parting.last_word.max(taken.unwrap_or_default())))
     }
 
     fn standing_at(&self, position: Position) -> Result<Standing> {
         let state = self.past.state_at(Point::Position(position))?;
         Ok(Standing::of(&state.world))
     }
+}
 
-    /// For something that holds where it stands, and has ever since it first did. There is none if that was before
+impl Past {
+    /// For something that holds at `end`, and has ever since it first did. There is none if that was before
     /// the recording begins.
-    fn first_turn(&self, holds: impl Fn(&World) -> bool) -> Result<Option<Turn>> {
-        let (past, end) = (self.past, self.standing.position);
-        let mut origins = past.recording.origins()?;
+    pub(crate) fn first_turn(
+        &self,
+        end: Position,
+        holds: impl Fn(&World) -> bool,
+    ) -> Result<Option<Turn>> {
+        let mut origins = self.recording.origins()?;
         origins.retain(|it| it.position < end);
         // It is nearly always after the last snapshot, so the halving begins there.
         let (mut low, mut high) = (0, origins.len());
@@ -196,7 +211,7 @@ impl Member<'_> {
             } else {
                 low.midpoint(high)
             };
-            match holds(&past.load(&origins[middle])?) {
+            match holds(&self.load(&origins[middle])?) {
                 true => high = middle,
                 false => low = middle + 1,
             }
@@ -204,7 +219,7 @@ impl Member<'_> {
         let Some(origin) = origins[..low].last() else {
             return Ok(None);
         };
-        let (mut cursor, mut output) = (past.play(origin, Point::End)?, Output::default());
+        let (mut cursor, mut output) = (self.play(origin, Point::End)?, Output::default());
         while cursor.run_next(Point::Position(end), &mut output)? && !holds(&cursor.world) {}
         Ok(Some(Turn {
             before: cursor.input_start(),

@@ -20,6 +20,26 @@ pub(super) struct Deleted<'a> {
 }
 
 impl Planner<'_> {
+    /// Names those that are left out although nothing shows that they were deleted before the time.
+    pub(super) fn note_undated(&self, deleted: &[Deleted<'_>]) -> Result<()> {
+        let Some(time) = self.at.time() else {
+            return Ok(());
+        };
+        let undated = deleted.iter().filter(|it| it.time == Timestamp(0));
+        let unsure = side_by_side(undated, self.jobs, |it| {
+            Ok(it.life.was_deleted_by(time)?.is_none().then_some(it.name))
+        })?;
+        let unsure = Vec::from_iter(unsure.into_iter().flatten());
+        if !unsure.is_empty() {
+            eprintln!(
+                "note: an archive from before revision 7 does not say when these were deleted, so they are left out. \
+                 Restore by name any that was live at that time: {}",
+                unsure.join(", ")
+            );
+        }
+        Ok(())
+    }
+
     /// A deletion completes a world's archive at once, while those of its peers are an interval behind. So a deleted
     /// world that has heard from another beyond where that stands goes back too, to before its deletion.
     pub(super) fn agree_with_deleted(

@@ -10,6 +10,7 @@ use reprise_archive::Archive;
 use reprise_past::{Point, Standing, Unrecorded, last_time};
 use reprise_types::Timestamp;
 
+use super::departures::{Departure, Departures};
 use super::jobs::side_by_side;
 use super::peers::Records;
 use super::plan::{Plan, Planned, Planner, Scope};
@@ -25,6 +26,9 @@ impl Planner<'_> {
     pub(super) fn check_outsiders(&self, plan: &Plan, named: &[String]) -> Result<()> {
         self.check_not_replaced(plan)?;
         let worlds = Vec::from_iter(plan.worlds());
+        if self.scope == Scope::Named {
+            self.check_forebears(&worlds)?;
+        }
         let records = match self.scope == Scope::All && worlds.iter().any(|it| it.reaches_outside) {
             true => Records::of(self.cluster).context(UNKNOWN)?,
             false => Records::default(),
@@ -41,6 +45,48 @@ impl Planner<'_> {
             Vec::from_iter(outsiders).join(", ")
         );
         self.check_not_repeated(&worlds, &records.departures().without_heirs(named))
+    }
+
+    /// Fails if one of these has dealt with a former self of another beyond where that was left.
+    fn check_forebears(&self, worlds: &[&Planned]) -> Result<()> {
+        let mut departures = Departures::default();
+        for world in worlds {
+            departures.add(&world.name, world.life.nonce, &world.forebears);
+        }
+        for world in worlds {
+            departures.0.remove(&world.standing.nonce);
+        }
+        for world in worlds {
+            let heard = &world.standing.heard;
+            for departure in heard.keys().filter_map(|it| departures.0.get(it)) {
+                // One that has played on beside the successor has had that loss accepted.
+                ensure!(
+                    heard.contains_key(&departure.successor.1)
+                        || !self.depends_beyond(world, departure).context(UNKNOWN)?,
+                    "`{}` keeps its side of messages that an earlier restore of `{}` has undone, so what they carried \
+                     would be lost or doubled. Choose an earlier time, or the life from before that restore with \
+                     --life, or add --accept-loss",
+                    world.name,
+                    departure.heir
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a world needs more of a history than its successor has, even if it has since given up on that.
+    fn depends_beyond(&self, world: &Planned, Departure { from, .. }: &Departure) -> Result<bool> {
+        let Some(parting) = world.past.parting(&world.standing, from.nonce)? else {
+            return Ok(world.standing.has_heard_beyond(from.nonce, from.position));
+        };
+        let is_beyond = parting.last_word > from.position;
+        if is_beyond || parting.delivered == 0 || self.source.is_folder() {
+            return Ok(is_beyond);
+        }
+        Ok(match self.life_with(&from.name, from.nonce)? {
+            Some(life) => parting.run_in(&self.world_at(&life, from)?) < parting.delivered,
+            None => false,
+        })
     }
 
     fn outsiders(&self, worlds: &[&Planned], named: &[String]) -> Result<BTreeSet<String>> {
@@ -74,23 +120,32 @@ impl Planner<'_> {
             &records.heard(),
             &BTreeSet::new(),
         )?;
+        // One of which nothing is known may live on in any world that did not answer.
+        let mut peers = heard.iter().map(|it| &it.1).chain(&passing);
+        if peers.any(|it| !live.contains(it) && !departures.0.contains_key(it)) {
+            silent.extend(records.unanswered());
+        }
         let departures = departures.without_heirs(named);
-        let outlived = heard.into_iter().filter_map(|(world, nonce)| {
-            let departure = departures.0.get(&nonce);
-            departure.filter(|it| world.standing.has_heard_beyond(nonce, it.from.position))
-        });
+        for (world, nonce) in heard {
+            if let Some(departure) = departures.0.get(&nonce)
+                && self.depends_beyond(world, departure)?
+            {
+                outsiders.insert(departure.heir.clone());
+            }
+        }
         let heirs = passing.iter().filter_map(|it| departures.0.get(it));
-        outsiders.extend(outlived.chain(heirs).map(|it| it.heir.clone()));
+        outsiders.extend(heirs.map(|it| it.heir.clone()));
         outsiders.extend(ahead_of(&unsettled, &records));
         outsiders.extend(self.heirs_at_odds(&unsettled, &departures)?);
         for world in unsettled {
             let unsure = records
                 .unsure_of(world.standing.nonce)
                 .filter(|_| world.reaches_outside);
-            silent.extend(unsure.filter(|it| named.iter().all(|name| name != it)));
+            silent.extend(unsure);
             outsiders.extend(self.lost_outsiders(world, named, &records)?);
         }
         outsiders.retain(|it| !named.contains(it));
+        silent.retain(|it| named.iter().all(|name| name != it));
         ensure!(
             silent.is_empty() || !outsiders.is_empty(),
             "{} did not answer, or had too many peers to list",

@@ -143,6 +143,11 @@ impl Records {
         self.0.keys()
     }
 
+    pub(super) fn unanswered(&self) -> impl Iterator<Item = &str> {
+        let silent = self.0.iter().filter(|it| it.1.is_null());
+        silent.map(|it| it.0.as_str())
+    }
+
     /// The histories that any of them has heard from.
     pub(super) fn heard(&self) -> BTreeSet<u64> {
         self.by_history().into_keys().collect()

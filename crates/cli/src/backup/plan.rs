@@ -225,6 +225,7 @@ impl Planner<'_> {
                 Err(error) => _ = plan.failed.insert(name.clone(), error),
             }
         }
+        self.note_undated(&deleted)?;
         absent.extend(
             unopened
                 .iter()
@@ -528,9 +529,11 @@ impl Planner<'_> {
     }
 
     fn was_deleted(&self, life: &Archive) -> Result<bool> {
-        Ok(match (life.deletion()?, self.at.time()) {
-            (Some(deletion), Some(time)) => deletion.time <= time && last_time(life)? <= Some(time),
-            (deletion, _) => deletion.is_some(),
+        Ok(match self.at.time() {
+            Some(time) => {
+                life.was_deleted_by(time)? != Some(false) && last_time(life)? <= Some(time)
+            }
+            None => life.deletion()?.is_some(),
         })
     }
 

@@ -71,6 +71,7 @@ mod read_copies;
 mod reboots;
 mod rejoining;
 mod repairs;
+mod restore_peers;
 mod restore_plans;
 #[cfg(debug_assertions)]
 mod restore_seeds;

@@ -89,6 +89,11 @@ fn the_log_is_archived_while_listings_hang() {
 
 /// The URL of a way to a node, on which any request that has these words is refused.
 pub(crate) fn refusing(words: &'static str, node: &str) -> String {
+    answering("403 Forbidden", words, node)
+}
+
+/// The same with any status.
+pub(crate) fn answering(status: &'static str, words: &'static str, node: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let node: std::net::SocketAddr = node.trim_start_matches("http://").parse().unwrap();
@@ -98,9 +103,9 @@ pub(crate) fn refusing(words: &'static str, node: &str) -> String {
         thread::spawn(move || io::copy(&mut answers, &mut back));
         while let length @ 1.. = client.read(&mut buffer)? {
             if String::from_utf8_lossy(&buffer[..length]).contains(words) {
-                client.write_all(
-                    b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
-                )?;
+                let answer =
+                    format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+                client.write_all(answer.as_bytes())?;
                 return io::copy(&mut client, &mut io::sink()).map(drop);
             }
             server.write_all(&buffer[..length])?;

@@ -5,6 +5,7 @@ mod bisecting;
 #[path = "../../../wal/tests/log/disk.rs"]
 mod disk;
 mod folders;
+mod parting;
 mod reading;
 mod rehearsing;
 mod studio;

@@ -112,7 +112,7 @@ impl Studio {
         self.ask(caller, Action::Invoke(Invocation { reducer, arguments }))
     }
 
-    fn ask(&mut self, caller: Identity, action: Action) -> Position {
+    pub(crate) fn ask(&mut self, caller: Identity, action: Action) -> Position {
         let (node, boot, ticket) = (NodeId(1), BootId(1), 0);
         let keyed = Keyed {
             origin: Origin { node, boot, ticket },

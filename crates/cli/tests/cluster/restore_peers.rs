@@ -1,0 +1,98 @@
+//! A restore does not pass because the world that it would contradict is silent, restored with it, or deleted.
+
+use reprise_types::Timestamp;
+use tempfile::TempDir;
+
+use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
+use crate::restore_plans::{attempt, flag, now, publish};
+use crate::restore_sequels::life_in;
+use crate::rig::{Stage, assert_says, output, wait_until};
+use crate::sites::answering;
+
+/// Deletes a world, and waits until the archive has its birth and its whole log. Returns its life.
+fn delete(stage: &Stage, folder: &TempDir, world: &str) -> String {
+    let life = life_in(folder, stage, world);
+    wait_until("a birth", || life.birth().unwrap().is_some());
+    stage.order(&format!("world delete {world} --yes"));
+    wait_until("the whole log", || life.is_complete().unwrap());
+    life.life().to_string()
+}
+
+/// A shop has come after a point and taken a crate from the west, and both are deleted. Also the restore of the west
+/// to that point, and the west's life.
+fn after_a_passing_shop() -> (Stage, TempDir, String, String) {
+    let (stage, folder, archive) = trading_pair();
+    let west = format!("restore --world west --at {} {archive}", now());
+    publish(&stage, "caravan", "shop");
+    stage.order("messages accept west --world shop");
+    ship(&stage, "shop");
+    wait_for_outbox(&stage);
+    delete(&stage, &folder, "shop");
+    let life = delete(&stage, &folder, "west");
+    (stage, folder, west, life)
+}
+
+#[test]
+fn a_restore_fails_if_a_peer_may_live_on_in_a_world_that_does_not_answer() {
+    for is_shop_first in [true, false] {
+        let (stage, folder, west, _) = after_a_passing_shop();
+        let shop = format!("restore --world shop --as store {}", flag(&folder));
+        let (first, silent, second) = match is_shop_first {
+            true => (shop, "store/outside", west),
+            false => (west, "west/outside", shop),
+        };
+        stage.order(&first);
+
+        let broken = answering("500 Internal Server Error", silent, &stage.urls[0]);
+        let mut command = stage.command();
+        let refusal = output(command.args(second.split(' ')).env("REPRISE_URL", broken));
+
+        assert_says(refusal.unwrap_err(), "did not answer");
+    }
+}
+
+#[test]
+fn a_world_is_not_restored_with_a_peer_that_has_undone_their_messages() {
+    let (stage, folder, west, first_life) = after_a_passing_shop();
+    stage.order(&west);
+    delete(&stage, &folder, "west");
+    let both = format!("restore --world shop --with west {}", flag(&folder));
+
+    assert_says(
+        attempt(&stage, &both).unwrap_err(),
+        "an earlier restore of `west`",
+    );
+
+    stage.order(&format!("{both} --life {first_life}"));
+    assert_eq!(crates(&stage, "shop"), [1]);
+    assert_eq!(crates(&stage, "west"), [2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_world_that_was_deleted_after_the_time_comes_back_at_revision_6() {
+    let folder = TempDir::new().unwrap();
+    let archive = flag(&folder);
+    let flags = [&*archive, "--archive-interval=100ms", "--max-revision=6"];
+    let mut stage = Stage::start("caravan", &["west"], &flags);
+    stage.run("stock", serde_json::json!({"first": 1, "count": 2}));
+    stage.wait_for_archive();
+    let (time, life) = (now(), life_in(&folder, &stage, "west"));
+    // A file's date is coarser than the clock.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    stage.order("world delete west --yes");
+    wait_until("the mark", || life.deletion().unwrap().is_some());
+    drop(stage);
+    assert_eq!(
+        life.was_deleted_by(Timestamp(i64::MAX)).unwrap(),
+        Some(true)
+    );
+    // The log's files are later than this too, as they are in a copy of an archive.
+    assert_eq!(life.was_deleted_by(Timestamp(1)).unwrap(), None);
+    let new = Stage::start("caravan", &[], &[]);
+
+    new.order(&format!(
+        "restore --all --at {time} --assume-idle {archive}"
+    ));
+
+    assert_eq!(crates(&new, "west"), [1, 2]);
+}

@@ -1,0 +1,15 @@
+# B4910. A message that bounced hid all that its sender had heard from the receiver
+
+**Found by** the outside test of the operator's tools.
+
+**How it showed.** A shop traded with a hub, and was still sending as the hub was deleted. The hub went back to before the shop. `restore --world shop` then exited with 0. One coin was doubled, and a dozen that the shop had as delivered never came.
+
+**Cause.** The bounce replaces how far the shop had heard from the hub by a mark, which the check of [B3403](B3403-passing-world-lives-on.md) took for no dependence.
+
+**Fix.** That check now reads from the world's past how far it had heard before. If the final receipts said that further messages had run, it also looks for those in the peer's state where its successor left it (`depends_beyond` in `backup/outsiders.rs`). A restore of one world and `--with` both do so.
+
+**Not done.** `--all`, and the comparison with a peer that was lost with its cluster, still take the mark for no dependence on a history that is outside the plan. There the answer also decides which worlds go back and which deleted ones return, and every earlier change to that brought a regression. No case was shown.
+
+**Test.** `parting::final_receipts_do_not_hide_what_a_sender_needs_of_its_receiver` in `past/tests/stories` covers the reading. No test on real nodes can be sure that a message is on its way at a deletion, so the whole case was checked with the finder's script.
+
+**Cost.** A search among the world's snapshots and two replays, for each peer that it has given up on and that has been restored (reasoned).
