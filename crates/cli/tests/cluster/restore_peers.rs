@@ -73,7 +73,7 @@ fn a_world_that_was_deleted_after_the_time_comes_back_at_revision_6() {
     let folder = TempDir::new().unwrap();
     let archive = flag(&folder);
     let flags = [&*archive, "--archive-interval=100ms", "--max-revision=6"];
-    let mut stage = Stage::start("caravan", &["west"], &flags);
+    let stage = Stage::start("caravan", &["west"], &flags);
     stage.run("stock", serde_json::json!({"first": 1, "count": 2}));
     stage.wait_for_archive();
     let (time, life) = (now(), life_in(&folder, &stage, "west"));
