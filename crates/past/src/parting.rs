@@ -35,7 +35,7 @@ impl Parting {
 impl Past {
     /// There is none if the world has not given up on that history where it stands, or had before the recording begins.
     pub fn parting(&self, standing: &Standing, nonce: u64) -> Result<Option<Parting>> {
-        if standing.heard.get(&nonce) != Some(&GIVEN_UP) {
+        if !standing.has_given_up_on(nonce) {
             return Ok(None);
         }
         let peer_of = |it: &World| it.outside().correspondent(nonce).cloned();

@@ -90,6 +90,11 @@ impl Standing {
         stands.any(|(&nonce, &position)| self.has_heard_beyond(nonce, position))
     }
 
+    /// Whether it has given up on a history, or has read its final receipts.
+    pub fn has_given_up_on(&self, nonce: u64) -> bool {
+        self.heard.get(&nonce) == Some(&GIVEN_UP)
+    }
+
     /// Whether it depends on more of a history than that position has. To have given up on it is not to depend on it.
     pub fn has_heard_beyond(&self, nonce: u64, position: Position) -> bool {
         (self.heard.get(&nonce)).is_some_and(|&it| it > position && it != GIVEN_UP)

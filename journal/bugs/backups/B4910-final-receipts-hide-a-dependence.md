@@ -8,8 +8,8 @@
 
 **Fix.** That check now reads from the world's past how far it had heard before. If the final receipts said that further messages had run, it also looks for those in the peer's state where its successor left it (`depends_beyond` in `backup/outsiders.rs`). A restore of one world and `--with` both do so.
 
-**Not done.** `--all`, and the comparison with a peer that was lost with its cluster, still take the mark for no dependence on a history that is outside the plan. There the answer also decides which worlds go back and which deleted ones return, and every earlier change to that brought a regression. No case was shown.
+**Not done.** [B4915](B4915-bounce-hides-a-trade.md) mends one more comparison. The mark still counts as no dependence where `--all` takes worlds back for an earlier restore or brings deleted ones back, and in the comparisons with a world's own forebears' peers and with a peer that was lost with it. The first two decide the plan, and every earlier change to that brought a regression. No case was shown.
 
-**Test.** `parting::final_receipts_do_not_hide_what_a_sender_needs_of_its_receiver` in `past/tests/stories` covers the reading. No test on real nodes can be sure that a message is on its way at a deletion, so the whole case was checked with the finder's script.
+**Test.** `restore_peers::a_message_that_has_bounced_does_not_hide_an_earlier_trade`, and `parting::final_receipts_do_not_hide_what_a_sender_needs_of_its_receiver` in `past/tests/stories`.
 
 **Cost.** A search among the world's snapshots and two replays, for each peer that it has given up on and that has been restored (reasoned).

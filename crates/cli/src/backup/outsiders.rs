@@ -99,7 +99,7 @@ impl Planner<'_> {
             heard.extend(
                 peers
                     .filter(|it| !named.contains(&it.1))
-                    .map(|it| (world, it.0)),
+                    .map(|it| (world, it)),
             );
             outsiders.extend(names.into_iter().filter(|it| !named.contains(it)));
             unsettled.extend((!is_settled).then_some(world));
@@ -108,7 +108,13 @@ impl Planner<'_> {
             return Ok(outsiders);
         }
 
-        let records = Records::of(self.cluster)?;
+        // A tenant may not list the worlds, but may ask its own.
+        let records = Records::of(self.cluster).or_else(|error| {
+            let peers = Vec::from_iter(heard.iter().map(|it| it.1.clone()));
+            let suffices = unsettled.is_empty() && passing.is_empty();
+            let own = suffices.then(|| Records::of_peers(self.cluster, &peers));
+            own.flatten().ok_or(error)
+        })?;
         let mut silent = BTreeSet::new();
         // A peer may live on in a restored world, with less of its past or with more than is undone here.
         let mut departures = records.departures();
@@ -121,12 +127,12 @@ impl Planner<'_> {
             &BTreeSet::new(),
         )?;
         // One of which nothing is known may live on in any world that did not answer.
-        let mut peers = heard.iter().map(|it| &it.1).chain(&passing);
+        let mut peers = heard.iter().map(|it| &it.1.0).chain(&passing);
         if peers.any(|it| !live.contains(it) && !departures.0.contains_key(it)) {
             silent.extend(records.unanswered());
         }
         let departures = departures.without_heirs(named);
-        for (world, nonce) in heard {
+        for (world, (nonce, _)) in heard {
             if let Some(departure) = departures.0.get(&nonce)
                 && self.depends_beyond(world, departure)?
             {

@@ -42,8 +42,22 @@ pub(crate) struct Records(BTreeMap<String, Json>);
 impl Records {
     pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
         let listed = cluster.send(&Request::get("worlds"))?;
-        let records = side_by_side(list(&listed["worlds"]), JOBS, |world| {
-            let name = plain(&world["name"]);
+        let names = list(&listed["worlds"]).iter().map(|it| plain(&it["name"]));
+        Self::of_named(cluster, names.collect())
+    }
+
+    /// Those of these worlds alone, if each of their histories is live or has a successor of its name. The others then
+    /// have nothing to add about them.
+    pub(super) fn of_peers(cluster: &Cluster, peers: &[(u64, String)]) -> Option<Self> {
+        let records =
+            Self::of_named(cluster, peers.iter().map(|it| it.1.clone()).collect()).ok()?;
+        let (live, departures) = (records.nonces(), records.departures());
+        let is_known = |nonce| live.contains(nonce) || departures.0.contains_key(nonce);
+        peers.iter().all(|it| is_known(&it.0)).then_some(records)
+    }
+
+    fn of_named(cluster: &Cluster, names: BTreeSet<String>) -> Result<Self> {
+        let records = side_by_side(names, JOBS, |name| {
             Ok(match ask(&Target::named(name.clone(), cluster.clone())) {
                 Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => None,
                 answer => Some((name, answer.unwrap_or_default())),

@@ -60,7 +60,9 @@ impl Planner<'_> {
                 && receivers(&then)
                     .iter()
                     .any(|it| unopened.contains(&it.nonce));
-            let is_at_odds = is_waiting || Standing::of(&then).is_ahead_of(&cut);
+            let then = Standing::of(&then);
+            let is_at_odds =
+                is_waiting || then.is_ahead_of(&cut) || self.parted_beyond(&life, &then, worlds)?;
             Ok(Some((departure, is_elsewhere, is_at_odds)))
         })?;
 
@@ -80,6 +82,26 @@ impl Planner<'_> {
             heirs.extend(outlived.concat());
         }
         Ok(heirs)
+    }
+
+    /// Whether a state of that life has given up on one of these worlds, but needs more of it than it will have.
+    fn parted_beyond(&self, life: &Archive, then: &Standing, worlds: &[&Planned]) -> Result<bool> {
+        for world in worlds
+            .iter()
+            .filter(|it| then.has_given_up_on(it.standing.nonce))
+        {
+            let past = self.source.open_life(life.clone())?;
+            let Some(parting) = past.parting(then, world.standing.nonce)? else {
+                continue;
+            };
+            if parting.last_word > world.standing.position
+                || parting.delivered > 0
+                    && world.with_state(|it| Ok(parting.run_in(&it.world)))? < parting.delivered
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The heirs of those departures that the world's forebears in its own cluster had heard beyond.

@@ -3,6 +3,7 @@
 use reprise_types::Timestamp;
 use tempfile::TempDir;
 
+use crate::lone_restores::assert_refused_for;
 use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{attempt, flag, now, publish};
 use crate::restore_sequels::life_in;
@@ -65,6 +66,70 @@ fn a_world_is_not_restored_with_a_peer_that_has_undone_their_messages() {
 
     stage.order(&format!("{both} --life {first_life}"));
     assert_eq!(crates(&stage, "shop"), [1]);
+    assert_eq!(crates(&stage, "west"), [2, 3, 4, 5, 6]);
+}
+
+/// The east has sent the west a crate after that time. It was then deleted with a message of the west's on its way, and
+/// the west has read its final receipts and is deleted too. Also the west's life.
+fn after_a_bounce() -> (Stage, TempDir, String, String) {
+    let (mut stage, folder, archive) = trading_pair();
+    stage.order("messages accept east --world west");
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    delete(&stage, &folder, "west");
+    // Only a restore leaves a message on its way for as long as it takes.
+    let outcome = stage.order(&format!(
+        "history --world west --reducer shipped -n 1 {archive}"
+    ));
+    let on_its_way = outcome["position"].as_u64().unwrap() - 1;
+    stage.order(&format!(
+        "restore --world west --at {on_its_way} --accept-loss {archive}"
+    ));
+    let time = now();
+    stage.worlds = vec!["east"];
+    ship(&stage, "west");
+    wait_until("the outcome", || {
+        stage.order("outbox show --world east")["outbox"]["delivered"] == 1
+    });
+    delete(&stage, &folder, "east");
+    stage.order("outbox release --world west");
+    wait_for_outbox(&stage);
+    let life = delete(&stage, &folder, "west");
+    (stage, folder, time, life)
+}
+
+#[test]
+fn a_message_that_has_bounced_does_not_hide_an_earlier_trade() {
+    for is_west_first in [true, false] {
+        let (stage, folder, time, life) = after_a_bounce();
+        let archive = flag(&folder);
+        let west = format!("restore --world west --life {life} {archive}");
+        let east = format!("restore --all --except west --at {time} {archive}");
+        let (first, peer, second) = match is_west_first {
+            true => (west, "west", east),
+            false => (east, "east", west),
+        };
+
+        stage.order(&format!("{first} --accept-loss"));
+
+        assert_refused_for(peer, &stage, &second);
+    }
+}
+
+#[test]
+fn a_tenant_restores_a_world_whose_peers_it_can_ask() {
+    let (stage, folder, archive) = trading_pair();
+    publish(&stage, "caravan", "west-fair");
+    stage.order("messages accept west --world west-fair");
+    ship(&stage, "west-fair");
+    wait_for_outbox(&stage);
+    let token = stage.order("token issue tenant --worlds we* --write")["token"].take();
+    delete(&stage, &folder, "west");
+
+    let mut restore = stage.command();
+    restore.args(["restore", "--world=west", &archive]);
+    output(restore.env("REPRISE_TOKEN", token.as_str().unwrap())).unwrap();
+
     assert_eq!(crates(&stage, "west"), [2, 3, 4, 5, 6]);
 }
 

@@ -3,21 +3,15 @@
 use std::time::Duration;
 
 use reprise_past::{Cut, Member, Standing, make_consistent};
-use reprise_types::input::{Action, Beginning, Input};
+use reprise_types::input::Action;
 use reprise_types::outside::{Address, Message, Order, OutsideInput, Parcel, Receipt, StreamId};
-use reprise_types::{Identity, Position, Revision, WorldId};
+use reprise_types::{Identity, Position, WorldId};
 use reprise_world::outside::final_receipt;
 
 use crate::studio::Studio;
 
 fn world(name: &str, nonce: u64) -> Studio {
-    let mut studio = Studio::empty();
-    let beginning = Beginning {
-        era: 0,
-        revision: Revision::NEWEST,
-        predecessors: None,
-    };
-    studio.log(|it| it.inputs.push(Input::Begin(beginning)));
+    let mut studio = Studio::begun();
     let (name, id) = (name.into(), WorldId(nonce));
     hear(
         &mut studio,

@@ -7,9 +7,9 @@ use reprise_archive::{Archive, MemoryBucket, Stretch, Timeline};
 use reprise_builder::bundled_module;
 use reprise_past::{Past, Point, Span};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
-use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
+use reprise_types::input::{Action, Batch, Beginning, Input, Invocation, Keyed, Origin};
 use reprise_types::{
-    BootId, Bytes, Data, Epoch, Identity, LogIndex, NodeId, Position, Timestamp, wire,
+    BootId, Bytes, Data, Epoch, Identity, LogIndex, NodeId, Position, Revision, Timestamp, wire,
 };
 use reprise_wal::Entry;
 use reprise_world::{Output, World};
@@ -47,6 +47,18 @@ impl Studio {
             now: Timestamp(1_800_000_000_000_000),
             last: LogIndex(0),
         }
+    }
+
+    /// An empty world at the newest revision.
+    pub(crate) fn begun() -> Self {
+        let mut studio = Self::empty();
+        let beginning = Beginning {
+            era: 0,
+            revision: Revision::NEWEST,
+            predecessors: None,
+        };
+        studio.log(|it| it.inputs.push(Input::Begin(beginning)));
+        studio
     }
 
     pub(crate) fn archive(&self) -> Archive {

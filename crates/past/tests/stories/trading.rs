@@ -8,13 +8,7 @@ use reprise_types::{Position, Revision, WorldId};
 use crate::studio::{ALL, Studio, module};
 
 fn sender() -> Studio {
-    let mut studio = Studio::empty();
-    let beginning = Beginning {
-        era: 0,
-        revision: Revision::NEWEST,
-        predecessors: None,
-    };
-    studio.log(|it| it.inputs.push(Input::Begin(beginning)));
+    let mut studio = Studio::begun();
     studio.publish("caravan");
     studio.call("stock", (1u64, 4u64));
     (0..4).for_each(|_| _ = studio.call("ship", ("east".to_owned(),)));
