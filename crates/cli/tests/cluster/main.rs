@@ -58,6 +58,7 @@ mod outside;
 mod outside_losses;
 mod outside_tools;
 mod packages;
+mod patterns;
 #[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
@@ -71,6 +72,7 @@ mod read_copies;
 mod reboots;
 mod rejoining;
 mod repairs;
+mod restore_peers;
 mod restore_plans;
 #[cfg(debug_assertions)]
 mod restore_seeds;
