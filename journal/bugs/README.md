@@ -333,6 +333,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4912](backups/B4912-lost-just-after-a-rewind.md) | If the cluster is lost just after a rewind, `restore --all` leaves the world out and exits with 0 |
 | [B4914](backups/B4914-all-brings-back-a-passing-world.md) | `restore --all --at` in the same cluster brings back a world beside a peer that has undone their trade |
 | [B4916](backups/B4916-time-within-a-rewind.md) | `restore --all --at` for a time within a rewind gives the spare in place of the world |
+| [B4901](backups/B4901-joint-restore-ignores-forebears.md) | `restore --with` brought a world back beside a peer that had undone their trade |
+| [B4902](backups/B4902-silent-world-hides-a-successor.md) | A restore passed if the world that it would contradict did not answer |
+| [B4905](backups/B4905-undated-deletion.md) | `restore --all --at` left out a world that was deleted after the time, at revision 6 |
+| [B4909](backups/B4909-joint-restore-undoes-final-receipts.md) | A joint restore took a sender back to before it read its peer's final receipts |
+| [B4910](backups/B4910-final-receipts-hide-a-dependence.md) | A message that bounced hid all that its sender had heard from the receiver |
+| [B4913](backups/B4913-tenant-cannot-restore-a-trader.md) | A tenant could not restore a world that had ever exchanged a message |
+| [B4915](backups/B4915-bounce-hides-a-trade.md) | One bounced message hid a whole trade from `restore --all --at` |
 
 ## The fleet
 
@@ -727,6 +734,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4406](clients/B4406-restored-player-is-taken-for-anonymous.md) | A page that first got an anonymous account held no calls for its real player |
 | [B4801](clients/B4801-rust-result-is-misread.md) | A Rust client read a live sum of 150 as 2⁶³ + 150 after a plain widening |
 | [B4802](clients/B4802-rust-call-is-reinterpreted.md) | A Rust `Client::call` of 50 committed as −2⁶³ + 50 |
+| [B4803](clients/B4803-converted-column-in-a-query.md) | An old client read a converted column through named columns, and filtered by it in a join |
+| [B4804](clients/B4804-name-passes-to-a-new-column.md) | An old client reads 0 gold when a renamed column's name goes to a new column |
+| [B4806](clients/B4806-typed-query-ignores-a-payload.md) | A typed query for the price Gold(5) also found Gold(900) |
+| [B4807](clients/B4807-result-changes-its-type.md) | After a plain widening, a query that names the column gives an old client another type |
+| [B4808](clients/B4808-float-query-after-a-widening.md) | After `f32` grows to `f64`, an old TypeScript client's query for 0.1 misses its row |
+| [B4809](clients/B4809-plain-variant-gains-a-field.md) | An old TypeScript client's calls were refused once a plain variant gained an optional field |
 
 ## Abuse and overload
 

@@ -1,6 +1,6 @@
 # B4905. `restore --all --at` left out a world that was deleted after the time, at revision 6
 
-**Found by** the outside test of the operator's tools.
+**Open** in part. **Found by** the outside test of the operator's tools.
 
 **How it showed.** An idle world was deleted by mistake. A restore of every world to an earlier time exited with 0, and listed it as deleted.
 

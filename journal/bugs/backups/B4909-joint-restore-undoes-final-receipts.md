@@ -1,6 +1,6 @@
 # B4909. A joint restore took a sender back to before it read its peer's final receipts
 
-**Found by** the outside test of the operator's tools.
+**Open** in part. **Found by** the outside test of the operator's tools.
 
 **How it showed.** A shop was deleted while a message of the hub's was on its way. The hub was rightly told `Refused`, took 20 writes, and was deleted. `restore --world hub --with shop` gave the hub with none of the 20, and exited with 0.
 

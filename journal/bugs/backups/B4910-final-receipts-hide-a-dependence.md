@@ -1,6 +1,6 @@
 # B4910. A message that bounced hid all that its sender had heard from the receiver
 
-**Found by** the outside test of the operator's tools.
+**Open** in part. **Found by** the outside test of the operator's tools.
 
 **How it showed.** A shop traded with a hub, and was still sending as the hub was deleted. The hub went back to before the shop. `restore --world shop` then exited with 0. One coin was doubled, and a dozen that the shop had as delivered never came.
 

@@ -1,6 +1,6 @@
 # B4913. A tenant could not restore a world that had ever exchanged a message
 
-**Found by** the outside test of the operator's tools.
+**Open** in part. **Found by** the outside test of the operator's tools.
 
 **How it showed.** With a token for `eu-*`, a restore of `eu-a` to its end failed and asked for `--accept-loss`, since `eu-a` had once paid `eu-b`. 495c5681 passes.
 

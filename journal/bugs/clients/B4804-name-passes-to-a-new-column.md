@@ -11,4 +11,4 @@
 
 **What would do.** The world could record the names that have passed on and tell clients, as it does former functions. That is logged state, and a rule in three clients. It would still not cover a column that is dropped and comes back, where the oldest bindings and the newest are the same, as in B4010. Bindings that name their release would cover all.
 
-**Test.** `operator-1/b4803_old_client_and_a_changed_column.py replaced` is expected to show it.
+**Test.** `operator-1/b4804_name_passes_to_a_new_column.py` is expected to show it.

@@ -10,4 +10,4 @@
 
 **What would do.** Either arguments and look-ups in the cache are rounded to the bindings' types too, or each comparison covers both values. A live query is its text, so the constants must be written that way before any upgrade. That changes every query of an `f32` column, and must keep the rule that 16777217 is above 16777216. It was too large for the round's last batch.
 
-**Test.** `operator-1/b4808_typescript_does_not_carry_on.py float` is expected to show it.
+**Test.** `operator-1/b4808_float_query_after_a_widening.py` is expected to show it.
