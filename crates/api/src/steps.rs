@@ -170,12 +170,12 @@ impl Api<'_> {
     fn visit_match(&mut self, world: WorldId, pending: &PendingRequest) -> Result<bool, Error> {
         // An operator must be able to see to whatever keeps a match from ending, and to publish or import to all matches.
         use RequestKind::{
-            DisposeOfTimers, FailedTimers, Import, Logs, Outside, Publish, Schema, SetQuota, Sql,
-            Status,
+            DisposeOfTimers, FailedTimers, Import, Logs, Outline, Outside, Publish, Schema,
+            SetQuota, Sql, Status,
         };
         let kind = &pending.kind;
         let is_look = matches!(kind, Status | Schema | Logs { .. } | FailedTimers { .. })
-            || (matches!(kind, Sql { .. }) && pending.caller.is_owner());
+            || (matches!(kind, Sql { .. } | Outline { .. }) && pending.caller.is_owner());
         let is_upkeep = matches!(
             kind,
             Outside { .. } | DisposeOfTimers { .. } | SetQuota { .. }

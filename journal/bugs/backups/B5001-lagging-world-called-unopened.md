@@ -14,10 +14,10 @@ The second answer was right. A real restore at the first moment would have left 
 - Failing every life that does not reach the time would fail the drills of a busy cluster, whose newest match never has a log yet.
 - Taking the first entry's time for the birth's misses a life with no log, which is the usual case.
 
-A second reader found two faults in the first fix. If the name had an earlier life, that was restored in the place of the one whose log had gone. And a lost cluster's world that never had a module failed a later restore, if that cluster's other worlds were live again and so not in the plan. Both are mended.
+A second reader found two faults in the first fix. If the name had an earlier life, that was restored in the place of the one whose log had gone. And a lost cluster's world that never had a module failed a later restore, if that cluster's other worlds were live again and so not in the plan. Both are mended. So are two more honest restores that an outside check saw fail, [B5102](B5102-bare-world-fails-later-restores.md) and [B5104](B5104-bare-world-fails-a-recent-drill.md).
 
-**What is left** is the archive's lag (KN-14). A world is still left out if the archive has no birth of it, or if it has only that and no time is asked for, or if its nodes restarted before they could write the birth, which then has a later time. So it is if it was deleted after the time and its whole log has gone since.
+**What is left** is the archive's lag (KN-14). A world is still left out if it was published after its voters' last word, if the archive has no birth of it, or if it has only that and no time is asked for, or if its nodes restarted before they could write the birth, which then has a later time. So it is if it was deleted after the time and its whole log has gone since.
 
-**Tests.** The three of `unopened_lives`, which fail without their fixes. The test that found it now also asserts that both worlds were checked.
+**Tests.** Those of `unopened_lives`, which fail without their fixes. The test that found it now also asserts that both worlds were checked.
 
 **Cost.** A birth has a few more bytes, so archives of unreleased builds no longer open. A world that never had a module is read twice. That is reasoned, and not measured.

@@ -26,7 +26,9 @@ impl Planner<'_> {
         let Some(birth) = life.birth()?.filter(may_have_run) else {
             return Ok(());
         };
-        let reaches = last_time(&life)? >= Some(time) || life.was_idle(life.end()?, time)?;
+        let reaches = last_time(&life)? >= Some(time)
+            || life.was_idle(life.end()?, time)?
+            || life.is_whole_as_far_as_known()?;
         // A live archive may have got the module since it was read.
         ensure!(
             reaches && self.was_absent(name, time) || self.has_left(birth.cluster)?,

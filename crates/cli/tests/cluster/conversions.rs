@@ -11,9 +11,14 @@ use crate::rig::{Socket, Stage, find, output, repository};
 const IN_GRAMS: &str = "export const grams = migration(veins, { id: t.u32, ore: t.u16 },
     (old) => ({ ...old, grade: null, ore: old.ore * 1000 }));";
 
-/// A module whose table `vein` has an `id` and these columns.
-pub(crate) fn build_veins(stage: &Stage, columns: &str, functions: &str) -> Vec<u8> {
-    let folder = tempfile::tempdir().unwrap();
+/// Publishes veins in kilos, and then these columns and functions. Says for the news of each upgrade, and then for the
+/// welcomes of that world and of a match of it, whether a client for kilos would stop reading the veins.
+fn closes_a_client_for_kilos(upgrades: &[(&str, &str)]) -> Vec<bool> {
+    let (mut stage, folder) = (
+        Stage::of_size(1, "bank", &["bank"], &[]),
+        tempfile::tempdir().unwrap(),
+    );
+    stage.worlds = vec!["mine"];
     std::os::unix::fs::symlink(
         repository("node_modules"),
         folder.path().join("node_modules"),
@@ -21,28 +26,22 @@ pub(crate) fn build_veins(stage: &Stage, columns: &str, functions: &str) -> Vec<
     .unwrap();
     let reprise =
         |words: &str| output(stage.command().current_dir(&folder).args(words.split(' '))).unwrap();
-    let source = format!(
-        r#"import {{ migration, t, table }} from "@reprise/module";
-        const veins = table("vein", {{ columns: {{ id: t.u32, {columns} }}, key: "id", public: true }});
-        {functions}"#
-    );
-    reprise("new game --language typescript");
-    std::fs::write(folder.path().join("game/src/index.ts"), source).unwrap();
-    reprise("build game --out game.wasm");
-    std::fs::read(folder.path().join("game.wasm")).unwrap()
-}
-
-/// Publishes veins in kilos, and then these columns and functions. Says for the news of each upgrade, and then for the
-/// welcomes of that world and of a match of it, whether a client for kilos would stop reading the veins.
-fn closes_a_client_for_kilos(upgrades: &[(&str, &str)]) -> Vec<bool> {
-    let mut stage = Stage::of_size(1, "bank", &["bank"], &[]);
-    stage.worlds = vec!["mine"];
-    let build = |columns, functions| build_veins(&stage, columns, functions);
+    let build = |columns: &str, functions: &str| {
+        let source = format!(
+            r#"import {{ migration, t, table }} from "@reprise/module";
+            const veins = table("vein", {{ columns: {{ id: t.u32, {columns} }}, key: "id", public: true }});
+            {functions}"#
+        );
+        std::fs::write(folder.path().join("game/src/index.ts"), source).unwrap();
+        reprise("build game --out game.wasm");
+        std::fs::read(folder.path().join("game.wasm")).unwrap()
+    };
     let closes = |schema: &Schema| {
         schema.check().unwrap();
         let kilos = [Field::new("id", Type::U32), Field::new("ore", Type::U16)];
         converted_column(&kilos, &schema.tables[0], schema).is_some()
     };
+    reprise("new game --language typescript");
     stage.publish("mine", &build("ore: t.u16", "")).unwrap();
 
     let mut verdicts = Vec::new();

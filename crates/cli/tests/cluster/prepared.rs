@@ -7,7 +7,6 @@ use postgres::types::Type;
 use reprise_builder::bundled_module;
 use serde_json::{Value as Json, json};
 
-use crate::conversions::build_veins;
 use crate::psql::put_samples;
 use crate::rig::{PATIENCE, Stage, assert_says, find, others};
 
@@ -200,38 +199,6 @@ fn a_write_goes_to_the_world_that_had_the_name_when_its_connection_began() {
 
     assert_says(earlier.send(&[&insert]).error, "3D000");
     assert_eq!(Link::open(&stage, 1).send(&[&insert]).tags, ["INSERT 0 1"]);
-}
-
-#[test]
-fn a_statement_is_prepared_again_if_its_driver_would_round_an_argument_to_a_former_type() {
-    let mut stage = Stage::of_size(1, "bank", &["bank"], &[]);
-    stage.worlds = vec!["mine"];
-    let publish = |columns| {
-        stage
-            .publish("mine", &build_veins(&stage, columns, ""))
-            .unwrap()
-    };
-    publish("ore: t.f32, depth: t.i32");
-    let prepare = |sql| {
-        let mut link = Link::open(&stage, 0);
-        assert_eq!(link.send(&[&parse(sql, &[]), SYNC]).error, "");
-        link
-    };
-    let [mut ore, mut depth] =
-        ["UPDATE vein SET ore = $1", "UPDATE vein SET depth = $1"].map(prepare);
-    let narrow = execute_as(1, &[1.5_f32.to_be_bytes()]);
-    assert_eq!(ore.send(&[&narrow, SYNC]).error, "");
-
-    publish("ore: t.f64, depth: t.i64");
-
-    assert_says(ore.send(&[&narrow, SYNC]).error, "prepare it again");
-    assert_eq!(ore.send(&[&execute(&["1.5"]), SYNC]).error, "");
-    assert_eq!(
-        depth
-            .send(&[&execute_as(1, &[7_i32.to_be_bytes()]), SYNC])
-            .error,
-        ""
-    );
 }
 
 #[test]

@@ -66,3 +66,19 @@ fn a_lost_clusters_world_that_had_no_module_holds_up_no_later_restore() {
 
     assert_eq!(again["worlds"]["unopened"], json!(["bare"]));
 }
+
+#[test]
+fn nor_does_one_that_its_voters_last_saw_without_one() {
+    let (mut stage, folder, archive) = trading_pair();
+    stage.order("world create bare");
+    stage.worlds = vec!["bare"];
+    wait_for_birth(&mut stage, &folder, "bare");
+    let until_now = || {
+        let worlds = "--all --except west --except east";
+        drill(&format!("restore {worlds} --at {} {archive}", now()))
+    };
+    wait_until("the nodes to vouch for it", || until_now().is_ok());
+    drop(stage);
+
+    assert_says(until_now().unwrap(), "unopened (1): bare");
+}

@@ -45,7 +45,14 @@ fn count() -> RequestKind {
 
 #[test]
 fn an_administrator_may_read_it_and_that_is_no_use_of_it() {
-    assert_eq!(ask("admin", count()), (None, false));
+    let prepared = RequestKind::Outline {
+        sql: "SELECT * FROM item".into(),
+        declared: Vec::new(),
+    };
+
+    for query in [count(), prepared] {
+        assert_eq!(ask("admin", query), (None, false));
+    }
 }
 
 #[test]

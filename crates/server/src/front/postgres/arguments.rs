@@ -49,16 +49,6 @@ pub(super) fn declared_type(pg_type: u32) -> Option<SqlType> {
     })
 }
 
-/// Whether a driver may drop digits of a number to send it as this type.
-pub(super) fn may_round(told: SqlType) -> bool {
-    told < SqlType::Numeric
-}
-
-/// Whether it may so have dropped some that are now wanted. It refuses an integer that is too large.
-pub(super) fn is_outdated(told: SqlType, wanted: SqlType) -> bool {
-    may_round(told) && told != wanted && told.max(wanted) > SqlType::Int8
-}
-
 /// The text of an argument that has been sent as this type.
 pub(super) fn read(bytes: Option<&[u8]>, pg_type: u32, is_binary: bool) -> Result<String, Error> {
     let bad = |problem: &str| ErrorCode::BadArguments.because(problem);

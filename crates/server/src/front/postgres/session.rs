@@ -58,8 +58,6 @@ struct Prepared {
     parameters: Vec<u32>,
     /// Those that the client named itself.
     declared: Vec<Option<SqlType>>,
-    /// Whether its parameters have been compared with the world's tables since the last `Sync`.
-    is_checked: bool,
     columns: Vec<Field>,
     /// Theirs. A client may rely on these for as long as it has the statement, so they never change.
     types: Vec<u32>,
@@ -83,7 +81,7 @@ struct Portal {
 /// Only a broken connection ends the session.
 enum Failure {
     Refusal(Error),
-    /// A prepared statement no longer has the columns or the parameters that it described, for this reason.
+    /// A prepared statement can no longer give the columns that it described, for this reason.
     Stale(String),
     Broken(io::Error),
 }
@@ -165,7 +163,6 @@ impl<'a> Session<'a> {
 
     fn be_ready(&mut self) {
         let has_failed = std::mem::take(&mut self.is_skipping);
-        (self.statements.values_mut()).for_each(|it| it.is_checked = false);
         let status = if self.is_in_transaction {
             TransactionStatus::Transaction
         } else {
@@ -277,7 +274,6 @@ impl<'a> Session<'a> {
             statement,
             parameters: parameters.collect(),
             declared,
-            is_checked: true,
             types: outline.columns.iter().map(type_of).collect(),
             columns: outline.columns,
         };
@@ -311,7 +307,6 @@ impl<'a> Session<'a> {
             text.map(|text| Argument { ty, text })
         });
         let given = given.collect::<Result<_, _>>()?;
-        self.check_parameters(prepared, &formats).await?;
         let formats = Formats::new(bind.result_column_format_codes, prepared.columns.len())?;
 
         let mut portal = self.open(prepared.statement.clone(), given).await?;
@@ -322,38 +317,7 @@ impl<'a> Session<'a> {
         (portal.layout.types, portal.layout.formats) = (prepared.types.clone(), formats);
         portal.overflowing = portal.layout.overflowing(portal.rows.as_slice());
         self.portals.insert(bind.portal_name, portal);
-        (self.statements.entry(bind.statement_name)).and_modify(|it| it.is_checked = true);
         self.wire.say(Backend::BindComplete(BindComplete::new()));
-        Ok(())
-    }
-
-    /// A driver rounds a binary argument to the type that it was told, which a publish may since have changed.
-    async fn check_parameters(
-        &self,
-        prepared: &Prepared,
-        formats: &Formats,
-    ) -> Result<(), Failure> {
-        let told = |place: usize| {
-            let is_declared = matches!(prepared.declared.get(place), Some(Some(_)));
-            arguments::declared_type(prepared.parameters[place])
-                .filter(|_| !is_declared && formats.is_binary(place))
-        };
-        let places = 0..prepared.parameters.len();
-        if prepared.is_checked || !places.filter_map(told).any(arguments::may_round) {
-            return Ok(());
-        }
-        let outline = (self.reader)
-            .outline(
-                &prepared.statement,
-                prepared.declared.clone(),
-                &self.settings,
-            )
-            .await?;
-        let mut wanted = outline.parameters.into_iter().enumerate();
-        if wanted.any(|(place, ty)| told(place).is_some_and(|it| arguments::is_outdated(it, ty))) {
-            let reason = "a publish has changed the types of this statement's parameters";
-            return Err(Failure::Stale(reason.to_owned()));
-        }
         Ok(())
     }
 

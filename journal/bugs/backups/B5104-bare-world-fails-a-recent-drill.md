@@ -1,0 +1,11 @@
+# B5104. A world that has never had a module failed a drill to a recent time
+
+**Found by** the outside check of the fix for [B5001](B5001-lagging-world-called-unopened.md), which caused it. No release has it.
+
+**How it showed.** On a live cluster, `restore --all --dry-run --at '1s ago'` failed in 6 runs of 8.
+
+**Cause.** Its voters had vouched for it only until their last heartbeats, and it has no tables by which the live world could.
+
+**Fix.** A life with no module is passed over if a majority have vouched for it as it stands, and no voter has spoken of a later input. A publish after their last word is within the archive's lag.
+
+**Test.** `unopened_lives::nor_does_one_that_its_voters_last_saw_without_one`.
