@@ -449,10 +449,12 @@ impl Api<'_> {
         }))
     }
 
-    /// What a world can do, as far as this node has heard.
+    /// What a world can do, as far as this node has heard. A new world's catalog may come before its status.
     pub(crate) fn features_of(&mut self, world: WorldId) -> Features {
-        let status = self.host.route(world).status();
-        Features::at(status.and_then(|it| it.revision).unwrap_or_default())
+        let route = self.host.route(world);
+        let of_status = route.status().and_then(|it| it.revision);
+        let of_catalog = route.catalog().map(|it| it.world_revision());
+        Features::at(of_status.max(of_catalog).unwrap_or_default())
     }
 
     /// Calls are numbered in order from a random start, so that a world needs only a bit for each.

@@ -191,6 +191,33 @@ fn so_does_one_that_is_no_query_although_the_new_state_has_no_module_yet() {
     }
 }
 
+#[test]
+fn a_write_goes_by_the_revision_of_a_catalog_that_has_come_before_the_status() {
+    let is_refused_at = |revision| {
+        let mut turn = serving();
+        let catalog = Catalog::new(directory().tables().schema().clone()).unwrap();
+        let news = ToGateway::Catalog(
+            CatalogVersion {
+                generation: StateGeneration(1),
+                publishes: 1,
+            },
+            catalog.made_at(revision).into(),
+        );
+        turn(GatewayEvent::Local(WorldId(1), news));
+        let effects = turn(request(RequestKind::Write {
+            sql: "DELETE FROM world WHERE id = 9".into(),
+            arguments: Vec::new(),
+            key: None,
+        }));
+        effects.iter().any(
+            |it| matches!(it, Effect::Respond(_, Err(it)) if it.message.contains("needs revision")),
+        )
+    };
+
+    assert!(is_refused_at(reprise_types::Revision::FIRST));
+    assert!(!is_refused_at(reprise_types::Revision::NEWEST));
+}
+
 fn query(freshness: Freshness) -> GatewayEvent {
     request(RequestKind::Sql {
         sql: "SELECT * FROM world".into(),

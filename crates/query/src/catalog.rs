@@ -26,6 +26,8 @@ pub struct Catalog {
     declarations: Option<Arc<Declarations>>,
     /// The worlds whose place this one has taken, which an import needs.
     ancestors: Vec<Ancestor>,
+    /// The world's revision when this was made.
+    world_revision: Revision,
     /// By table.
     rules: Vec<Option<Condition>>,
     /// By table too.
@@ -81,6 +83,7 @@ impl Catalog {
             declarations: None,
             client_schema: schema.clone(),
             ancestors: Vec::new(),
+            world_revision: Revision::FIRST,
             rules,
             schema,
             shared: RwLock::default(),
@@ -148,6 +151,19 @@ impl Catalog {
     /// Those.
     pub fn ancestors(&self) -> &[Ancestor] {
         &self.ancestors
+    }
+
+    /// The same, for a world that has reached this revision.
+    pub fn made_at(self, world_revision: Revision) -> Self {
+        Self {
+            world_revision,
+            ..self
+        }
+    }
+
+    /// That revision. The world may have gone beyond it since.
+    pub fn world_revision(&self) -> Revision {
+        self.world_revision
     }
 
     /// All that an upgrade from its module is reviewed by, if it has a module.

@@ -29,6 +29,7 @@ impl Running {
         let catalog = catalog.map_err(|error| self.fault(error))?;
         let catalog = catalog.telling(self.world.client_schema());
         let catalog = catalog.succeeding(self.world.ancestors());
+        let catalog = catalog.made_at(self.world.revision());
         let catalog = Arc::new(catalog.declaring(self.world.declarations().cloned()));
         self.catalog_version.publishes += 1;
         self.add_predicates(&catalog);
