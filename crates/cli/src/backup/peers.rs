@@ -42,8 +42,22 @@ pub(crate) struct Records(BTreeMap<String, Json>);
 impl Records {
     pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
         let listed = cluster.send(&Request::get("worlds"))?;
-        let records = side_by_side(list(&listed["worlds"]), JOBS, |world| {
-            let name = plain(&world["name"]);
+        let names = list(&listed["worlds"]).iter().map(|it| plain(&it["name"]));
+        Self::of_named(cluster, names.collect())
+    }
+
+    /// Those of these worlds alone, if each of their histories is live or has a successor of its name. The others then
+    /// have nothing to add about them.
+    pub(super) fn of_peers(cluster: &Cluster, peers: &[(u64, String)]) -> Option<Self> {
+        let records =
+            Self::of_named(cluster, peers.iter().map(|it| it.1.clone()).collect()).ok()?;
+        let (live, departures) = (records.nonces(), records.departures());
+        let is_known = |nonce| live.contains(nonce) || departures.0.contains_key(nonce);
+        peers.iter().all(|it| is_known(&it.0)).then_some(records)
+    }
+
+    fn of_named(cluster: &Cluster, names: BTreeSet<String>) -> Result<Self> {
+        let records = side_by_side(names, JOBS, |name| {
             Ok(match ask(&Target::named(name.clone(), cluster.clone())) {
                 Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => None,
                 answer => Some((name, answer.unwrap_or_default())),
@@ -141,6 +155,11 @@ impl Records {
 
     pub(super) fn names(&self) -> impl Iterator<Item = &String> {
         self.0.keys()
+    }
+
+    pub(super) fn unanswered(&self) -> impl Iterator<Item = &str> {
+        let silent = self.0.iter().filter(|it| it.1.is_null());
+        silent.map(|it| it.0.as_str())
     }
 
     /// The histories that any of them has heard from.
