@@ -8,4 +8,6 @@
 
 **Fix.** A life with no module is passed over if a majority have vouched for it as it stands, and no voter has spoken of a later input. A publish after their last word is within the archive's lag.
 
+For about ten seconds after such a world is created, the drill still fails, probably until its first segment is sent. In four runs of a drill each second, the first nine failed and the next 21 passed. The finder's script waits just ten seconds, and so still shows that.
+
 **Test.** `unopened_lives::nor_does_one_that_its_voters_last_saw_without_one`.

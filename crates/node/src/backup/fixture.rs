@@ -38,7 +38,6 @@ pub(super) fn as_a_replica(turn: impl FnOnce(&Brief<'_>)) {
             last: None,
             is_urgent: false,
             dispensable: last,
-            has_withdrawn: false,
         },
     };
     turn(&brief);

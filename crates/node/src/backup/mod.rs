@@ -99,8 +99,6 @@ pub(crate) struct Holdings<'a> {
     pub is_urgent: bool,
     /// The last entry that nothing else needs the log for.
     pub dispensable: LogIndex,
-    /// Whether it has stopped following the log. A snapshot may then take that one's place, if it is wanted again.
-    pub has_withdrawn: bool,
 }
 
 /// What each of its parts works with.
@@ -435,9 +433,6 @@ impl Archiver {
             Some(Change::Cleared(Some(last))) => self.report_forsaken(last, context),
             _ => {}
         }
-        if copy.has_withdrawn {
-            self.spool(copy.commit, settings, copy, context);
-        }
         let is_held = copy.dispensable > self.settled(copy);
         // What the archive has is about to be trimmed, which may leave room for the rest.
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
@@ -445,8 +440,9 @@ impl Archiver {
         let total = self.share.set(held, &context.host.backlog);
         let is_full = is_held && context.host.writes.is_full();
         let skips = is_full && planted("full-disk-skips-the-archive");
-        let is_over = is_counted && total > settings.backlog_bytes;
-        if is_over && !self.spool(copy.dispensable, settings, copy, context) || skips {
+        if is_counted && total > settings.backlog_bytes && !self.spool(settings, copy, context)
+            || skips
+        {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
@@ -459,10 +455,9 @@ impl Archiver {
         context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
     }
 
-    /// Returns whether the spool is taking the entries that the archive needs, up to `last`.
+    /// Returns whether the spool is taking the entries that only the archive needs.
     fn spool(
         &mut self,
-        last: LogIndex,
         settings: &Archiving,
         copy: &Holdings<'_>,
         context: &mut Context<'_>,
@@ -472,7 +467,7 @@ impl Archiver {
         else {
             return false;
         };
-        let entries = (self.log.settled(), last.min(self.log.owed()));
+        let entries = (self.log.settled(), copy.dispensable.min(self.log.owed()));
         self.spooler.take(
             entries,
             &Brief {

@@ -3,7 +3,6 @@
 //! A copy that is no longer wanted sends its clients elsewhere at once, but follows the log until
 //! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
 //! and, last, its files. A log that says it is not held says that only those may be left.
-//! One that still owes the archive entries keeps its log and files until it has sent them, but no part in its world.
 //!
 //! A copy is erased only if its world has been deleted, or has gone on from it. Any other is first set aside.
 
@@ -35,8 +34,6 @@ pub(crate) struct Lifecycle {
 enum Step {
     Held,
     Leaving(Moment),
-    /// Until the archive has its log.
-    Indebted,
     /// Until this moment, and until no job can be writing the world's files.
     GivenUp(Moment),
     SettingAside(Pending<io::Result<()>>),
@@ -56,8 +53,6 @@ enum Step {
 pub(crate) enum Transition {
     /// Begin an empty log.
     Create,
-    /// Let go of the state, and of the primary.
-    Withdraw,
     /// Let go of what is in memory.
     Drop,
     /// Begin again with the part of the log that can be run.
@@ -105,14 +100,14 @@ impl Lifecycle {
 
     /// Drops the copy without waiting for its clients. If it is still wanted, it is then made again.
     pub(crate) fn drop_now(&mut self) {
-        if self.has_log() {
+        if self.is_following() {
             self.step = Step::Dropping;
         }
     }
 
     /// The same, but keeps what it holds.
     pub(crate) fn give_up(&mut self, now: Moment) {
-        if self.has_log() {
+        if self.is_following() {
             (self.step, self.keeps_start) = (Step::GivenUp(now), false);
         }
     }
@@ -126,7 +121,7 @@ impl Lifecycle {
 
     /// Removes whatever files a copy that is not held may have left, or sets them aside.
     pub(crate) fn sweep(&mut self, now: Moment) {
-        self.has_strays = !self.has_log() && !self.is_wanted;
+        self.has_strays = !self.is_following() && !self.is_wanted;
         if self.is_vacant() && !self.is_wanted {
             self.step = Step::Settling(now);
         }
@@ -135,15 +130,6 @@ impl Lifecycle {
     /// Whether the copy has a part in its world.
     pub(crate) fn is_following(&self) -> bool {
         matches!(self.step, Step::Held | Step::Leaving(_))
-    }
-
-    /// Whether it stays only until the archive has its log.
-    pub(crate) fn is_indebted(&self) -> bool {
-        matches!(self.step, Step::Indebted)
-    }
-
-    pub(crate) fn has_log(&self) -> bool {
-        self.is_following() || self.is_indebted()
     }
 
     pub(crate) fn is_vacant(&self) -> bool {
@@ -163,10 +149,9 @@ impl Lifecycle {
         &mut self,
         group: &Group,
         nonce: Option<u64>,
-        is_in_debt: bool,
         context: &mut Context<'_>,
     ) -> Option<Transition> {
-        let next = self.next(group, nonce, is_in_debt, context)?;
+        let next = self.next(group, nonce, context)?;
         context.again();
         match (std::mem::replace(&mut self.step, next), &self.step) {
             (Step::Vacant, Step::Held) => {
@@ -177,7 +162,6 @@ impl Lifecycle {
                 self.keeps_start = false;
                 Some(Transition::CutBack)
             }
-            (_, Step::Indebted) => Some(Transition::Withdraw),
             (Step::Dropping, _) => Some(Transition::Drop),
             _ => None,
         }
@@ -187,7 +171,6 @@ impl Lifecycle {
         &mut self,
         group: &Group,
         nonce: Option<u64>,
-        is_in_debt: bool,
         context: &mut Context<'_>,
     ) -> Option<Step> {
         let (world, now) = (context.world, context.now());
@@ -195,23 +178,23 @@ impl Lifecycle {
             Step::Held if self.is_wanted => None,
             Step::Held => Some(Step::Leaving(now + context.tuning().request_timeout)),
             Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
-            Step::Indebted if self.is_wanted => {
-                reached("node: a copy that stayed for the archive is wanted again");
-                Some(Step::Held)
-            }
             Step::Leaving(until)
                 if !context.has_come(until) || has_unlisted_seat(group, context) =>
             {
                 None
             }
-            Step::Leaving(_) if is_in_debt => Some(Step::Indebted),
-            Step::Indebted if is_in_debt => None,
-            Step::Leaving(_) | Step::Indebted if is_succeeded(group, context) => {
-                Some(Step::Dropping)
-            }
-            Step::Leaving(_) | Step::Indebted => Some(Step::GivenUp(now)),
+            Step::Leaving(_) if is_succeeded(group, context) => Some(Step::Dropping),
+            Step::Leaving(_) => Some(Step::GivenUp(now)),
             Step::GivenUp(until) if !context.has_come(until) || context.has_jobs() => None,
-            Step::GivenUp(_) => Some(self.set_aside(group, nonce, context)),
+            Step::GivenUp(_) => {
+                let (aside, log) = (context.aside(group.log().last()), image(group, nonce));
+                let keeps_start = self.keeps_start;
+                let keep = move || match keeps_start {
+                    true => aside.take_log(log),
+                    false => aside.take_copy(log),
+                };
+                Some(Step::SettingAside(context.spawn("set a copy aside", keep)))
+            }
             Step::SettingAside(ref kept) => Some(match kept.take()? {
                 Ok(()) => {
                     reached("node: a copy is set aside");
@@ -255,16 +238,6 @@ impl Lifecycle {
             }
             Step::Vacant => None,
         }
-    }
-
-    fn set_aside(&self, group: &Group, nonce: Option<u64>, context: &mut Context<'_>) -> Step {
-        let (aside, log) = (context.aside(group.log().last()), image(group, nonce));
-        let keeps_start = self.keeps_start;
-        let keep = move || match keeps_start {
-            true => aside.take_log(log),
-            false => aside.take_copy(log),
-        };
-        Step::SettingAside(context.spawn("set a copy aside", keep))
     }
 
     fn remove_files(&self, context: &mut Context<'_>) -> Step {

@@ -100,7 +100,7 @@ impl WorldCopy {
 
     /// Whether [`check_row`](Self::check_row) has nothing to do.
     pub(crate) fn is_of(&self, nonce: Option<u64>) -> bool {
-        !self.lifecycle.has_log() || nonce.is_some() && nonce == self.nonce
+        !self.is_held() || nonce.is_some() && nonce == self.nonce
     }
 
     pub(super) fn record_nonce(&mut self, nonce: u64, context: &mut Context<'_>) {

@@ -253,14 +253,12 @@ impl WorldCopy {
             }
             return self.review_service(context);
         }
-        // A leaver that has won a forced election must first hand its log to the voters. One that archives
-        // knows what it owes only once it has heard that it has no seat.
-        let (is_primary, is_on_duty) = (self.group.is_primary(), self.archiver.is_on_duty());
-        if self.group.is_forced() && is_primary || is_on_duty && (is_primary || context.votes()) {
+        // A leaver that has won a forced election must first hand its log to the voters, and any must
+        // hand it to the archive.
+        if self.group.is_forced() && self.group.is_primary() || self.archiver.is_on_duty() {
             self.lifecycle.linger(context);
         }
-        match (self.lifecycle).advance(&self.group, self.nonce, is_on_duty, context) {
-            Some(Transition::Withdraw) => self.withdraw(context),
+        match self.lifecycle.advance(&self.group, self.nonce, context) {
             Some(Transition::Create) => self.create(context),
             Some(Transition::CutBack) => self.start_before_holes(context),
             Some(Transition::Drop) => {
@@ -272,8 +270,6 @@ impl WorldCopy {
         let has_part = self.is_held() && !self.has_abandoned();
         if has_part {
             self.doze(context);
-        } else if self.lifecycle.is_indebted() && !self.has_abandoned() {
-            self.pay_the_archive(context);
         }
         let is_awake = has_part && !self.sleep.is_asleep();
         if is_awake {
@@ -285,24 +281,6 @@ impl WorldCopy {
         }
         self.keep_matches(context);
         self.offer_services(context);
-    }
-
-    /// Its rows would keep other worlds from waking. And while it followed, the primary could not vouch for its going,
-    /// and so would keep the world awake on every node.
-    fn withdraw(&mut self, context: &mut Context<'_>) {
-        reached("node: a removed copy keeps only its log");
-        self.state_manager.unload(&mut self.delivery, context);
-        // One that believed in its primary would say no hello if it were wanted again.
-        if let Some(primary) = self.group.primary() {
-            self.group.forget(primary);
-        }
-    }
-
-    fn pay_the_archive(&mut self, context: &mut Context<'_>) {
-        self.archive_and_trim(self.sleep.dispensable, context);
-        if !self.archiver.is_on_duty() {
-            context.again();
-        }
     }
 
     fn review_service(&mut self, context: &mut Context<'_>) {
@@ -477,7 +455,6 @@ impl WorldCopy {
             epoch: self.group.epoch(),
             is_primary: self.group.is_primary(),
             dispensable,
-            has_withdrawn: self.lifecycle.is_indebted(),
         };
         let dispensable = self.archiver.advance(&holdings, context);
         if let Some(record) = self.archiver.debt_record(self.group.epoch(), context) {

@@ -41,9 +41,9 @@ impl WorldCopy {
 
     /// Returns whether the copy needs a turn.
     pub(crate) fn on_deleted(&mut self) -> bool {
-        let had_log = self.lifecycle.has_log();
+        let was_held = self.is_held();
         self.lifecycle.drop_now();
-        self.lifecycle.want(false) || had_log || self.is_vacant()
+        self.lifecycle.want(false) || was_held || self.is_vacant()
     }
 
     pub(crate) fn sweep(&mut self, context: &mut Context<'_>) {

@@ -1,8 +1,6 @@
 //! Every disk fills or is lost, or the archive is down for long.
 
 use reprise_archive::Spool;
-use reprise_directory as directory;
-use reprise_node::FleetRequest;
 use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::script::ms;
@@ -98,36 +96,6 @@ impl Simulation {
         self.until_paid(world, leavers)
     }
 
-    /// Their nodes are wanted again while they wait for the archive, and the world has trimmed its log past theirs.
-    pub(super) fn drained_voters_return_in_debt(&mut self) -> Checked {
-        let (world, leavers) = self.drain_in_debt(1 << 30)?;
-        let successors = self.voters(world);
-        self.until("the old copies to give up their states", |it| {
-            leavers.iter().all(|&node| it.copy(node, world).is_none())
-        })?;
-        self.run_for(ms(15_000))?;
-
-        for node in leavers {
-            let order = || FleetRequest::Drain(node.to_string(), false);
-            self.insist(order, "", |it| {
-                directory::node(it.directory(), node).is_some_and(|it| !it.is_draining)
-            })?;
-        }
-        successors.iter().try_for_each(|&it| self.drain(it))?;
-        self.until_moved_from(world, &successors)?;
-        self.until_served(world)?;
-
-        (leavers.into_iter()).for_each(|it| self.backups().let_back(it));
-        self.until("the gap to be filled", |it| !it.has_archive_gap(world))?;
-        self.finish()
-    }
-
-    pub(super) fn drained_voters_pay_without_states(&mut self) -> Checked {
-        let (world, leavers) = self.drain_in_debt(1 << 10)?;
-        self.run_for(ms(30_000))?;
-        self.until_paid(world, leavers)
-    }
-
     /// The archive has only the survivor's early snapshots, and the new life will begin at a late one.
     pub(super) fn loss_is_accepted_while_the_archive_fails(&mut self) -> Checked {
         let (_, voters @ [a, b, _]) = self.run_up_a_debt(1 << 30)?;
@@ -167,7 +135,7 @@ impl Simulation {
         Ok((world, voters))
     }
 
-    pub(super) fn until_moved_from(&mut self, world: WorldId, leavers: &[NodeId]) -> Checked {
+    fn until_moved_from(&mut self, world: WorldId, leavers: &[NodeId]) -> Checked {
         self.until("the moves", |it| {
             let (members, voters) = (it.checker.ledger.members(world), it.voters(world));
             voters.len() == 3 && members.iter().all(|it| !leavers.contains(it))

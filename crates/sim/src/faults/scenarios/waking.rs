@@ -127,41 +127,10 @@ impl Simulation {
         let nodes = self.settings.node_ids();
         nodes.for_each(|node| self.backups().shut_out(node));
         for world in worlds {
-            self.visit_through(NodeId(1), world)?;
+            self.visit(world)?;
             self.run_for(ms(5000))?;
         }
-        self.until_the_archive_has_caught_up(worlds)
-    }
 
-    /// The same after a drain, whose node keeps its copies for the archive. Each other node has room for one world.
-    pub(super) fn moved_worlds_take_turns_while_the_archive_fails(&mut self) -> Checked {
-        self.backups = Some(Backups::reliable(ms(100), self.dice.fork()));
-        let worlds = self.put_three_worlds_to_sleep()?;
-        let [.., leaver] = self.cast(worlds[0]);
-        let nodes = Vec::from_iter(self.settings.node_ids());
-        nodes.iter().for_each(|&it| self.backups().shut_out(it));
-        for world in worlds {
-            self.visit_through(self.leading_voter(world), world)?;
-        }
-        self.drain(leaver)?;
-        for world in worlds {
-            self.until_moved_from(world, &[leaver])?;
-        }
-
-        self.until("the drained node to hold no rows", |it| {
-            worlds.iter().all(|&world| it.copy(leaver, world).is_none())
-        })?;
-        nodes.iter().for_each(|&it| self.resize(it, 1));
-        for _ in 0..2 {
-            for world in worlds {
-                self.visit_through(self.leading_voter(world), world)?;
-                self.run_for(ms(5000))?;
-            }
-        }
-        self.until_the_archive_has_caught_up(worlds)
-    }
-
-    fn until_the_archive_has_caught_up(&mut self, worlds: [WorldId; 3]) -> Checked {
         let nodes = self.settings.node_ids();
         nodes.for_each(|node| self.backups().let_back(node));
         for world in worlds {
@@ -202,11 +171,14 @@ impl Simulation {
     }
 
     /// Repeats an input until the world has run one, since a failover may lose it.
-    fn visit_through(&mut self, node: NodeId, world: WorldId) -> Checked {
+    fn visit(&mut self, world: WorldId) -> Checked {
         let before = self.checker.history(world)?.position();
         for _ in 0..30 {
             let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
-            self.deliver(node, Mail::Replicator(ReplicatorEvent::Local(world, input)));
+            self.deliver(
+                NodeId(1),
+                Mail::Replicator(ReplicatorEvent::Local(world, input)),
+            );
             self.run_for(ms(1000))?;
             if self.checker.history(world)?.position() > before {
                 return Ok(());
@@ -281,15 +253,6 @@ impl Simulation {
 
     /// Leaves three worlds asleep, on nodes that have room for one.
     fn crowd_sleeping_worlds(&mut self) -> Checked<[WorldId; 3]> {
-        let worlds = self.put_three_worlds_to_sleep()?;
-        self.settings
-            .node_ids()
-            .for_each(|node| self.resize(node, 1));
-        self.run_for(ms(100))?;
-        Ok(worlds)
-    }
-
-    fn put_three_worlds_to_sleep(&mut self) -> Checked<[WorldId; 3]> {
         self.settings.tuning.sleep_after = Some(ms(1000));
         self.settings.tuning.least_loaded_bytes = 0;
         self.settings.make_room_for(modules::named("caravan").len());
@@ -302,12 +265,16 @@ impl Simulation {
         for world in worlds {
             self.until("the world to sleep", |it| it.is_asleep_everywhere(world))?;
         }
+        self.settings
+            .node_ids()
+            .for_each(|node| self.resize(node, 1));
+        self.run_for(ms(100))?;
         Ok(worlds)
     }
 
     fn is_asleep_everywhere(&self, world: WorldId) -> bool {
         let position = self.checker.history(world).ok().map(|it| it.position());
-        self.voters(world).into_iter().all(|node| {
+        (self.settings.node_ids()).all(|node| {
             self.copy(node, world).is_none() && self.position_at(node, world) == position
         })
     }
