@@ -449,6 +449,7 @@ planted() {
 known_bugs() {
     prepare_promtool
     prepare_clients
+    prepare_analysts
     prepare_known_bugs
     exec tests/known-bugs/run "$@"
 }

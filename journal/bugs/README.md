@@ -340,6 +340,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4910](backups/B4910-final-receipts-hide-a-dependence.md) | A message that bounced hid all that its sender had heard from the receiver |
 | [B4913](backups/B4913-tenant-cannot-restore-a-trader.md) | A tenant could not restore a world that had ever exchanged a message |
 | [B4915](backups/B4915-bounce-hides-a-trade.md) | One bounced message hid a whole trade from `restore --all --at` |
+| [B5102](backups/B5102-bare-world-fails-later-restores.md) | A lost cluster's world that never had a module failed every later restore to a time |
+| [B5104](backups/B5104-bare-world-fails-a-recent-drill.md) | A world that has never had a module failed a drill to a recent time |
+| [B5201](backups/B5201-restart-destroys-a-withdrawn-copys-debt.md) | Restarting a drained node destroyed the log that it owed the archive |
+| [B5202](backups/B5202-recovery-ignores-a-withdrawn-copy.md) | `recover --accept-loss` ignored a drained copy that had the only log |
 
 ## The fleet
 
@@ -494,6 +498,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4707](matches/B4707-match-begins-before-its-rows.md) | A match of a template whose time is ahead begins before its own rows |
 | [B4701](matches/B4701-publish-empties-a-match.md) | A publish that reached a match before it was filled left it empty |
 | [B4705](matches/B4705-publish-revives-a-match.md) | A publish to a pattern made lasting worlds of matches that expired meanwhile |
+| [B4706](matches/B4706-new-world-has-old-rules.md) | The first requests to a new world or match were packed by the rules of the first revision |
+| [B5103](matches/B5103-driver-cannot-read-an-overdue-match.md) | An administrator's prepared query was still throttled at an overdue match |
 
 ## Modules and upgrades
 
@@ -626,6 +632,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4002](queries/B4002-two-parameters-are-taken-as-whole.md) | A parameter for a float still lost its fraction, beside another or near a division |
 | [B4402](queries/B4402-long-id-becomes-a-float.md) | A parameter with no type makes a float of a long id |
 | [B4805](queries/B4805-prepared-statement-keeps-its-types.md) | A pooled connection rounded its arguments to a column's former type |
+| [B5101](queries/B5101-batch-is-dropped-after-a-publish.md) | After a publish, a driver's batch succeeded and wrote nothing |
+| [B5105](queries/B5105-whole-argument-overflows-a-float.md) | A whole argument overflows in a value for a float |
 
 ## Clients
 

@@ -12,7 +12,7 @@ This was a check of the fixes of B4005, B4008, B4010, B4014, B4402, B4404, B4501
 | B5104 | 3 | On a live cluster, a world that has never had a module fails a drill to a time since the last heartbeat (B5001). | No |
 | B5105 | 3 | `SET power = gold * gold * $1` is refused for a whole argument if the result passes 2^127 (B4402). | No |
 
-None was run on 495c5681.
+None was run on 495c5681. B4805's fix has since been undone.
 
 ## What held
 

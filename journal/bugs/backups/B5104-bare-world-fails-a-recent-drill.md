@@ -1,6 +1,6 @@
 # B5104. A world that has never had a module failed a drill to a recent time
 
-**Found by** the outside check of the fix for [B5001](B5001-lagging-world-called-unopened.md), which caused it. No release has it.
+**Open** in part. **Found by** the outside check of the fix for [B5001](B5001-lagging-world-called-unopened.md), which caused it. No release has it.
 
 **How it showed.** On a live cluster, `restore --all --dry-run --at '1s ago'` failed in 6 runs of 8.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A life with no module is passed over if a majority have vouched for it as it stands, and no voter has spoken of a later input. A publish after their last word is within the archive's lag.
 
-For about ten seconds after such a world is created, the drill still fails, probably until its first segment is sent. In four runs of a drill each second, the first nine failed and the next 21 passed. The finder's script waits just ten seconds, and so still shows that.
+For about ten seconds after such a world is created, the drill still fails, probably until its first segment is sent. In four runs of a drill each second, the first nine failed and the next 21 passed. The finder's script waited just ten seconds, and so still showed that.
 
 **Test.** `unopened_lives::nor_does_one_that_its_voters_last_saw_without_one`.
