@@ -308,7 +308,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4012](backups/B4012-failed-formulas.md) | Some failed formulas were imported as text |
 | [B4013](backups/B4013-workbook-rounds-integers.md) | An export that was kept as a workbook came back with its times and long ids rounded |
 | [B4014](backups/B4014-text-loses-its-carriage-returns.md) | A spreadsheet changes text with a carriage return, a NUL or over 64 KiB, and the import stores that |
-| [B4102](backups/B4102-loss-accepted-in-an-outage.md) | A loss that is accepted while the archive is away leaves a gap, with no alarm |
+| [B4102](backups/B4102-loss-accepted-in-an-outage.md) | A loss that is accepted while the archive is away leaves a gap |
 | [B4103](backups/B4103-restore-crashes.md) | `reprise restore` now and then died of a segmentation fault |
 | [B4108](backups/B4108-old-archive-has-no-terms.md) | A template from an archive of revision 6 comes back as no template |
 | [B4109](backups/B4109-quiet-feed-cannot-resume.md) | A feed of a quiet table cannot resume past the retention |
@@ -631,7 +631,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4001](queries/B4001-parameter-is-rounded-for-its-target.md) | A parameter was rounded to an `f32` because the result went to one |
 | [B4002](queries/B4002-two-parameters-are-taken-as-whole.md) | A parameter for a float still lost its fraction, beside another or near a division |
 | [B4402](queries/B4402-long-id-becomes-a-float.md) | A parameter with no type makes a float of a long id |
-| [B4805](queries/B4805-prepared-statement-keeps-its-types.md) | A pooled connection rounded its arguments to a column's former type |
+| [B4805](queries/B4805-prepared-statement-keeps-its-types.md) | A pooled connection rounds its arguments to a column's former type |
 | [B5101](queries/B5101-batch-is-dropped-after-a-publish.md) | After a publish, a driver's batch succeeded and wrote nothing |
 | [B5105](queries/B5105-whole-argument-overflows-a-float.md) | A whole argument overflows in a value for a float |
 

@@ -1,4 +1,4 @@
-# B4102. A loss that is accepted while the archive is away leaves a gap, with no alarm
+# B4102. A loss that is accepted while the archive is away leaves a gap
 
 **Open,** though the gap now raises its alarm. **Found by** the outside check of the operator's tools at b27bd50b. 495c5681 has it too.
 
