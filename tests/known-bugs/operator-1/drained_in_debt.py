@@ -2,9 +2,14 @@
 Then come the steps that are named. Once the archive is back it must get every write with no gap, and the drained nodes must let go.
 
 `--no-room` leaves no disk for a spool, `--spool` keeps little log in memory, and `--sleep` lets worlds sleep. The control's archive works.
+`shrink` takes the disk from 8 GiB to 1.8 GiB, and needs `unshare -m`.
 """
 from steps import *
 
+if "shrink" in WORDS:
+    secrets = open(f"{FOLDER}/secrets.json").read()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", FOLDER], check=True)
+    os.write(os.open(f"{FOLDER}/secrets.json", os.O_CREAT | os.O_WRONLY, 0o600), secrets.encode())
 flags = ["--archive-snapshot-interval", "5s", "--snapshot-log-bytes", "100000", "--memory-mb", "400"]
 flags += ["--archive-spare-disk-bytes", str(1 << 60)] * ("--no-room" in sys.argv) + ["--sleep-after-ms", "2000"] * ("--sleep" in sys.argv)
 flags += ["--archive-backlog-bytes", "50000"] * ("--spool" in sys.argv) + ["--repair-grace-ms", "3000"] * ("repair" in WORDS)
@@ -72,6 +77,16 @@ for step in WORDS:
         case "restart": [(it.stop(), it.start()) for it in old]; time.sleep(3)
         case "stop": [it.stop() for it in old]
         case "start": [it.start() for it in old]; time.sleep(3)
+        case "retire": [cluster.show("node", "retire", it.name, seconds=15) for it in old]
+        case "alarms":
+            for node in old:
+                metrics = subprocess.run(["curl", "-s", "-H", f"Authorization: Bearer {OWNER[0]}", f"{node.url}/metrics"], capture_output=True, text=True).stdout
+                note(node.name, node.process.poll(), [it for it in metrics.splitlines() if it.startswith("reprise_archive")][:10])
+        case "loss" | "ruin":
+            lost = new[:2] if step == "loss" else new
+            [it.kill() for it in lost]; [(it.wipe(), it.start()) for it in lost]; time.sleep(8)
+            cluster.show("recover", "--accept-loss", seconds=60); time.sleep(3)
+        case "shrink": subprocess.run(["mount", "-o", "remount,size=1800m", FOLDER], check=True)
         case "lose": cluster.lose(); [it.start() for it in cluster.nodes]; time.sleep(5)
         case "return": undrain(old); drain(new); old, new = new, old
         case "reader": undrain(old); [cluster.show("copy", "add", it.name, "--world", world) for it in old for world in worlds]
@@ -94,6 +109,7 @@ def lacks():
 
 
 until(lambda: not lacks(), 25, 2); note("lacks", wrong := lacks())
+[it.kill() for it in old if "retire" in WORDS]
 wrong |= {f"rows of {it}": "differ" for it in worlds if sorted(cluster.notes(it) or []) != sorted(written[it])}
 if not until(lambda: not any(files(it, "unsent") for it in cluster.nodes), 15):
     wrong["spools"] = "remain"
