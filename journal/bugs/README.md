@@ -344,6 +344,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5104](backups/B5104-bare-world-fails-a-recent-drill.md) | A world that has never had a module failed a drill to a recent time |
 | [B5201](backups/B5201-restart-destroys-a-withdrawn-copys-debt.md) | Restarting a drained node destroyed the log that it owed the archive |
 | [B5202](backups/B5202-recovery-ignores-a-withdrawn-copy.md) | `recover --accept-loss` ignored a drained copy that had the only log |
+| [B5203](backups/B5203-withdrawn-copy-gives-up-its-debt.md) | A drained copy gave up its unsent log when free disk fell under 2 GiB |
 
 ## The fleet
 

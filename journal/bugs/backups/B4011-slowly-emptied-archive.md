@@ -9,6 +9,8 @@
 **Fix.** One look cannot settle a doubt about a deletion that may still be going on. A node whose heartbeat has gone has its copies look at once, again after 30 s, and then at doubling intervals until those reach a day.
 So a world's files are missed no later than 30 s plus the time that the deletion had taken by then. The schedule is not kept through a restart, which has every copy look once.
 
+**What is left.** So if every node restarts while the archive is being emptied, the sleepers whose files go afterwards are not sent again. In [an outside check](../../runs/outside-check-of-the-archive-fixes-at-2f337d4a.md), two of six could not be restored 75 s later. No fix for that was tried.
+
 **Test.** The scenario `archive_is_emptied_slowly`, which failed without the fix. It removes the world's files twice, the second time after the second look. The finder's script passes.
 
 **Cost,** by reasoning. After an archive has been emptied, each sleeping world wakes and is surveyed twelve more times in a day and a half. Otherwise none.

@@ -7,7 +7,7 @@
 **Cause.** A removed copy stayed until the archive had what it owed, and all that time it followed its world with its rows loaded. It could not sleep, and `make_room` dropped it only for a world with a lower id.
 By reading, it kept the other copies awake too. The primary vouches for a departure only once the copy has stopped following, and until then it stays awake and logs an empty entry now and then, so no copy counts as unused.
 
-**A fix was tried, and undone,** since it lost data ([B5201](B5201-restart-destroys-a-withdrawn-copys-debt.md), [B5202](B5202-recovery-ignores-a-withdrawn-copy.md)). It is [the patch](B4601-withdraw.patch) beside this page, and the rest of this page is of that.
+**A fix was tried, and undone,** since it lost data ([B5201](B5201-restart-destroys-a-withdrawn-copys-debt.md), [B5202](B5202-recovery-ignores-a-withdrawn-copy.md), [B5203](B5203-withdrawn-copy-gives-up-its-debt.md)). It is [the patch](B4601-withdraw.patch) beside this page, and the rest of this page is of that.
 
 The archive needs only the log. At the moment when a removed copy would have been dropped, one that is in debt now *withdraws*: it drops its state, and answers its peers as a node with no copy does.
 It keeps its log and files, and goes on sending. If it is wanted again, it takes its log up again. After a restart it follows for one request timeout, as any leaver does, and withdraws again.

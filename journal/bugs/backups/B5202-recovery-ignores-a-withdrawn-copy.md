@@ -8,4 +8,4 @@
 
 **Fix.** B4601's fix is undone, for this and for [B5201](B5201-restart-destroys-a-withdrawn-copys-debt.md).
 
-**Test.** None in CI, since the code has gone. The finder's `drained_in_debt.py`, with `drain wait ruin`, is kept for another try at B4601.
+**Test.** None in CI, since the code has gone. The finder's `b5202_recovery_ignores_a_drained_copy.py` is kept for another try at B4601.
