@@ -37,7 +37,7 @@ await tab.send("Debugger.resume");
 await resumed;
 
 const breaks = await page.evaluate(async () => {
-  await window.client.query("SELECT * FROM tally");
+  await window.client.sql("SELECT * FROM tally");
   return window.breaks;
 });
 // A busy node may send its clients away, but not for this reason.

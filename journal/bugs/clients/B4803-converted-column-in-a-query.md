@@ -13,3 +13,5 @@
 **Tests.** `conversions.rs` in the Rust client's `tests/core`, `cache.test.js`, and `Refusals.cs` in the conformance suite. None needs a node, and each was seen to fail.
 
 **Cost.** An old client also closes if its query names the converted table and has the column's name for something else, such as the other table of a join. One pass over each query's text as it enters the view (reasoned).
+
+**A test changed.** `background.js` gave `query` a string, which its types forbid, and which worked only by chance. It now calls `sql`, with the same text and checks.

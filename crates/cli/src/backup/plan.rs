@@ -471,9 +471,10 @@ impl Planner<'_> {
             }
             let found = match self.scope == Scope::All && self.was_deleted(life)? {
                 true => {
-                    self.check_not_rewound(name, life)?;
                     let time = life.deletion()?.unwrap_or_default().time;
-                    Ok(Found::Deleted(lineage.may_have_run()?, life.clone(), time))
+                    let unopened = lineage.may_have_run()?;
+                    self.check_not_rewound(name, life, (!unopened.is_empty()).then_some(time))?;
+                    Ok(Found::Deleted(unopened, life.clone(), time))
                 }
                 false => self.replay_life(name, life.clone()).map(|mut it| {
                     it.nonces.extend(&passed);
@@ -499,8 +500,14 @@ impl Planner<'_> {
         Ok(ancestors.any(|it| it.succession == self.succession()))
     }
 
-    /// A rewind deletes a world before it makes the new one, and its spare only afterwards.
-    fn check_not_rewound(&self, name: &str, life: &Archive) -> Result<()> {
+    /// A rewind deletes a world before it makes the new one, and its spare only afterwards. `vacated` is when this
+    /// one was deleted, if the archive knows of a world that may have taken its name and has no module of that.
+    fn check_not_rewound(
+        &self,
+        name: &str,
+        life: &Archive,
+        vacated: Option<Timestamp>,
+    ) -> Result<()> {
         let birth = (!self.spares.is_empty()).then(|| life.birth());
         let Some(birth) = birth.transpose()?.flatten() else {
             return Ok(());
@@ -511,8 +518,10 @@ impl Planner<'_> {
             .filter(|it| rewound_id(it) == Some(birth.world))
         {
             for life in self.source.lives(spare)? {
+                let has_outlived =
+                    (life.deletion()?.zip(vacated)).is_some_and(|(it, vacated)| it.time > vacated);
                 ensure!(
-                    life.deletion()?.is_some()
+                    self.was_deleted(&life)? && !has_outlived
                         || life.birth()?.is_none_or(|it| it.cluster != birth.cluster),
                     "it was being rewound; run `reprise restore --world {spare} --life {} --as {name}`, or name it in --except",
                     life.life()

@@ -1,14 +1,17 @@
 //! A world that is restored or rewound is all that it was: closed, paused, a template or a match, with its quota.
 
 use std::fs;
+use std::process::Command;
 
 use serde_json::Value as Json;
 use tempfile::TempDir;
 
 use crate::backups::with_folder;
 use crate::poison::{Poisoning, WORLD};
-use crate::restore_plans::{attempt, flag, wait_for_archives};
+use crate::restore_plans::{attempt, flag, now, wait_for_archives};
+use crate::restore_steps::wait_for_birth;
 use crate::rig::{NODES, Stage, assert_says, held_request, wait_until};
+use crate::unopened_lives::remove_log;
 
 const TESTER: &str = "0123456789abcdef0123456789abcdef";
 
@@ -164,19 +167,60 @@ fn the_file_of_a_cancelled_rewind_brings_back_no_old_state() {
     assert_says(poisoning.rewind(0, &[]).unwrap_err(), "was cancelled");
 }
 
-#[test]
-fn a_world_whose_rewind_is_unfinished_does_not_pass_for_deleted() {
+/// An archived world whose rewind has deleted it, and has yet to fill the new one.
+fn half_rewound() -> (TempDir, Poisoning) {
     let archive = TempDir::new().unwrap();
     let flags = [&flag(&archive), "--archive-interval=100ms"];
     let stage = Stage::sabotaged_with(&[WORLD], &flags, |_| "panic".to_owned());
     let poisoning = Poisoning::of(stage, "panic");
-    let stage = &poisoning.stage;
     cut_rewind_at(&poisoning, "poisoned/restore");
+    (archive, poisoning)
+}
+
+#[test]
+fn a_world_whose_rewind_is_unfinished_does_not_pass_for_deleted() {
+    let (archive, poisoning) = half_rewound();
+    let stage = &poisoning.stage;
 
     let drill = format!("restore --all --dry-run {}", flag(&archive));
     wait_until("the spare to be archived", || {
         attempt(stage, &drill).is_err_and(|it| it.contains("1 of the worlds have failed"))
     });
+}
+
+#[test]
+fn nor_at_a_time_before_it_finished_nor_if_the_new_world_was_never_archived() {
+    let (archive, mut poisoning) = half_rewound();
+    let time = now();
+    poisoning.rewind(0, &[]).unwrap();
+    let life = wait_for_birth(&mut poisoning.stage, &archive, WORLD);
+    let is_refused = |point: &[&str]| {
+        let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
+        drill.args(["restore", "--all", "--dry-run", &flag(&archive)]);
+        let output = drill.args(point).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        !output.status.success() && said.contains("it was being rewound")
+    };
+    wait_until("the spare's deletion", || {
+        let mut worlds = fs::read_dir(archive.path()).unwrap();
+        worlds.any(|it| {
+            let name = it.unwrap().file_name().into_string().unwrap();
+            name.starts_with("rewind-")
+                && !name.ends_with("-trial")
+                && has_file(&archive, &name, "deleted")
+        })
+    });
+
+    wait_until("a refusal", || {
+        is_refused(&["--at", &time, "--assume-idle"])
+    });
+
+    drop(poisoning);
+    remove_log(&archive, WORLD, &life);
+    for folder in [".heartbeats", ".ends"] {
+        fs::remove_dir_all(archive.path().join(folder)).unwrap();
+    }
+    assert!(is_refused(&[]));
 }
 
 #[test]

@@ -16,8 +16,12 @@ fn lose_with_easts_log(mut stage: Stage, folder: &TempDir) {
     let end = folder.path().join(format!(".ends/east_{life}"));
     wait_until("a note of the log's end", || end.exists());
     drop(stage);
+    remove_log(folder, "east", &life);
+}
+
+pub(crate) fn remove_log(folder: &TempDir, world: &str, life: &str) {
     for part in ["log", "snapshots"] {
-        let part = folder.path().join(format!("east/{life}/{part}"));
+        let part = folder.path().join(format!("{world}/{life}/{part}"));
         if part.exists() {
             fs::remove_dir_all(part).unwrap();
         }
