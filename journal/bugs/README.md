@@ -330,9 +330,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4907](backups/B4907-position-after-two-restores.md) | A position goes down after restores in quick succession and a lost cluster |
 | [B4908](backups/B4908-more-sleepers-than-fit.md) | `restore --all` cannot bring back a cluster that held more sleeping worlds than fit in its memory |
 | [B4911](backups/B4911-drill-beside-play.md) | A drill of every world fails on a sound archive if it takes over 30 s beside play |
-| [B4912](backups/B4912-lost-just-after-a-rewind.md) | If the cluster is lost just after a rewind, `restore --all` leaves the world out and exits with 0 |
+| [B4912](backups/B4912-lost-just-after-a-rewind.md) | If the cluster was lost just after a rewind, `restore --all` left the world out and exited with 0 |
 | [B4914](backups/B4914-all-brings-back-a-passing-world.md) | `restore --all --at` in the same cluster brings back a world beside a peer that has undone their trade |
-| [B4916](backups/B4916-time-within-a-rewind.md) | `restore --all --at` for a time within a rewind gives the spare in place of the world |
+| [B4916](backups/B4916-time-within-a-rewind.md) | `restore --all --at` for a time within a rewind gave the spare in place of the world |
 | [B4901](backups/B4901-joint-restore-ignores-forebears.md) | `restore --with` brought a world back beside a peer that had undone their trade |
 | [B4902](backups/B4902-silent-world-hides-a-successor.md) | A restore passed if the world that it would contradict did not answer |
 | [B4905](backups/B4905-undated-deletion.md) | `restore --all --at` left out a world that was deleted after the time, at revision 6 |
@@ -345,6 +345,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5201](backups/B5201-restart-destroys-a-withdrawn-copys-debt.md) | Restarting a drained node destroyed the log that it owed the archive |
 | [B5202](backups/B5202-recovery-ignores-a-withdrawn-copy.md) | `recover --accept-loss` ignored a drained copy that had the only log |
 | [B5203](backups/B5203-withdrawn-copy-gives-up-its-debt.md) | A drained copy gave up its unsent log when free disk fell under 2 GiB |
+| [B5401](backups/B5401-old-gap-fails-a-restore.md) | An old gap in a world's archive refuses its restore to the end |
+| [B5402](backups/B5402-accepted-loss-is-asked-again.md) | A loss that was accepted and played on is asked for again |
+| [B5403](backups/B5403-with-misses-an-undone-trade.md) | `--with` misses an undone trade if either world had been restored before |
+| [B5404](backups/B5404-with-an-earlier-life.md) | `--with` and a peer's earlier `--life` lose one coin and make another |
+| [B5405](backups/B5405-vouched-once-is-called-unopened.md) | A world that is first published after its voters have lost the archive is called unopened |
+| [B5406](backups/B5406-undone-world-returns-at-six.md) | At revision 6, a world that `--all --at` undid comes back with the next `--all` |
 
 ## The fleet
 
@@ -465,6 +471,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4501](messages/B4501-new-token-reuses-a-key.md) | Under a reissued token, another call under a used key runs |
 | [B4703](messages/B4703-leap-forgets-webhooks.md) | A step of the world's time made it forget its webhooks |
 | [B4704](messages/B4704-sleep-silences-alarms.md) | Sleep silenced the alerts for failed timers, failed outcomes and a stalled outbox |
+| [B5301](messages/B5301-old-webhooks-fill-the-quota.md) | The ids of old webhooks fill a quota, and the world then refuses webhooks for good |
 
 ## Matches
 
@@ -501,6 +508,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4705](matches/B4705-publish-revives-a-match.md) | A publish to a pattern made lasting worlds of matches that expired meanwhile |
 | [B4706](matches/B4706-new-world-has-old-rules.md) | The first requests to a new world or match were packed by the rules of the first revision |
 | [B5103](matches/B5103-driver-cannot-read-an-overdue-match.md) | An administrator's prepared query was still throttled at an overdue match |
+| [B5302](matches/B5302-refused-match-blocks-a-publish.md) | A match that was refused as too large stops every publish to its pattern, and each attempt keeps it from expiring |
+| [B5305](matches/B5305-unfilled-match-stops-a-restore.md) | A match that was refused as too large fails `restore --all` |
 
 ## Modules and upgrades
 
@@ -749,6 +758,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4807](clients/B4807-result-changes-its-type.md) | After a plain widening, a query that names the column gives an old client another type |
 | [B4808](clients/B4808-float-query-after-a-widening.md) | After `f32` grows to `f64`, an old TypeScript client's query for 0.1 misses its row |
 | [B4809](clients/B4809-plain-variant-gains-a-field.md) | An old TypeScript client's calls were refused once a plain variant gained an optional field |
+| [B5303](clients/B5303-old-filter-misses-grown-rows.md) | An old TypeScript client's `filter` misses rows whose value has gained an optional field |
+| [B5304](clients/B5304-count-closes-an-old-client.md) | `COUNT(*)` closes an old client once a column named `count` is converted |
 
 ## Abuse and overload
 

@@ -13,3 +13,5 @@
 **Test.** `restore_peers::a_world_is_not_restored_with_a_peer_that_has_undone_their_messages`.
 
 **Cost.** A world whose peer went back with `--accept-loss`, and which has not heard from it since, takes that flag for their next joint restore (reasoned).
+
+**Found later.** The check misses an undone trade if either world had been restored before ([B5403](B5403-with-misses-an-undone-trade.md)), and can ask again for a loss that was accepted ([B5402](B5402-accepted-loss-is-asked-again.md)). The earlier `--life` that its refusal advises is not always safe ([B5404](B5404-with-an-earlier-life.md)).

@@ -9,3 +9,5 @@
 **Fix.** A life with no module is passed over if a majority have vouched for it as it stands, and no voter has spoken of a later input. A publish after their last word is within the archive's lag.
 
 **Test.** `unopened_lives::nor_does_one_that_its_voters_last_saw_without_one`.
+
+**Found later.** Nothing bounds the age of the voters' last word, so the lag that this allows can be of any length: [B5405](B5405-vouched-once-is-called-unopened.md).

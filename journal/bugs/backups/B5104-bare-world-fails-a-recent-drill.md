@@ -11,3 +11,5 @@
 For about ten seconds after such a world is created, the drill still fails, probably until its first segment is sent. In four runs of a drill each second, the first nine failed and the next 21 passed. The finder's script waited just ten seconds, and so still showed that.
 
 **Test.** `unopened_lives::nor_does_one_that_its_voters_last_saw_without_one`.
+
+**Found later.** Nothing bounds the age of the voters' last word, so the lag that this allows can be of any length: [B5405](B5405-vouched-once-is-called-unopened.md).

@@ -11,3 +11,5 @@
 **Test.** "a plain variant that has gained an optional field is sent and found without it", in `cache.test.js`. It was seen to fail.
 
 **Cost.** Plain JavaScript may now leave out such a payload by mistake, as it could each of its fields. No time (reasoned).
+
+**Found later.** `filter` still misses the rows in which the new field is set: [B5303](B5303-old-filter-misses-grown-rows.md).
