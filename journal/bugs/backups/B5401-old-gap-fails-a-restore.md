@@ -6,6 +6,6 @@
 
 **Cause.** `depends_beyond` in `cli/src/backup/outsiders.rs` replays from the last snapshot before the bounce, and passes on the error. By reading, so does `parted_beyond` in `steps.rs`.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) prints a note and falls back on the earlier check. There was no time to test it, so it was not taken, and nothing shows that it works.
+**An attempt, not verified.** [The patch](B5404-other-branches.patch) prints a note and falls back on the earlier check. It compiles, but there was no time to test it, so it was not taken. With it, any error in reading, even a passing one, would bring B4910 back for that restore.
 
 **Test.** `operator-1/b5401_old_gap_fails_a_restore.py` in `tests/known-bugs` is expected to show it.

@@ -6,6 +6,6 @@
 
 **Cause.** `check_forebears` excuses only a world that has heard from the direct successor, though any later life of that line shows the same.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) follows the whole line of successors. There was no time to test it, so it was not taken, and nothing shows that it works.
+**An attempt, not verified.** [The patch](B5404-other-branches.patch) follows the whole line of successors. It compiles, but there was no time to test it, so it was not taken.
 
 **Test.** `operator-1/b5402_accepted_loss_is_asked_again.py` in `tests/known-bugs` is expected to show it.

@@ -6,6 +6,6 @@
 
 **Cause.** `check_forebears` compares only whom a world has heard from with the plan's forebears. A restored shop has no correspondents, and its forebear's are not read. If the hub was restored, the shop has heard from a life that was abandoned whole, which is no forebear, and `outsiders` drops every peer whose name is in the plan.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) for [B5404](B5404-with-an-earlier-life.md) is meant to cover the restored hub too. There was no time to test it, so it was not taken, and nothing shows that it works.
+**An attempt, not verified.** [The patch](B5404-other-branches.patch) for [B5404](B5404-with-an-earlier-life.md) is meant to cover the restored hub too. It compiles, but there was no time to test it, so it was not taken. No fix was tried for the restored shop. That takes replaying each forebear of the plan, and a rule for which of their losses have been accepted.
 
 **Test.** `operator-1/b5403_with_misses_an_undone_trade.py` in `tests/known-bugs` is expected to show it.

@@ -6,6 +6,6 @@
 
 **Cause.** Nothing compares the hub with the shop's later life. `outsiders` in `cli/src/backup/outsiders.rs` drops every peer whose name is in the plan, and `check_forebears` knows only forebears. Before B4909's fix, the bounce took the hub back to before that life, which hid the hole.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) refuses if a world has dealt with a life of another that branches off the line being restored. There was no time to test it, so it was not taken, and nothing shows that it works.
+**An attempt, not verified.** [The patch](B5404-other-branches.patch) refuses if a world has dealt with a life of another that branches off the line being restored. It compiles, but there was no time to test it, so it was not taken. It misses a branch under another name, and may refuse wrongly, as when the other life's opening cannot be read.
 
 **Test.** `operator-1/b5404_with_an_earlier_life.py` in `tests/known-bugs` is expected to show it.
