@@ -214,6 +214,8 @@ pub(crate) const DELIVERY_LIFETIME: Duration = Duration::from_secs(4 * 24 * 3600
 /// While there is room, it is also remembered until this many gaps of [`MAX_COUNTED_GAP`] or more lie between it and
 /// the present. That is four days, with a few to spare for leaps.
 pub(crate) const DELIVERY_LIFETIME_GAPS: usize = 100;
+/// There is such room only while the ids take no more than one part in this many of the quota.
+pub(crate) const QUOTA_PER_OLD_DELIVERY_BYTE: u64 = 64;
 /// How many of those ids a world remembers. It refuses more, and the provider tries again.
 pub(crate) const MAX_DELIVERIES: usize = 200_000;
 /// The messages that go in one input of their receiver.

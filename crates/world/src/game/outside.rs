@@ -520,7 +520,7 @@ impl Game {
             Err(problem) => return Ok(never_runs(ErrorCode::UnknownReducer.because(problem))),
         };
         let counts_lulls = !Features::at(clock.revision).webhooks_outlast_leaps
-            || !self.may_remember_more(clock.revision);
+            || !self.has_room_for_old_webhooks(clock.revision);
         if !(self.outside_mut().deliveries).make_room(clock.time, counts_lulls) {
             let problem = "the world remembers as many recent webhooks as it can";
             return Ok(never_runs(ErrorCode::Overloaded.because(problem)));

@@ -15,7 +15,7 @@ use super::Game;
 use crate::clock::Clock;
 use crate::limits::{
     FREE_INDEX_BYTES, FREE_OUTSIDE_BYTES, MAX_OUTBOX_BYTES, QUOTA_LEEWAY_DIVISOR,
-    QUOTA_PER_OUTBOX_BYTE,
+    QUOTA_PER_OLD_DELIVERY_BYTE, QUOTA_PER_OUTBOX_BYTE,
 };
 
 /// A copy of a primary index may have each key twice.
@@ -77,6 +77,14 @@ impl Game {
         let limit = self.limit_bytes();
         self.outside_bytes() == 0
             || self.used_bytes(revision).saturating_sub(limit) <= limit / QUOTA_LEEWAY_DIVISOR
+    }
+
+    /// Whether ids of webhooks may be kept past their time: they cost nothing, or little of a quota that is far from full.
+    pub(super) fn has_room_for_old_webhooks(&self, revision: Revision) -> bool {
+        let limit = self.limit_bytes();
+        self.outside_bytes() == 0
+            || self.outside.deliveries.bytes() <= limit / QUOTA_PER_OLD_DELIVERY_BYTE
+                && self.used_bytes(revision) <= limit - limit / QUOTA_LEEWAY_DIVISOR
     }
 
     /// No one chooses when the revision rises. So it must not take a world past its quota, where timers

@@ -19,7 +19,7 @@ impl Deliveries {
         self.ids.hash().wrapping_add(self.by_time.hash())
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.ids.bytes() + self.by_time.bytes()
     }
 
@@ -32,7 +32,7 @@ impl Deliveries {
     }
 
     /// Forgets a few that have had their time, and says whether another can be remembered. A lull looks just like a
-    /// leap of the world's time, so it counts in full if the world would otherwise have to refuse webhooks.
+    /// leap of the world's time, so it counts in full if the world is short of room.
     pub(crate) fn make_room(&mut self, now: Timestamp, counts_lulls: bool) -> bool {
         let oldest = self.by_time.iter().take(4).map(|it| *it.0);
         let mut due = Vec::from_iter(oldest.filter(|it| it.0 + DELIVERY_LIFETIME < now));

@@ -296,6 +296,18 @@ fn a_world_that_webhooks_have_filled_in_one_burst_has_room_again_after_four_days
 }
 
 #[test]
+fn the_ids_of_earlier_weeks_webhooks_do_not_pile_up_in_a_quota() {
+    let (_, mut east) = pair();
+    value(east.ask(Action::SetQuota(Some(4 * FREE_OUTSIDE_BYTES))));
+    for week in 0..3 {
+        (0..1500).for_each(|it| _ = value(east.ask(webhook(week * 1500 + it))));
+        let is_kept = |it: &u128| east.world.outside().has_taken(&it.to_le_bytes());
+        assert_eq!((0..4500).filter(is_kept).count(), 1500);
+        east.wait(Duration::from_hours(7 * 24));
+    }
+}
+
+#[test]
 fn a_receiver_learns_nothing_with_which_to_speak_for_its_sender_elsewhere() {
     let (mut west, mut east) = pair();
     value(west.ask(invoke("ship", "north".to_owned())));
