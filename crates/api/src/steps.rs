@@ -184,12 +184,15 @@ impl Api<'_> {
             directory::check_entry(self.directory.tables(), world)?;
         }
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
-        // Monitors ask for every copy's status, which is no use of a match.
+        let is_unfilled = is_match && self.host.route(world).catalog().is_none();
+        // Monitors ask for every copy's status, which is no use of a match. Nor is a change that must wait for the
+        // filling, whose retries would keep alive a match that can never be filled.
+        let is_use = !(matches!(kind, Status) || is_unfilled && needs_no_module(kind));
         let has_room = || directory::check_entry(self.directory.tables(), world).is_ok();
-        if is_match && !matches!(kind, Status) && has_room() {
+        if is_match && is_use && has_room() {
             self.tell_replicator(world, ToReplicator::Use);
         }
-        Ok(is_match && self.host.route(world).catalog().is_none())
+        Ok(is_unfilled)
     }
 
     /// Whether the request has synced with the world, and the state that answered still runs, as far as is known.

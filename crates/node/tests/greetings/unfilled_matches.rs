@@ -23,7 +23,20 @@ fn refusal(world: (&str, WorldId), kind: RequestKind) -> Option<ErrorCode> {
         ..asleep()
     };
     let mut gateway = new_gateway();
-    let mut turn = |event| gateway(event, at(0));
+    let mut turn = |event| {
+        let effects = gateway(event, at(0));
+        let is_use = |it: &Effect| {
+            matches!(
+                it,
+                Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Use))
+            )
+        };
+        assert!(
+            !effects.iter().any(is_use),
+            "retries would keep the match from expiring"
+        );
+        effects
+    };
     turn(GatewayEvent::Local(
         WorldId::DIRECTORY,
         ToGateway::Listed(directory),
