@@ -6,7 +6,7 @@
 
 **Cause.** Clients held their bindings only against a table whose whole rows were in the view, since the node names no other.
 
-**Fix.** All three look for the names of a converted column and of its table among a query's words: when it enters the view, when the view outlasts an upgrade, and when a typed query runs once. Text in quotes does not count, unless the query may have a comment. Having the node list the columns that a query reads would be exact, but changes the protocol.
+**Fix.** All three look for the names of a converted column and of its table among a query's words: when it enters the view, when the view outlasts an upgrade, and when a typed query runs once. Text in quotes does not count, unless the query may have a comment. Nor does a function's name ([B5304](B5304-count-closes-an-old-client.md)). Having the node list the columns that a query reads would be exact, but changes the protocol.
 
 **Not checked.** SQL that runs once, whose answer carries its types and uses no bindings. A program without bindings has nothing to compare.
 

@@ -54,7 +54,11 @@ impl Expected {
         let code = sql
             .split('\'')
             .step_by(if may_have_comment { 1 } else { 2 });
-        let words = code.flat_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_'));
+        let ends_word = |it: char| !it.is_alphanumeric() && it != '_';
+        // What `(` follows is a function's name.
+        let words = (code.flat_map(|it| it.split_inclusive(ends_word)))
+            .filter(|it| !it.ends_with('('))
+            .map(|it| it.trim_end_matches(ends_word));
         let is_named = |name: &str| words.clone().any(|it| it.eq_ignore_ascii_case(name));
         let converted = schema.reducers.iter().filter_map(old_row);
         let shapes = converted.filter_map(|old| self.tables.iter().find(|it| it.table == old.0));

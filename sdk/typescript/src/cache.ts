@@ -257,10 +257,13 @@ export class Cache {
   }
 }
 
-/** In lower case. Text in quotes is left out, unless there may be a comment, whose quotes need not pair up. */
+/**
+ * In lower case, and without the names of functions. Text in quotes is left out, unless there may be a comment,
+ * whose quotes need not pair up.
+ */
 function wordsOf(sql: string): Set<string> {
   const code = /--|\/\*/.test(sql) ? sql : sql.replace(/'[^']*'/g, " ");
-  return new Set(code.toLowerCase().split(/\W+/));
+  return new Set(code.toLowerCase().match(/\w+\b(?!\()/g));
 }
 
 /** Takes the columns and the key of a query that has a result of its own. */

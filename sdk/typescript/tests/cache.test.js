@@ -81,6 +81,7 @@ test("a query may not name a column that a migration function has converted", ()
 
   for (const [id, sql] of [
     [65535, "SELECT id, GOLD FROM item"],
+    [65535, "SELECT SUM(gold) AS n FROM item"],
     [65535, "SELECT id, /* it's */ gold FROM item"],
     [0, 'SELECT a.* FROM "got" a JOIN "item" b ON a."id" = b."id" WHERE b."gold" > 100'],
   ]) {
@@ -90,4 +91,5 @@ test("a query may not name a column that a migration function has converted", ()
   }
   watch(after, 65535, "SELECT id FROM item WHERE name = 'it''s gold'");
   watch(after, 65535, "SELECT gold FROM got");
+  watch(after, 65535, "SELECT GOLD(*) AS n FROM item");
 });

@@ -21,6 +21,7 @@ internal static class Refusals
         Show(() => Watch(65535, "SELECT id, /* it's */ gold FROM item"));
         Show(() => Watch(65535, "SELECT id FROM item WHERE name = 'it''s gold'"));
         Show(() => Watch(65535, "SELECT gold FROM got"));
+        Show(() => Watch(65535, "SELECT GOLD(*) AS n FROM item"));
     }
 
     /// <summary>Adds a query to the cache of a game that was built before a function converted two columns.</summary>

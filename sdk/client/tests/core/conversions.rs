@@ -64,6 +64,7 @@ fn closes(sql: &str) -> bool {
 #[test]
 fn a_query_may_not_name_a_converted_column() {
     assert!(closes("SELECT id, GOLD FROM item"));
+    assert!(closes("SELECT SUM(gold) AS n FROM item"));
     assert!(closes("SELECT id, /* it's */ gold FROM item"));
     assert!(closes(
         r#"SELECT a.* FROM ship a JOIN "item" b ON a.id = b.id WHERE b."gold" > 100"#
@@ -74,4 +75,5 @@ fn a_query_may_not_name_a_converted_column() {
 fn one_that_names_only_its_table_or_a_namesake_carries_on() {
     assert!(!closes("SELECT id FROM item WHERE name = 'it''s gold'"));
     assert!(!closes("SELECT gold FROM ship"));
+    assert!(!closes("SELECT GOLD(*) AS n FROM item"));
 }

@@ -81,7 +81,8 @@ namespace Reprise
             if (schema.OldRows.Count == 0) return;
             // Text in quotes is left out, unless there may be a comment, whose quotes need not pair up.
             var code = sql.Contains("--") || sql.Contains("/*") ? sql : Regex.Replace(sql, "'[^']*'", " ");
-            var words = new HashSet<string>(Regex.Split(code, @"\W+"), StringComparer.OrdinalIgnoreCase);
+            var withoutFunctions = Regex.Replace(code, @"\b\w+\(", " ");
+            var words = new HashSet<string>(Regex.Split(withoutFunctions, @"\W+"), StringComparer.OrdinalIgnoreCase);
             foreach (var table in mirrors.Where(it => words.Contains(it.Key))) table.Value.Shape.CheckConversion(schema, words);
         }
 

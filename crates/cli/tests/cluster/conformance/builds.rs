@@ -164,7 +164,7 @@ fn a_csharp_query_is_refused_if_it_compares_a_payload_or_names_a_converted_colum
         &["BadArguments figure"; 3][..],
         &[r#"a."figure" = 'Nothing'"#, r#"a."figure" = 'Circle'"#],
         &["OutdatedClient item.gold"; 3],
-        &["watched"; 2],
+        &["watched"; 3],
     ];
     assert_eq!(Vec::from_iter(printed.lines()), expected.concat());
 }
