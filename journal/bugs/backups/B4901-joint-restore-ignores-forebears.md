@@ -13,3 +13,5 @@
 **Test.** `restore_peers::a_world_is_not_restored_with_a_peer_that_has_undone_their_messages`.
 
 **Cost.** A world whose peer went back with `--accept-loss`, and which has not heard from it since, takes that flag for their next joint restore (reasoned).
+
+**Since.** [B5402](B5402-accepted-loss-is-asked-again.md) widens the excuse to any later life. [B5403](B5403-with-misses-an-undone-trade.md) and [B5404](B5404-with-an-earlier-life.md) are cases that this fix missed.

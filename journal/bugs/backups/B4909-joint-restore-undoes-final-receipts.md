@@ -15,3 +15,5 @@
 **Test.** `parting::a_sender_is_not_taken_back_for_final_receipts_that_are_true` in `past/tests/stories`, and the three beside it in which it must go back.
 
 **Cost.** For each peer of the plan that a world has given up on, one more replay from a snapshot, and up to two of that peer (reasoned).
+
+**Since.** Going back had hidden [B5404](B5404-with-an-earlier-life.md).

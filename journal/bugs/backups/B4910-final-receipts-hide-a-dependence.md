@@ -13,3 +13,5 @@
 **Test.** `restore_peers::a_message_that_has_bounced_does_not_hide_an_earlier_trade`, and `parting::final_receipts_do_not_hide_what_a_sender_needs_of_its_receiver` in `past/tests/stories`.
 
 **Cost.** A search among the world's snapshots and two replays, for each peer that it has given up on and that has been restored (reasoned).
+
+**Since.** A bounce that cannot be replayed gives a note and no refusal ([B5401](B5401-old-gap-fails-a-restore.md)).

@@ -4,13 +4,14 @@
 //! its former self unless every other agrees with it, or the operator has accepted the loss.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
 use reprise_past::{Point, Standing, Unrecorded, last_time};
 use reprise_types::Timestamp;
 
-use super::departures::{Departure, Departures};
+use super::departures::{Departure, Departures, forebears, note_unread};
 use super::jobs::side_by_side;
 use super::peers::Records;
 use super::plan::{Plan, Planned, Planner, Scope};
@@ -28,6 +29,7 @@ impl Planner<'_> {
         let worlds = Vec::from_iter(plan.worlds());
         if self.scope == Scope::Named {
             self.check_forebears(&worlds)?;
+            self.check_other_branches(&worlds)?;
         }
         let records = match self.scope == Scope::All && worlds.iter().any(|it| it.reaches_outside) {
             true => Records::of(self.cluster).context(UNKNOWN)?,
@@ -59,9 +61,11 @@ impl Planner<'_> {
         for world in worlds {
             let heard = &world.standing.heard;
             for departure in heard.keys().filter_map(|it| departures.0.get(it)) {
-                // One that has played on beside the successor has had that loss accepted.
+                // One that has played on beside any later life has had that loss accepted.
+                let mut line = successors(Some(departure), |it| departures.0.get(&it.successor.1))
+                    .take(departures.0.len());
                 ensure!(
-                    heard.contains_key(&departure.successor.1)
+                    line.any(|it| heard.contains_key(&it.successor.1))
                         || !self.depends_beyond(world, departure).context(UNKNOWN)?,
                     "`{}` keeps its side of messages that an earlier restore of `{}` has undone, so what they carried \
                      would be lost or doubled. Choose an earlier time, or the life from before that restore with \
@@ -74,9 +78,49 @@ impl Planner<'_> {
         Ok(())
     }
 
+    /// Fails if one of these has dealt with a life of another that branches off the line that is being restored.
+    fn check_other_branches(&self, worlds: &[&Planned]) -> Result<()> {
+        if worlds.len() < 2 || self.source.is_folder() {
+            return Ok(());
+        }
+        for world in worlds {
+            for (nonce, name) in world.peers()? {
+                let Some(peer) = worlds.iter().find(|it| it.name == name) else {
+                    continue;
+                };
+                let line = peer.forebears.iter().map(|it| it.nonce);
+                let line = Vec::from_iter(line.chain([peer.life.nonce]));
+                if name == world.name || line.contains(&nonce) {
+                    continue;
+                }
+                let Some(life) = self.life_with(&name, nonce)? else {
+                    continue;
+                };
+                let Some(opened) = self.source.open_life(life)?.opened().context(UNKNOWN)? else {
+                    continue;
+                };
+                let branch = forebears(opened.ancestors());
+                let is_shared = |own: &u64| branch.iter().any(|it| it.nonce == *own);
+                let Some(fork) = line.iter().rposition(is_shared) else {
+                    continue;
+                };
+                // One that has played on beside the rest of the line has had that loss accepted.
+                let heard = &world.standing.heard;
+                ensure!(
+                    line[fork + 1..].iter().any(|it| heard.contains_key(it)),
+                    "`{}` keeps its side of messages to or from another life of `{name}`, so what they carried would \
+                     be lost or doubled. Choose an earlier time, or that life with --life, or add --accept-loss",
+                    world.name
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a world needs more of a history than its successor has, even if it has since given up on that.
     fn depends_beyond(&self, world: &Planned, Departure { from, .. }: &Departure) -> Result<bool> {
-        let Some(parting) = world.past.parting(&world.standing, from.nonce)? else {
+        let parting = world.past.parting(&world.standing, from.nonce);
+        let Ok(Some(parting)) = parting.inspect_err(note_unread) else {
             return Ok(world.standing.has_heard_beyond(from.nonce, from.position));
         };
         let is_beyond = parting.last_word > from.position;

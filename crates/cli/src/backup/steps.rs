@@ -91,7 +91,8 @@ impl Planner<'_> {
             .filter(|it| then.has_given_up_on(it.standing.nonce))
         {
             let past = self.source.open_life(life.clone())?;
-            let Some(parting) = past.parting(then, world.standing.nonce)? else {
+            let parting = past.parting(then, world.standing.nonce);
+            let Ok(Some(parting)) = parting.inspect_err(note_unread) else {
                 continue;
             };
             if parting.last_word > world.standing.position
