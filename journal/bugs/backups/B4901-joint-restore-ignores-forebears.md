@@ -14,4 +14,4 @@
 
 **Cost.** A world whose peer went back with `--accept-loss`, and which has not heard from it since, takes that flag for their next joint restore (reasoned).
 
-**Found later.** The check misses an undone trade if either world had been restored before ([B5403](B5403-with-misses-an-undone-trade.md)), and can ask again for a loss that was accepted ([B5402](B5402-accepted-loss-is-asked-again.md)). The earlier `--life` that its refusal advises is not always safe ([B5404](B5404-with-an-earlier-life.md)).
+**Since.** [B5402](B5402-accepted-loss-is-asked-again.md) widens the excuse to any later life. [B5403](B5403-with-misses-an-undone-trade.md) and [B5404](B5404-with-an-earlier-life.md) are cases that this fix missed.

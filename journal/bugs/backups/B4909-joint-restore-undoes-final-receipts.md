@@ -16,4 +16,4 @@
 
 **Cost.** For each peer of the plan that a world has given up on, one more replay from a snapshot, and up to two of that peer (reasoned).
 
-**Found later.** Taking the sender back had hidden [B5404](B5404-with-an-earlier-life.md), which now shows after a bounce too.
+**Since.** Going back had hidden [B5404](B5404-with-an-earlier-life.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A search among the world's snapshots and two replays, for each peer that it has given up on and that has been restored (reasoned).
 
-**Found later.** The replay fails on an old gap or damaged segment, which refuses the restore: [B5401](B5401-old-gap-fails-a-restore.md).
+**Since.** A bounce that cannot be replayed gives a note and no refusal ([B5401](B5401-old-gap-fails-a-restore.md)).

@@ -1,11 +1,13 @@
-# B5401. An old gap in a world's archive refuses its restore to the end
+# B5401. An old gap in a world's archive refused its restore to the end
 
-**Open.** **Found by** the outside check of the fixes to restores at d514e858. [B4910](B4910-final-receipts-hide-a-dependence.md)'s fix caused it, and dae2a5ad does not have it.
+**Found by** the outside check of the fixes of restores. A regression of [B4910](B4910-final-receipts-hide-a-dependence.md)'s fix.
 
-**How it shows.** While a hub's archive drops log, one of its messages bounces off a deleted shop. A snapshot bridges the gap, and the shop is restored. `restore --world hub` to its end is then refused, since the archive is incomplete, until the older part expires. A damaged old segment does the same. The drill does not make this check, and passes. BAK-13 says that only the moments in a gap cannot be restored. `--accept-loss` gets round it, but turns the other checks off too.
+**How it showed.** A message bounced while its sender's archive was dropping log. A snapshot bridged the gap, but the sender's restore to its end failed with "the archive is incomplete".
 
-**Cause.** `depends_beyond` in `cli/src/backup/outsiders.rs` replays from the last snapshot before the bounce, and passes on the error. By reading, so does `parted_beyond` in `steps.rs`.
+**Cause.** The check replays the moment of the bounce, and passed on the error if that could not be read.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) prints a note and falls back on the earlier check. It compiles, but there was no time to test it, so it was not taken. With it, any error in reading, even a passing one, would bring B4910 back for that restore.
+**Fix.** `depends_beyond` and `parted_beyond` print a note, and answer as they do for a bounce that has expired from the archive.
 
-**Test.** `operator-1/b5401_old_gap_fails_a_restore.py` in `tests/known-bugs` is expected to show it.
+**Test.** The finder's script, `b5401_old_gap_fails_a_restore.py`. There is none in CI.
+
+**Cost.** Where the bounce cannot be read, for whatever reason, it hides an earlier trade as it did before B4910's fix (reasoned).

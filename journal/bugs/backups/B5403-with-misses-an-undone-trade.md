@@ -1,11 +1,13 @@
 # B5403. `--with` misses an undone trade if either world had been restored before
 
-**Open.** **Found by** the outside check of the fixes to restores at d514e858. It is what remains of [B4901](B4901-joint-restore-ignores-forebears.md), and dae2a5ad has it too.
+**Open** in part. **Found by** the outside check of the fixes of restores.
 
-**How it shows.** A shop begins after some time, and a hub pays it. `restore --all --at` takes the hub back to that time. `restore --world shop --with hub` should now be refused. It exits with 0, and the shop has a coin that the hub never paid, if the shop had been restored to its end after the payment, or the hub before it.
+**How it showed.** A hub paid a shop, and went back to before it. `restore --world shop --with hub` exited with 0, and the shop had a coin that was never paid, if either had been restored once before.
 
-**Cause.** `check_forebears` compares only whom a world has heard from with the plan's forebears. A restored shop has no correspondents, and its forebear's are not read. If the hub was restored, the shop has heard from a life that was abandoned whole, which is no forebear, and `outsiders` drops every peer whose name is in the plan.
+**Cause.** If it was the hub, the shop had heard from a life that is no forebear of the hub's last. If it was the shop, its state does not say what its forebear had heard.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) for [B5404](B5404-with-an-earlier-life.md) is meant to cover the restored hub too. It compiles, but there was no time to test it, so it was not taken. No fix was tried for the restored shop. That takes replaying each forebear of the plan, and a rule for which of their losses have been accepted.
+**Fix.** [B5404](B5404-with-an-earlier-life.md)'s check refuses the first.
 
-**Test.** `operator-1/b5403_with_misses_an_undone_trade.py` in `tests/known-bugs` is expected to show it.
+**What remains.** The second. It takes replaying each forebear of the plan, and a rule for which of their losses have been accepted. That was not tried, for lack of time.
+
+**Test.** The finder's script, `b5403_with_misses_an_undone_trade.py`, with `hub` or `shop`.

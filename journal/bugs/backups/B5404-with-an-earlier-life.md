@@ -1,11 +1,15 @@
-# B5404. `--with` and a peer's earlier `--life` lose one coin and make another
+# B5404. `--with` and an earlier `--life` lost one coin and doubled another
 
-**Open.** **Found by** the outside check of the fixes to restores at d514e858. dae2a5ad has it only if no message had bounced, so [B4909](B4909-joint-restore-undoes-final-receipts.md)'s fix has widened it.
+**Found by** the outside check of the fixes of restores. [B4909](B4909-joint-restore-undoes-final-receipts.md)'s fix had widened it.
 
-**How it shows.** A message of a hub's bounces off a deleted shop. The shop is restored, the two trade both ways, and both are deleted. `restore --world hub --with shop`, with the shop's first life in `--life`, exits with 0 and says that they agree on every message. The hub has paid a coin to no one, and has another that the shop never paid. The refusal that [B4901](B4901-joint-restore-ignores-forebears.md)'s fix added advises just such a `--life`.
+**How it showed.** A shop was restored, and traded with a hub. The hub was then restored with the shop's first life, with exit 0, and kept its side of those trades.
 
-**Cause.** Nothing compares the hub with the shop's later life. `outsiders` in `cli/src/backup/outsiders.rs` drops every peer whose name is in the plan, and `check_forebears` knows only forebears. Before B4909's fix, the bounce took the hub back to before that life, which hid the hole.
+**Cause.** Nothing compared a world with a life of its peer's that is neither the one being restored nor a forebear of that. After a bounce, the hub used to go back far enough to hide this.
 
-**An attempt, not verified.** [The patch](B5404-other-branches.patch) refuses if a world has dealt with a life of another that branches off the line being restored. It compiles, but there was no time to test it, so it was not taken. It misses a branch under another name, and may refuse wrongly, as when the other life's opening cannot be read.
+**Fix.** `check_other_branches` refuses if a world has heard from a life that has a planned world's name and branches off its line. One that has also heard from the line beyond the fork is excused, as in B4901.
 
-**Test.** `operator-1/b5404_with_an_earlier_life.py` in `tests/known-bugs` is expected to show it.
+**Not covered.** A branch that was restored under another name, or that the archive no longer has.
+
+**Test.** The finder's script, `b5404_with_an_earlier_life.py`. There is none in CI.
+
+**Cost.** Reading the opening of each such life (reasoned).

@@ -1,11 +1,15 @@
-# B5304. `COUNT(*)` closes an old client once a column named `count` is converted
+# B5304. `COUNT(*)` closed an old client once a column named `count` was converted
 
-**Open.** **Found by** the outside check of the fixes to matches, webhooks and clients at d514e858. [B4803](B4803-converted-column-in-a-query.md)'s fix caused it, and dae2a5ad does not have it.
+**Found by** the outside check of fixes. It came of the fix of [B4803](B4803-converted-column-in-a-query.md), and no release has it.
 
-**How it shows.** A function converts `item.count`. An old client that watches only `SELECT COUNT(*) AS n FROM item` closes with `outdated_client`, in all three languages. A comment with the word does it too. By reading, so does any column that is named like a word of SQL.
+**How it showed.** A function converted `item.count`. A client that watched only `SELECT COUNT(*) AS n FROM item` closed with `outdated_client`.
 
-**Cause.** `wordsOf` in TypeScript, `CheckQuery` in C# and `check_query` in Rust take every word of a query for a name.
+**Cause.** All three clients took every word of a query for a name.
 
-**No fix was finished in time.** Leaving out a word that `(` follows would mend the likeliest case.
+**Fix.** A word that `(` follows at once is a function's name, and is left out.
 
-**Test.** `operator-1/b5304_count_closes_an_old_client.py` in `tests/known-bugs` is expected to show it.
+**What is left.** A converted column that is named like another word of SQL, such as `desc`, or that a comment names, still closes the client. That is within B4803's cost, and never a wrong answer.
+
+**Tests.** One more case in each of B4803's tests. Those of Rust and TypeScript were seen to fail without the fix.
+
+**Cost,** reasoned. None.

@@ -1,11 +1,16 @@
-# B5302. A match that was refused as too large stops every publish to its pattern, and each attempt keeps it from expiring
+# B5302. Each attempt to publish kept alive the unfilled match that stopped it
 
-**Open.** **Found by** the outside check of the fixes to matches, webhooks and clients at d514e858. On dae2a5ad the command fails too, but has published to the template by then. Since [B4701](B4701-publish-empties-a-match.md)'s fix it touches no world.
+**Found by** the outside check of fixes. The fix of [B4701](B4701-publish-empties-a-match.md) made it worse, since the publish now stops before it touches any world.
 
-**How it shows.** A token with a quota of 1 MB asks for a match of a 1.6 MB template, and gets 413. A publish to `vale*` retries for 10 s, and says that the match is still being filled. Four attempts over 64 s all failed, though the match should expire after 5 s. It does once it is left alone.
+**How it showed.** A match was refused as too large for its token's quota, and stayed listed. Publishes to `vale*` failed for as long as the operator retried, though the match was to expire after five seconds.
 
-**Cause.** `visit_match` in `api/src/steps.rs` counts the refused plan as a use, which restarts the expiry. The command passes over only a match that has gone.
+**Cause.** The gateway counted a request as use of the match, even one that it refused because the match was unfilled.
 
-**No fix was finished in time.**
+**Fix.** A publish, its plan, a step of a restore and an order are no use of a match while it is unfilled. So it expires on time, and the command passes over a match that has ended.
 
-**Test.** `core-4/b5302_refused_match_blocks_a_publish.py` in `tests/known-bugs` is expected to show it.
+**What is left.** Until it expires or is deleted, the match still stops a publish to its pattern. Passing over it at once would be wrong: a match that is only slow would be filled with the old module, and miss the publish.
+Other requests, such as an import, still count as use.
+
+**Tests.** The three in `node/tests/greetings/unfilled_matches.rs` now check this too, and fail without the fix.
+
+**Cost,** reasoned. None. A copy that merely lags counts the request once it has synced.

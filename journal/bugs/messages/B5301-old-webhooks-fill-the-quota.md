@@ -1,11 +1,15 @@
-# B5301. The ids of old webhooks fill a quota, and the world then refuses webhooks for good
+# B5301. The ids of webhooks that were weeks old filled a world's quota
 
-**Open.** **Found by** the outside check of the fixes to matches, webhooks and clients at d514e858. [B4703](B4703-leap-forgets-webhooks.md)'s fix caused it, and dae2a5ad does not have it.
+**Found by** the outside check of fixes. It came of the fix of [B4703](B4703-leap-forgets-webhooks.md), and no release has it.
 
-**How it shows.** A world with a quota of 1 MiB takes 1,500 webhooks once a week, and deletes their rows after each burst. Some are refused in the third week, and all from the seventh. Any call that adds rows meets the same full quota. Only a larger quota helps.
+**How it showed.** A world with a quota of 1 MiB took 1,500 webhooks once a week. From the third week it refused some, and in the end all, though it had no rows to speak of.
 
-**Cause.** `take_webhook` in `world/src/game/outside.rs` counts lulls only once the world is an eighth over its quota. But a reducer fails at the quota, and a failed delivery is not remembered. So the world never gets there, and no id ages.
+**Cause.** A lull counted in full only once the world was an eighth over its quota. But a webhook's reducer fails at the quota, and a failed delivery is not remembered. So the world never got that far, and no id aged.
 
-**No fix was finished in time.** The finder suggests counting lulls as soon as the ids take a small share of the quota.
+**Fix.** Ids are kept past four days only while they fit in the bytes that count against no quota, or take at most a 64th of a quota that is at most seven eighths full.
+Otherwise each delivery, even one that fails, drops up to four that are due, as it did before B4703's fix. The oldest go first.
 
-**Test.** `core-4/b5301_old_webhooks_fill_the_quota.py` in `tests/known-bugs` is expected to show it.
+**Test.** `messages::the_ids_of_earlier_weeks_webhooks_do_not_pile_up_in_a_quota` fails without the fix. The simulator has no webhooks.
+
+**Cost,** reasoned. B4703 is left in more worlds: those that are nearly full, and those with more ids than a 64th of the quota holds, at about 300 bytes each.
+Old ids can still use the free 256 KiB, which they share with the outbox.
