@@ -345,10 +345,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5201](backups/B5201-restart-destroys-a-withdrawn-copys-debt.md) | Restarting a drained node destroyed the log that it owed the archive |
 | [B5202](backups/B5202-recovery-ignores-a-withdrawn-copy.md) | `recover --accept-loss` ignored a drained copy that had the only log |
 | [B5203](backups/B5203-withdrawn-copy-gives-up-its-debt.md) | A drained copy gave up its unsent log when free disk fell under 2 GiB |
-| [B5401](backups/B5401-old-gap-fails-a-restore.md) | An old gap in a world's archive refuses its restore to the end |
-| [B5402](backups/B5402-accepted-loss-is-asked-again.md) | A loss that was accepted and played on is asked for again |
+| [B5401](backups/B5401-old-gap-fails-a-restore.md) | An old gap in a world's archive refused its restore to the end |
+| [B5402](backups/B5402-accepted-loss-is-asked-again.md) | A loss that was accepted and played on was asked for again |
 | [B5403](backups/B5403-with-misses-an-undone-trade.md) | `--with` misses an undone trade if either world had been restored before |
-| [B5404](backups/B5404-with-an-earlier-life.md) | `--with` and a peer's earlier `--life` lose one coin and make another |
+| [B5404](backups/B5404-with-an-earlier-life.md) | `--with` and an earlier `--life` lost one coin and doubled another |
 | [B5405](backups/B5405-vouched-once-is-called-unopened.md) | A world that is first published after its voters have lost the archive is called unopened |
 | [B5406](backups/B5406-undone-world-returns-at-six.md) | At revision 6, a world that `--all --at` undid comes back with the next `--all` |
 
@@ -471,7 +471,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4501](messages/B4501-new-token-reuses-a-key.md) | Under a reissued token, another call under a used key runs |
 | [B4703](messages/B4703-leap-forgets-webhooks.md) | A step of the world's time made it forget its webhooks |
 | [B4704](messages/B4704-sleep-silences-alarms.md) | Sleep silenced the alerts for failed timers, failed outcomes and a stalled outbox |
-| [B5301](messages/B5301-old-webhooks-fill-the-quota.md) | The ids of old webhooks fill a quota, and the world then refuses webhooks for good |
+| [B5301](messages/B5301-old-webhooks-fill-the-quota.md) | The ids of webhooks that were weeks old filled a world's quota |
 
 ## Matches
 
@@ -508,7 +508,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4705](matches/B4705-publish-revives-a-match.md) | A publish to a pattern made lasting worlds of matches that expired meanwhile |
 | [B4706](matches/B4706-new-world-has-old-rules.md) | The first requests to a new world or match were packed by the rules of the first revision |
 | [B5103](matches/B5103-driver-cannot-read-an-overdue-match.md) | An administrator's prepared query was still throttled at an overdue match |
-| [B5302](matches/B5302-refused-match-blocks-a-publish.md) | A match that was refused as too large stops every publish to its pattern, and each attempt keeps it from expiring |
+| [B5302](matches/B5302-refused-match-blocks-a-publish.md) | Each attempt to publish kept alive the unfilled match that stopped it |
 | [B5305](matches/B5305-unfilled-match-stops-a-restore.md) | A match that was refused as too large fails `restore --all` |
 
 ## Modules and upgrades
@@ -759,7 +759,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4808](clients/B4808-float-query-after-a-widening.md) | After `f32` grows to `f64`, an old TypeScript client's query for 0.1 misses its row |
 | [B4809](clients/B4809-plain-variant-gains-a-field.md) | An old TypeScript client's calls were refused once a plain variant gained an optional field |
 | [B5303](clients/B5303-old-filter-misses-grown-rows.md) | An old TypeScript client's `filter` misses rows whose value has gained an optional field |
-| [B5304](clients/B5304-count-closes-an-old-client.md) | `COUNT(*)` closes an old client once a column named `count` is converted |
+| [B5304](clients/B5304-count-closes-an-old-client.md) | `COUNT(*)` closed an old client once a column named `count` was converted |
 
 ## Abuse and overload
 
