@@ -8,6 +8,6 @@
 
 **Fix.** Having heard from any later life of that line excuses it.
 
-**Test.** The finder's script, `b5402_accepted_loss_is_asked_again.py`. There is none in CI.
+**Test.** `restore_peers::a_world_is_restored_with_the_life_of_its_peer_that_it_last_dealt_with_and_no_earlier_one`.
 
 **Cost.** None (reasoned).

@@ -10,6 +10,6 @@
 
 **Not covered.** A branch that was restored under another name, or that the archive no longer has.
 
-**Test.** The finder's script, `b5404_with_an_earlier_life.py`. There is none in CI.
+**Test.** `restore_peers::a_world_is_restored_with_the_life_of_its_peer_that_it_last_dealt_with_and_no_earlier_one`.
 
 **Cost.** Reading the opening of each such life (reasoned).

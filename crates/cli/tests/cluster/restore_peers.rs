@@ -69,6 +69,30 @@ fn a_world_is_not_restored_with_a_peer_that_has_undone_their_messages() {
     assert_eq!(crates(&stage, "west"), [2, 3, 4, 5, 6]);
 }
 
+#[test]
+fn a_world_is_restored_with_the_life_of_its_peer_that_it_last_dealt_with_and_no_earlier_one() {
+    let (stage, folder, archive) = trading_pair();
+    let (east, time) = (format!("restore --world east {archive}"), now());
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    let first = delete(&stage, &folder, "east");
+    stage.order(&format!("{east} --at {time} --accept-loss"));
+    let second = delete(&stage, &folder, "east");
+    stage.order(&format!("{east} --life {second} --accept-loss"));
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+    delete(&stage, &folder, "east");
+    delete(&stage, &folder, "west");
+    let both = format!("restore --world west --with east {archive}");
+
+    let earlier = attempt(&stage, &format!("{both} --life {first}"));
+    assert_says(earlier.unwrap_err(), "another life of `east`");
+
+    stage.order(&both);
+    assert_eq!(crates(&stage, "east"), [2]);
+    assert_eq!(crates(&stage, "west"), [3, 4, 5, 6]);
+}
+
 /// The east has sent the west a crate after that time. It was then deleted with a message of the west's on its way, and
 /// the west has read its final receipts and is deleted too. Also the west's life.
 fn after_a_bounce() -> (Stage, TempDir, String, String) {
