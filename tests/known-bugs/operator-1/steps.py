@@ -59,3 +59,14 @@ def release(cluster, *worlds):
 def restore(cluster, *words):
     if cluster.show("restore", *words)[0]:
         verdict(False, "", "the restore is refused")
+
+
+def delete_amid_payments(cluster, sender, to):
+    """Some coins are on their way as the receiver is deleted. They have the numbers from 100."""
+    deletion = spawn([REPRISE, "world", "delete", to, "--yes"], env=cluster.variables(), stdout=subprocess.DEVNULL)
+    for n in range(100, 100_000):
+        cluster.call(sender, "pay", to=to, n=n)
+        if deletion.poll() is not None:
+            break
+    need(deletion.returncode == 0 and cluster.settled(sender), f"{to} has not been deleted")
+    need(any("before it arrived" in it for it in cluster.sent(sender).values()), "no coin was on its way")
