@@ -8,6 +8,6 @@
 
 **Fix.** `depends_beyond` and `parted_beyond` print a note, and answer as they do for a bounce that has expired from the archive.
 
-**Test.** The finder's script, `b5401_old_gap_fails_a_restore.py`. There is none in CI.
+**Test.** The finder's script, `b5401_old_gap_fails_a_restore.py`. It passed in one run with the fix. There is none in CI.
 
 **Cost.** Where the bounce cannot be read, for whatever reason, it hides an earlier trade as it did before B4910's fix (reasoned).
