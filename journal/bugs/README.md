@@ -471,7 +471,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4501](messages/B4501-new-token-reuses-a-key.md) | Under a reissued token, another call under a used key runs |
 | [B4703](messages/B4703-leap-forgets-webhooks.md) | A step of the world's time made it forget its webhooks |
 | [B4704](messages/B4704-sleep-silences-alarms.md) | Sleep silenced the alerts for failed timers, failed outcomes and a stalled outbox |
-| [B5301](messages/B5301-old-webhooks-fill-the-quota.md) | The ids of webhooks that were weeks old filled a world's quota |
+| [B5306](messages/B5306-old-webhooks-fill-the-quota.md) | The ids of webhooks that were weeks old filled a world's quota |
 
 ## Matches
 
@@ -508,7 +508,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4705](matches/B4705-publish-revives-a-match.md) | A publish to a pattern made lasting worlds of matches that expired meanwhile |
 | [B4706](matches/B4706-new-world-has-old-rules.md) | The first requests to a new world or match were packed by the rules of the first revision |
 | [B5103](matches/B5103-driver-cannot-read-an-overdue-match.md) | An administrator's prepared query was still throttled at an overdue match |
-| [B5302](matches/B5302-refused-match-blocks-a-publish.md) | Each attempt to publish kept alive the unfilled match that stopped it |
+| [B5307](matches/B5307-refused-match-blocks-a-publish.md) | Each attempt to publish kept alive the unfilled match that stopped it |
 | [B5305](matches/B5305-unfilled-match-stops-a-restore.md) | A match that was refused as too large fails `restore --all` |
 
 ## Modules and upgrades

@@ -6,8 +6,8 @@ It read the fixes of B4701, B4703 to B4706, B4803, B4806 and B4809, and tried th
 
 | | Grade | What | In dae2a5ad |
 |---|---|---|---|
-| B5301 | 2 | Since B4703's fix, the ids of webhooks that are weeks old can fill a quota. With 1 MiB and 1,500 webhooks a week, some were refused in the third week, and all from the seventh. The fix's way out begins an eighth over the quota, which a world whose reducers fail at the quota never reaches | No |
-| B5302 | 3 | A match that was refused as too large stops a publish to its template's pattern before any world is touched. Each attempt restarts its expiry | In part: the command fails, but after it has published to the template |
+| B5306 | 2 | Since B4703's fix, the ids of webhooks that are weeks old can fill a quota. With 1 MiB and 1,500 webhooks a week, some were refused in the third week, and all from the seventh. The fix's way out begins an eighth over the quota, which a world whose reducers fail at the quota never reaches | No |
+| B5307 | 3 | A match that was refused as too large stops a publish to its template's pattern before any world is touched. Each attempt restarts its expiry | In part: the command fails, but after it has published to the template |
 | B5303 | 2 | An old TypeScript client's `filter` misses the rows in which a variant or a struct has a new optional field that is set | Yes |
 | B5304 | 3 | Since B4803's fix, `COUNT(*)` closes an old client once a column named `count` has been converted. That is within the cost that the fix records | No |
 | B5305 | 3 | A match that was refused as too large fails `restore --all` and its drill, and the template fails with it. `--except` gets round it | Yes |

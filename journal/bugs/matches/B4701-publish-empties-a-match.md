@@ -13,4 +13,4 @@ A filled match never becomes unfilled, so that cannot be out of date. A quota is
 
 **Tests.** `node/tests/greetings/unfilled_matches.rs`. All three fail without the fix. The simulator has no scenario for it.
 
-**Cost,** reasoned. A publish to a pattern fails, before it touches any world, while one of its matches cannot be filled. Such a match can be deleted, or expires. At first each attempt kept it from expiring ([B5302](B5302-refused-match-blocks-a-publish.md)).
+**Cost,** reasoned. A publish to a pattern fails, before it touches any world, while one of its matches cannot be filled. Such a match can be deleted, or expires. At first each attempt kept it from expiring ([B5307](B5307-refused-match-blocks-a-publish.md)).

@@ -10,7 +10,7 @@
 The deliveries' own times are all that this reads, so there is no new state, and a restore or an upgrade carries it.
 
 **What is left.** Nothing in the log tells a leap from a lull. So a world goes by its time alone, as before, if it has 200,000 ids, or if they count against its quota and either take over a 64th of it or it is seven eighths full.
-Without that, a game whose webhooks come in bursts could be refused for good: it would take no delivery, and so never age one. The first version waited until the world was far over its quota, which was too late ([B5301](B5301-old-webhooks-fill-the-quota.md)). The bug thus needs a leap in a world that is at one of those limits.
+Without that, a game whose webhooks come in bursts could be refused for good: it would take no delivery, and so never age one. The first version waited until the world was far over its quota, which was too late ([B5306](B5306-old-webhooks-fill-the-quota.md)). The bug thus needs a leap in a world that is at one of those limits.
 There are four steps to spare, and each further leap within the same four days can take an hour.
 
 **Other ways,** not built. KN-7's sum of skipped time is kept only while receipts are retained, and a restore does not carry it. Moving every id's time at each gap would rewrite up to 200,000 entries in one input.

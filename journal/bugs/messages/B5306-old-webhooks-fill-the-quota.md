@@ -1,4 +1,4 @@
-# B5301. The ids of webhooks that were weeks old filled a world's quota
+# B5306. The ids of webhooks that were weeks old filled a world's quota
 
 **Found by** the outside check of fixes. It came of the fix of [B4703](B4703-leap-forgets-webhooks.md), and no release has it.
 

@@ -1,4 +1,4 @@
-# B5302. Each attempt to publish kept alive the unfilled match that stopped it
+# B5307. Each attempt to publish kept alive the unfilled match that stopped it
 
 **Found by** the outside check of fixes. The fix of [B4701](B4701-publish-empties-a-match.md) made it worse, since the publish now stops before it touches any world.
 
