@@ -351,6 +351,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5404](backups/B5404-with-an-earlier-life.md) | `--with` and an earlier `--life` lost one coin and doubled another |
 | [B5405](backups/B5405-vouched-once-is-called-unopened.md) | A world that is first published after its voters have lost the archive is called unopened |
 | [B5406](backups/B5406-undone-world-returns-at-six.md) | At revision 6, a world that `--all --at` undid comes back with the next `--all` |
+| [B5601](backups/B5601-stub-of-a-deleted-world.md) | The stub of a restore that was cut short fails later restores to a time, once that name is deleted |
+| [B5602](backups/B5602-left-out-world-returns.md) | `restore --all` brought back a world that an earlier restore to a time had left out |
 
 ## The fleet
 
