@@ -297,6 +297,8 @@ function pack(expected) {
   const tar = ["--sort=name", "--owner=0", "--group=0", "--numeric-owner", "--exclude=pid"];
   // Compiled code is a large cache, which only the build that wrote it can use.
   tar.push("--exclude=code-*");
+  // The ballast is random bytes, which a node writes again.
+  tar.push("--exclude=ballast");
   const file = join(here, `${release}.tar.zst`);
   execFileSync("tar", [...tar, "-I", "zstd -19 --long=27", "-cf", file, "-C", scratch, ...kept]);
   fs.writeFileSync(join(here, `${release}.json`), `${JSON.stringify(expected)}\n`);
