@@ -15,7 +15,9 @@ Usage: ./x COMMAND
                 archive, deb, npm, crates, nuget, unity
   check [BASE]  In about a minute, check what has changed since main, or since BASE
   test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
-  nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, slow, model,
+  soak [WORD]   Run the tests on real nodes that are new or changed since main, or those named,
+                a hundred times on busy cores (./x soak --help)
+  nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, soak, slow, model,
                 known-bugs, fuzz, advisories, systems, packages
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
@@ -271,6 +273,13 @@ test_all() {
     REPRISE_MODULES=$test_modules cargo nextest run --cargo-quiet --locked --workspace --profile test "$@"
 }
 
+# The tests' other tools are left to `./x test`, so that this starts at once.
+soak() {
+    have git python3 ip || install_packages git python3 iproute2
+    prepare_nextest
+    python3 -B tests/runner/soak.py "$@"
+}
+
 prepare_test_tools() {
     have curl git ps || install_packages curl git procps
     have systemd-analyze || install_packages systemd
@@ -357,7 +366,7 @@ same_trace() {
 # One part's failure does not keep the others from running.
 nightly() {
     local part parts=("$@") failed=()
-    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories systems packages)
+    [ $# != 0 ] || parts=(model slow soak seeds planted chaos known-bugs fuzz advisories systems packages)
     for part in "${parts[@]}"; do
         declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
     done
@@ -395,6 +404,13 @@ nightly_chaos() {
         "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
     done
     return $status
+}
+
+nightly_soak() {
+    prepare_test_tools
+    build_tests
+    build_modules
+    REPRISE_MODULES=$test_modules soak --all --count "${NIGHTLY_SOAK_RUNS:-5}"
 }
 
 nightly_slow() {
@@ -546,6 +562,7 @@ case $command in
     profile) prepare; profile ;;
     check) prepare; check "$@" ;;
     test) prepare; test_all "$@" ;;
+    soak) prepare; soak "$@" ;;
     nightly) prepare; nightly "$@" ;;
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;

@@ -1,7 +1,6 @@
 //! A cluster for one test, and its owner's requests over HTTP.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::{Condvar, Mutex};
 use std::thread;
 
 use reprise_builder::bundled_module;
@@ -12,7 +11,6 @@ use serde_json::Value as Json;
 use super::{find, show_log, wait_until};
 
 pub(crate) const NODES: [usize; 3] = [0, 1, 2];
-const CORES_PER_CLUSTER: usize = 4;
 
 pub(crate) fn others(node: usize) -> [usize; 2] {
     [(node + 1) % 3, (node + 2) % 3]
@@ -22,7 +20,6 @@ pub(crate) fn others(node: usize) -> [usize; 2] {
 pub(crate) struct Stage {
     cluster: LocalCluster,
     pub(crate) worlds: Vec<&'static str>,
-    _turn: Turn,
 }
 
 impl Stage {
@@ -59,12 +56,11 @@ impl Stage {
         worlds: &[&'static str],
         arguments: &[&str],
     ) -> Self {
-        let (module, turn) = (bundled_module(module).unwrap(), Turn::wait());
+        let module = bundled_module(module).unwrap();
         let binary = env!("CARGO_BIN_EXE_reprise");
         let stage = Self {
             cluster: LocalCluster::up(binary, nodes, STANDARD_FLUSH, arguments).unwrap(),
             worlds: worlds.to_vec(),
-            _turn: turn,
         };
         for world in worlds {
             stage.publish(world, &module).unwrap();
@@ -320,27 +316,5 @@ impl Drop for Stage {
             self.show_logs();
             panic!("{death}");
         }
-    }
-}
-
-/// Leave to run a cluster, so that a machine runs only as many at once as it has cores for.
-struct Turn;
-
-static CLUSTERS: Mutex<usize> = Mutex::new(0);
-static CLUSTER_ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    fn wait() -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let is_full = |clusters: &mut usize| *clusters >= cores.div_ceil(CORES_PER_CLUSTER);
-        *(CLUSTER_ENDED.wait_while(CLUSTERS.lock().unwrap(), is_full)).unwrap() += 1;
-        Self
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *CLUSTERS.lock().unwrap() -= 1;
-        CLUSTER_ENDED.notify_one();
     }
 }
