@@ -6,6 +6,7 @@
 import { token } from "./api.js";
 import { fill, make, refresh } from "./dom.js";
 import { Pulse } from "./pulse.js";
+import { unsettledChanges } from "./unsettled.js";
 import { change } from "./views/change.js";
 import { history } from "./views/history.js";
 import { logs } from "./views/logs.js";
@@ -20,6 +21,7 @@ const TABS = { "": world, tables, logs, history, change, outside };
 const [main, trail, trouble, leave] = ["main", "#trail", "#trouble", "#leave"].map((it) =>
   document.querySelector(it),
 );
+const unsettled = document.querySelector("#unsettled");
 let pulse, view, shownNonce;
 
 function address() {
@@ -43,6 +45,19 @@ function show() {
   fill(trail, name && Object.keys(TABS).map(link));
   fill(main, view.element);
   view.update?.();
+  showUnsettled();
+}
+
+/** On every other page, points to the changes whose outcomes have not been seen. */
+function showUnsettled() {
+  const { name, tab } = address();
+  const changes = unsettledChanges();
+  const hasAny = (it) =>
+    changes.some(({ world }) => world.nonce === it.nonce || world.name === it.name);
+  const worlds = pulse.worlds.filter((it) => hasAny(it) && !(tab === "change" && it.name === name));
+  const link = (it) => [" ", make("a", { href: `#/${it.name}/change` }, `changes to ${it.name}`)];
+  unsettled.hidden = worlds.length === 0;
+  refresh(unsettled, "You have not seen what became of your", worlds.map(link));
 }
 
 /** Takes the place of a world's pages while the directory does not list it. */
@@ -74,7 +89,7 @@ function signIn(complaint) {
   };
   token.forget();
   view?.close?.();
-  [view, leave.hidden, trouble.hidden] = [undefined, true, true];
+  [view, leave.hidden, trouble.hidden, unsettled.hidden] = [undefined, true, true, true];
   fill(trail);
   fill(
     main,
@@ -103,6 +118,7 @@ async function run() {
 
     leave.hidden = false;
     showTrouble();
+    showUnsettled();
     // A world that is deleted, or made again under its name, leaves nothing on the page.
     if (view && shownNonce === pulse.world(address().name)?.nonce) view.update?.();
     else show();

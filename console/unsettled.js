@@ -1,46 +1,112 @@
 // @ts-check
-// The changes that have been sent, and whose outcomes are not known. Each keeps its idempotency key through a reload,
-// and in every tab, so that sending it again runs it only once.
+// The changes that have been confirmed, and whose outcomes no one has seen yet. Each keeps its idempotency key
+// through a reload, and in every tab, so that sending it again runs it only once.
+
+const PREFIX = "reprise-unsettled ";
 
 /** @typedef {{ path: string, body: string }} Request */
-/** @typedef {Request & { key: string }} Keyed */
+/** @typedef {{ name: string, nonce: string }} World The nonce tells it from any other that has had its name. */
+/** @typedef {{ verdict: "done" | "not done", text: string }} Outcome */
 
-export class Unsettled {
-  #prefix;
+/**
+ * @typedef {object} Progress
+ * @property {World} world
+ * @property {string} key
+ * @property {number} confirmedAt In milliseconds since 1970.
+ * @property {number} attempts
+ * @property {Outcome} [outcome] Set if it came while no one was looking.
+ */
 
-  /** @param {string} nonce Tells the world from any other that has had its name. */
-  constructor(nonce) {
-    this.#prefix = `reprise-unsettled ${nonce} `;
-  }
+/** @typedef {Request & Progress} Change */
 
-  /** @returns {Keyed[]} */
-  list() {
-    const names = Object.keys(localStorage).filter((it) => it.startsWith(this.#prefix));
-    return names.sort().flatMap((it) => JSON.parse(localStorage.getItem(it) ?? "[]"));
-  }
+/**
+ * Those of every world, oldest first.
+ * @returns {Change[]}
+ */
+export function unsettledChanges() {
+  const names = Object.keys(localStorage).filter((it) => it.startsWith(PREFIX));
+  const changes = names.flatMap((it) => read(it) ?? []);
+  return changes.sort((left, right) => left.key.localeCompare(right.key));
+}
 
-  /**
-   * @param {Request} request
-   * @returns {Keyed | undefined}
-   */
-  find({ path, body }) {
-    return this.list().find((it) => it.path === path && it.body.trim() === body.trim());
-  }
+/**
+ * An earlier change with the same text, unless it is known not to have run.
+ * @param {World} world
+ * @param {Request} request
+ * @returns {Change | undefined}
+ */
+export function findChange({ nonce }, { path, body }) {
+  const mayHaveRun = unsettledChanges().filter((it) => it.outcome?.verdict !== "not done");
+  return mayHaveRun.find(
+    (it) => it.world.nonce === nonce && it.path === path && it.body.trim() === body.trim(),
+  );
+}
 
-  /**
-   * @param {Request} request
-   * @returns {Keyed}
-   */
-  add(request) {
-    const keyed = { ...request, key: datedKey() };
-    localStorage.setItem(this.#prefix + keyed.key, JSON.stringify(keyed));
-    return keyed;
-  }
+/**
+ * @param {World} world
+ * @param {Request} request
+ * @returns {Change}
+ */
+export function newChange(world, request) {
+  return { ...request, world, key: datedKey(), confirmedAt: Date.now(), attempts: 0 };
+}
 
-  /** @param {Keyed} request */
-  forget({ key }) {
-    localStorage.removeItem(this.#prefix + key);
-  }
+/**
+ * Must come before an attempt is sent.
+ * @param {Change} change
+ */
+export function noteAttempt(change) {
+  const known = read(nameOf(change)) ?? change;
+  write({ ...known, attempts: known.attempts + 1 });
+}
+
+/**
+ * Whether no other attempt at a change has been sent, from any tab.
+ * @param {Change} change
+ * @returns {boolean}
+ */
+export function hasOneAttempt(change) {
+  return read(nameOf(change))?.attempts === 1;
+}
+
+/**
+ * Keeps an outcome for someone to see, unless they have seen another attempt's.
+ * @param {Change} change
+ * @param {Outcome} outcome
+ */
+export function noteOutcome(change, outcome) {
+  const known = read(nameOf(change));
+  if (known) write({ ...known, outcome });
+}
+
+/** @param {Change} change */
+export function forgetChange(change) {
+  localStorage.removeItem(nameOf(change));
+}
+
+/**
+ * @param {Change} change
+ * @returns {string}
+ */
+function nameOf({ world, key }) {
+  return `${PREFIX}${world.nonce} ${key}`;
+}
+
+/**
+ * @param {string} name
+ * @returns {Change | undefined}
+ */
+function read(name) {
+  const stored = JSON.parse(localStorage.getItem(name) ?? "null");
+  // An entry that has only its request and its key has been sent an unknown number of times.
+  const [, nonce, key = ""] = name.split(" ");
+  const confirmedAt = Number.parseInt(key.replace("-", "").slice(0, 12), 16);
+  return stored ? { world: { name: "", nonce }, confirmedAt, attempts: 2, ...stored } : undefined;
+}
+
+/** @param {Change} change */
+function write(change) {
+  localStorage.setItem(nameOf(change), JSON.stringify(change));
 }
 
 /**

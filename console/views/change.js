@@ -4,14 +4,25 @@
 import { askAny } from "../api.js";
 import { badge, card, fill, make, refresh } from "../dom.js";
 import { editor } from "../editor.js";
-import { Unsettled } from "../unsettled.js";
+import {
+  findChange,
+  forgetChange,
+  hasOneAttempt,
+  newChange,
+  noteAttempt,
+  noteOutcome,
+  unsettledChanges,
+} from "../unsettled.js";
 
 const PATIENCE_MS = 15_000;
 const REDUCER_FAILED = 422;
 
-/** @typedef {import("../unsettled.js").Request & { key?: string }} Request */
+/** @typedef {import("../unsettled.js").Request} Request */
+/** @typedef {import("../unsettled.js").Change} Change */
+/** @typedef {import("../unsettled.js").Outcome} Outcome */
 
 export function change(pulse, world) {
+  const { nonce } = pulse.world(world);
   const askWorld = (path, request) =>
     askAny(pulse.urls(world), `worlds/${world}/${path}`, PATIENCE_MS, request);
   const sql = editor({
@@ -26,7 +37,7 @@ export function change(pulse, world) {
     required: "",
     onchange: showParameters,
   });
-  let [reducers, nonce, unsettled, isSending] = [[], undefined, undefined, false];
+  let [reducers, sending, isOpen] = [[], undefined, true];
 
   function showParameters() {
     values.placeholder = JSON.stringify(
@@ -35,9 +46,6 @@ export function change(pulse, world) {
   }
 
   async function load() {
-    nonce ??= (await askWorld("status")).nonce;
-    unsettled ??= new Unsettled(nonce);
-    showDoubts();
     const schema = await askWorld("schema");
     const callable = schema.reducers.filter((it) =>
       ["anyone", "owner", "invariant"].includes(it.trigger),
@@ -53,58 +61,91 @@ export function change(pulse, world) {
     showParameters();
   }
 
-  /**
-   * @param {Request} request
-   * @param {HTMLElement} outcome
-   */
-  async function send(request, outcome) {
-    if (isSending || !confirm(`Run this in ${world}?\n\n${request.path}\n${request.body}`)) return;
-    setSending(true);
-    fill(outcome, badge("warm", "waiting for the world"));
-    let [earlier, keyed] = [undefined, undefined];
+  /** @param {Request} request */
+  function submit(request) {
+    const named = { name: world, nonce };
+    send(findChange(named, request) ?? newChange(named, request));
+  }
+
+  /** @param {Change} change */
+  async function send(change) {
+    if (sending || !confirm(question(change, world))) return;
+    const status = outcomeOf(change);
     try {
-      await load();
-      earlier = request.key ? request : unsettled.find(request);
-      keyed = earlier ?? unsettled.add(request);
-      const headers = { "Idempotency-Key": keyed.key, "Reprise-Nonce": nonce };
-      const answer = await askWorld(keyed.path, { method: "POST", body: keyed.body, headers });
-      unsettled.forget(keyed);
-      fill(outcome, badge("good", `position ${answer.position}`), " ", describe(request, answer));
+      noteAttempt(change);
     } catch (error) {
-      // A refusal says nothing of an earlier attempt, unless it is the reducer's own.
-      const isOnlyAttempt = !earlier && !error.followsDoubt;
+      return fill(status, badge("bad", "not done"), ` it cannot be remembered: ${error.message}`);
+    }
+    setSending(change);
+    fill(status, badge("warm", "waiting for the world"));
+
+    const { verdict, text } = await attempt(change);
+    if (verdict && isOpen && !document.hidden) forgetChange(change);
+    else if (verdict) noteOutcome(change, { verdict, text });
+    const earlier =
+      change.attempts > 0 && `The change of ${timeOf(change)}, which ran at most once. `;
+    fill(status, verdictBadge(verdict), " ", earlier, text);
+    setSending(undefined);
+  }
+
+  /**
+   * @param {Change} change
+   * @returns {Promise<Partial<Outcome>>} It has no verdict if the change may or may not have run.
+   */
+  async function attempt(change) {
+    const headers = { "Idempotency-Key": change.key, "Reprise-Nonce": nonce };
+    try {
+      const answer = await askWorld(change.path, { method: "POST", body: change.body, headers });
+      return {
+        verdict: "done",
+        text: `At position ${answer.position}. ${describe(change, answer)}`,
+      };
+    } catch (error) {
+      // A refusal says nothing of another attempt, unless it is the reducer's own.
+      const isOnlyAttempt = hasOneAttempt(change) && !error.followsDoubt;
       const isSettled = error.status === REDUCER_FAILED || (error.status < 500 && isOnlyAttempt);
-      if (isSettled && keyed) unsettled.forget(keyed);
-      const verdict = isSettled || !keyed ? "not done" : "unknown; it is safe to send it again";
-      fill(outcome, badge("bad", verdict), " ", error.message);
-    } finally {
-      setSending(false);
+      return { verdict: isSettled ? "not done" : undefined, text: error.message };
     }
   }
 
-  /** @param {boolean} isOn */
-  function setSending(isOn) {
-    isSending = isOn;
-    for (const it of cards) it.querySelector("button").disabled = isOn;
-    showDoubts();
+  /** @param {Change | undefined} change */
+  function setSending(change) {
+    sending = change;
+    for (const it of cards) it.querySelector("button").disabled = !!change;
+    showUnsettled();
   }
 
-  function showDoubts() {
-    if (isSending || !unsettled) return;
-    const entry = (request) =>
-      make(
-        "div.bar",
-        { "data-key": request.key },
-        make("code.message", `${request.path} ${request.body}`),
-        make("button", { onclick: () => send(request, outcomeOf(request)) }, "Send again"),
-        make(
-          "button.quiet",
-          { onclick: () => (unsettled.forget(request), showDoubts()) },
-          "Forget",
-        ),
-      );
-    const entries = unsettled.list().map(entry);
-    refresh(doubts, entries.length > 0 && card("These may or may not have run", entries));
+  /** @param {Change} change */
+  function entry(change) {
+    const { key, path, body, outcome } = change;
+    const isOfThisWorld = change.world.nonce === nonce;
+    const forget = () => (forgetChange(change), showUnsettled());
+    return make(
+      "div.bar",
+      { "data-key": key },
+      make("code.message", `${path} ${body}`),
+      make("span.faint", timeOf(change), !isOfThisWorld && ", in an earlier world of this name"),
+      outcome && make("span", verdictBadge(outcome.verdict), " ", outcome.text),
+      !outcome && isOfThisWorld && make("button", { onclick: () => send(change) }, "Send again"),
+      make("button.quiet", { onclick: forget }, outcome ? "Dismiss" : "Forget"),
+    );
+  }
+
+  function showUnsettled() {
+    const isHere = (it) => it.world.nonce === nonce || it.world.name === world;
+    const changes = unsettledChanges().filter((it) => isHere(it) && it.key !== sending?.key);
+    const list = (title, some) => some.length > 0 && card(title, some.map(entry));
+    refresh(
+      doubts,
+      list(
+        "These may or may not have run",
+        changes.filter((it) => !it.outcome),
+      ),
+      list(
+        "These ended while you were away",
+        changes.filter((it) => it.outcome),
+      ),
+    );
   }
 
   const [written, returned] = [0, 1].map(() => make("p.note", { role: "status" }));
@@ -117,7 +158,7 @@ export function change(pulse, world) {
    * @param {() => Request} read
    */
   function form(label, fields, read) {
-    const onsubmit = (event) => (event.preventDefault(), send(read(), outcomeOf(read())));
+    const onsubmit = (event) => (event.preventDefault(), submit(read()));
     return make("form.bar", { onsubmit }, fields, make("button", label));
   }
 
@@ -127,8 +168,46 @@ export function change(pulse, world) {
     card("Insert, update or delete", form("Write", [sql], write), written),
     card("Call a reducer", form("Call", [reducer, values], call), returned),
   ];
-  // The page says elsewhere when no node answers.
-  return { element: [cards, doubts], update: () => void load().catch(() => {}) };
+  function update() {
+    showUnsettled();
+    // The page says elsewhere when no node answers.
+    load().catch(() => {});
+  }
+  return { element: [cards, doubts], update, close: () => (isOpen = false) };
+}
+
+/**
+ * @param {Change} change
+ * @param {string} world
+ * @returns {string}
+ */
+function question(change, world) {
+  const text = `${change.path}\n${change.body}`;
+  if (change.attempts === 0) return `Run this in ${world}?\n\n${text}`;
+  const fate = change.outcome ? "and it ran" : "and may have run";
+  return (
+    `You sent this to ${world} at ${timeOf(change)}, ${fate}. Send that same change again? ` +
+    `It will not run twice. To run it a second time, first remove it from the list below.\n\n${text}`
+  );
+}
+
+/**
+ * @param {Change} change
+ * @returns {string}
+ */
+function timeOf({ confirmedAt }) {
+  return new Date(confirmedAt).toLocaleString();
+}
+
+/**
+ * @param {Outcome["verdict"] | undefined} verdict
+ * @returns {HTMLElement}
+ */
+function verdictBadge(verdict) {
+  return badge(
+    verdict === "done" ? "good" : "bad",
+    verdict ?? "unknown; it is safe to send it again",
+  );
 }
 
 /**

@@ -23,7 +23,11 @@ await page.getByLabel("An admin token").fill(token);
 await page.keyboard.press("Enter");
 await follow("bank");
 await follow("change");
-page.on("dialog", (dialog) => dialog.accept());
+let question;
+page.on("dialog", (dialog) => {
+  question = dialog.message();
+  dialog.accept();
+});
 
 await paste("Statements", "UPDATE account SET balance = 3 -- ticket 41\nWHERE id = 2");
 await shows("[role=status]", "Rows written");
@@ -46,8 +50,32 @@ await page.unrouteAll({ behavior: "wait" });
 await page.reload();
 await shows(".card", /may or may not have run.*balance \+ 100/);
 await paste("Statements", GIFT);
-await shows("[role=status]", "Rows written: 1");
+await shows("[role=status]", /The change of .*, which ran at most once.*Rows written: 1/);
+assert.match(question, /and may have run/);
 await page.getByText("may or may not have run").waitFor({ state: "detached" });
+
+// The world says nothing for a while, as beside a frozen replica. Support goes away, and comes back to try again.
+let thaw;
+const thawed = new Promise((resolve) => (thaw = resolve));
+await page.route("**/v1/worlds/bank/**", async (route) => {
+  await thawed;
+  await route.continue().catch(() => {});
+});
+const [BONUS, MISTAKE] = [GIFT.replace("100", "1000"), "UPDATE account SET gold = 1 WHERE id = 1"];
+for (const statement of [BONUS, BONUS, MISTAKE]) {
+  await paste("Statements", statement);
+  await shows("[role=status]", "waiting for the world");
+  await follow("logs");
+  await page.getByRole("link", { name: "changes to bank" }).click();
+  await shows(".card code", statement);
+}
+thaw();
+await shows(".card", /ended while you were away.*balance \+ 1000.*Rows written: 1/);
+await shows(".card", /ended while you were away.*gold = 1.*not done/);
+await page.unrouteAll({ behavior: "wait" });
+assert.equal(await page.locator("[data-key]").count(), 2);
+for (const _ of [BONUS, MISTAKE]) await page.getByText("Dismiss").first().click();
+await page.getByText("ended while you were away").waitFor({ state: "detached" });
 
 await follow("tables");
 await paste("Query", "SELECT COUNT(*) AS n FROM account -- the rich\nWHERE balance > 3");

@@ -55,9 +55,22 @@ await ada.evaluate(() => {
   const toast = document.getElementById("toast");
   globalThis.toasts = [];
   new MutationObserver(() => toasts.push(toast.textContent)).observe(toast, { childList: true });
-  for (const _ of ["warn", "confirm"]) document.getElementById("craft").click();
+  // A double click is warned twice, and only a press that comes later confirms.
+  const start = performance.now();
+  for (const afterMs of [0, 150, 1500]) {
+    performance.now = () => start + afterMs;
+    toast.textContent = "";
+    document.getElementById("craft").click();
+    toasts.push(`${afterMs}: ${toast.textContent.slice(0, 17)}`);
+  }
+  delete performance.now;
 });
-await ada.waitForFunction(() => /Craft again.*Ada’s no. 1 was burned/.test(toasts.join()));
+assert.deepEqual(await ada.evaluate(() => toasts.slice(0, 3)), [
+  "0: Your pack is full",
+  "150: Your pack is full",
+  "1500: ",
+]);
+await ada.waitForFunction(() => /Ada’s no. 1 was burned/.test(toasts.join()));
 
 // An offer names its seller, and keeps its row when the one above it goes.
 for (const price of [11, 12]) {

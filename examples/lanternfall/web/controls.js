@@ -50,7 +50,7 @@ export function takeControls(hero, scene) {
       scene.goal = undefined;
       if (!timer) walk();
     } else if (event.code === "KeyE") hero.gather();
-    else if (event.code === "KeyC") hero.craft();
+    else if (event.code === "KeyC" && !event.repeat) hero.craft();
     else if (event.code === "Enter" && event.target === document.body) field("words").focus();
     else return;
     event.preventDefault();

@@ -16,6 +16,8 @@ const MAX_UNANSWERED_STEPS = 12;
 export const PACK_ITEMS = 8;
 /** How long a warning waits to be confirmed. */
 const WARNING_MS = 4000;
+/** A press that comes sooner than this after the last is part of a double click, and confirms nothing. */
+const READING_MS = 600;
 
 export class Hero {
   /** Zero until it has entered. */
@@ -27,7 +29,8 @@ export class Hero {
   replyMs = 0;
   #world;
   #unansweredSteps = 0;
-  #warnedUntil = 0;
+  #unansweredCrafts = 0;
+  #warnedAt = -Infinity;
 
   /**
    * Looks at where the player last stood, or else at the middle of the map, where the town is.
@@ -139,13 +142,16 @@ export class Hero {
     return veins.sort((left, right) => distance(left, this.tile) - distance(right, this.tile))[0];
   }
 
-  craft() {
-    const isFull = this.#world.tables.item.size >= PACK_ITEMS;
-    if (isFull && performance.now() > this.#warnedUntil) {
-      this.#warnedUntil = performance.now() + WARNING_MS;
+  async craft() {
+    const isFull = this.#world.tables.item.size + this.#unansweredCrafts >= PACK_ITEMS;
+    const sinceWarning = performance.now() - this.#warnedAt;
+    if (isFull && (sinceWarning < READING_MS || sinceWarning > WARNING_MS)) {
+      this.#warnedAt = performance.now();
       return toast("your pack is full. Craft again to burn your oldest lantern", WARNING_MS);
     }
-    this.#warnedUntil = 0;
-    this.#world.reducers.craft().catch(complain);
+    this.#warnedAt = -Infinity;
+    this.#unansweredCrafts++;
+    await this.#world.reducers.craft().catch(complain);
+    this.#unansweredCrafts--;
   }
 }

@@ -39,5 +39,6 @@ export function toast(text, milliseconds = 1800) {
  * @param {Error} error
  */
 export function complain(error) {
-  toast(error.message);
+  const isInDoubt = "outcome" in error && error.outcome === "unknown";
+  toast(isInDoubt ? `that may have gone through, so look first: ${error.message}` : error.message);
 }

@@ -123,6 +123,6 @@ fn a_change_runs_as_it_was_pasted_and_once_however_often_it_is_sent() {
 
     assert_eq!(
         stage.rows("SELECT SUM(balance) FROM account")[0]["sum"],
-        103
+        1103
     );
 }
