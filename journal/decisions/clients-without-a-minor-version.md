@@ -29,3 +29,7 @@ All three send `minor=1`. That release's fault test, against this node, held eve
 ## What only looks deletable
 
 `FormerReducers` is in the receipts' hash, with its `unrecorded_until`. A snapshot's flag for each session was read and dropped.
+
+## Refused at the door, after all
+
+At revision 8 such a client is closed at its hello, with `unsupported_version` and the remedy, and `gateway/src/unversioned.rs` has gone. The protocol's page of f116f0ee opens with `?minor=1`, and said that a client without it would be closed in the middle of play. Failing at the first connection is the better of the two, and the step is one parameter. Minor 1 is still served as that page describes it, so the branch that withholds `TakesHashes` stays.

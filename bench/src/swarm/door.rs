@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result};
 use reprise_tls::{Address, Trust};
-use reprise_types::protocol::HASHING_MINOR;
+use reprise_types::protocol::NEWEST_MINOR;
 use rustls::{ClientConnection, StreamOwned};
 
 use crate::venue::{Directions, Venue};
@@ -49,7 +49,7 @@ impl Door {
             }
         };
         Ok((
-            format!("ws://{host}/v1/worlds/{world}/connect?minor={HASHING_MINOR}"),
+            format!("ws://{host}/v1/worlds/{world}/connect?minor={NEWEST_MINOR}"),
             stream,
         ))
     }

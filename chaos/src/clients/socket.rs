@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use reprise_types::Bytes;
-use reprise_types::protocol::HASHING_MINOR;
+use reprise_types::protocol::NEWEST_MINOR;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{Error, Message, WebSocket};
 
@@ -25,7 +25,7 @@ impl Socket {
         stream.set_read_timeout(Some(OPENING))?;
         stream.set_write_timeout(Some(WRITING))?;
 
-        let url = format!("ws://{host}/v1/worlds/{world}/connect?minor={HASHING_MINOR}");
+        let url = format!("ws://{host}/v1/worlds/{world}/connect?minor={NEWEST_MINOR}");
         let config = WebSocketConfig::default().read_buffer_size(8 << 10);
         let (socket, _) = tungstenite::client::client_with_config(url, stream, Some(config))
             .map_err(|error| anyhow!("{error}"))?;

@@ -7,10 +7,10 @@ use reprise_api::Route;
 use reprise_api::SocketQuery;
 use reprise_auth::only_reads;
 use reprise_limits::Principal;
-use reprise_query::merge_delta;
+use reprise_query::{EventDelivery, merge_delta};
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
-use reprise_types::protocol::{ClientMessage, HASHING_MINOR, ServerMessage};
+use reprise_types::protocol::{ClientMessage, MINOR, NEWEST_MINOR, ServerMessage};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
 };
@@ -26,7 +26,6 @@ use super::progress::Progress;
 use super::queries::Queries;
 use super::signatures::Informed;
 use super::unsent::{FrameSize, Unsent};
-use super::unversioned::Unversioned;
 use super::view::View;
 use super::world_route::Parting;
 use crate::limits::MAX_DETACH_TRIES;
@@ -41,10 +40,8 @@ pub(super) struct Connection {
     pub checks_since_heard: u8,
     pub progress: Progress,
     pub unread: Unread,
-    /// Set if the client gave no minor version.
-    pub unversioned: Option<Unversioned>,
-    /// Whether the client can vouch for its rows by their hashes.
-    pub knows_hashes: bool,
+    /// The protocol's minor version, as the client gave it in its URL, or else 0.
+    pub minor: u32,
 }
 
 /// What became of a client's message.
@@ -79,6 +76,10 @@ pub(super) struct Player {
 }
 
 impl Connection {
+    pub(super) fn event_delivery(&self) -> EventDelivery {
+        EventDelivery::for_minor(self.minor)
+    }
+
     pub(super) fn world(&self) -> Option<WorldId> {
         match &self.stage {
             Stage::Greeting(greeting) => greeting.world(),
@@ -135,8 +136,7 @@ impl Gateway {
             checks_since_heard: 0,
             progress: Progress::default(),
             unread: Unread::new(),
-            unversioned: Unversioned::of(minor),
-            knows_hashes: minor >= HASHING_MINOR,
+            minor,
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
@@ -172,6 +172,12 @@ impl Gateway {
                 self.hang_up(slot);
                 self.remove(slot, true);
             }
+            (ClientMessage::Hello { .. }, _) if self.connections[slot].minor < MINOR => {
+                return Err(ErrorCode::UnsupportedVersion.because(format!(
+                    "update this client, or if it is written by hand, add `?minor={NEWEST_MINOR}` to \
+                     its URL (see docs/reference/protocol.md)"
+                )));
+            }
             (
                 ClientMessage::Hello {
                     token,
@@ -194,9 +200,6 @@ impl Gateway {
                 },
                 true,
             ) => {
-                if let Some(unversioned) = &self.connections[slot].unversioned {
-                    unversioned.check_call(&invocation)?;
-                }
                 return Ok(self.on_call(slot, sequence, acknowledged, Some(invocation)));
             }
             (ClientMessage::Withdraw { sequence }, true) => {
@@ -418,10 +421,6 @@ impl Gateway {
 
     /// Tells the client why, and closes its socket.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
-        let error = match self.connections[slot].unversioned {
-            Some(_) => Unversioned::reason_to_close(error),
-            None => error,
-        };
         self.count_refusal(self.connections[slot].world(), &error);
         let connection = &mut self.connections[slot];
         if connection.outbox.backlogged_since.is_some() {

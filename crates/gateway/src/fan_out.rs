@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
 use reprise_actor::{Advance, Effect, LaneId, Report, Ticket, ToExecutor};
-use reprise_query::{FeedChanges, FeedId};
+use reprise_query::{FeedChanges, FeedEvents, FeedId};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
@@ -13,6 +13,7 @@ use reprise_world::NoticeBody;
 
 use super::Gateway;
 use super::connection::Connection;
+use super::events::BatchEvents;
 use super::outbox::{Held, Outbox};
 use super::unsent::share;
 use super::world_route::Watcher;
@@ -104,8 +105,8 @@ impl Gateway {
         let is_large = |operations: &[u8]| operations.len() >= large_bytes;
 
         changes.iter().for_each(|(feed, _)| watchers.prefetch(feed));
-        let mut copies = changes
-            .iter()
+        let rows = || changes.iter().filter(|it| !FeedEvents::are_in(it.1));
+        let mut copies = rows()
             .filter(|it| !is_large(it.1))
             .flat_map(|(feed, bytes)| watchers.of(feed).iter().map(move |it| (*it, bytes)));
         let mut next = Vec::with_capacity(PREFETCHED_COPIES);
@@ -129,7 +130,7 @@ impl Gateway {
         }
         // The feeds that are derived from one other have the very same bytes.
         let mut by_address = BTreeMap::new();
-        for (feed, operations) in changes.iter().filter(|it| is_large(it.1)) {
+        for (feed, operations) in rows().filter(|it| is_large(it.1)) {
             for watcher in watchers.of(feed) {
                 reached("node: a large change is shared by its watchers");
                 let shared = by_address
@@ -140,6 +141,17 @@ impl Gateway {
                     outbox.add_shared(position, watcher.query, shared.clone())
                 });
             }
+        }
+        let watchers_of = |feed| watchers.of(feed);
+        let events = BatchEvents::of(changes, watchers_of, large_bytes, &self.process.unsent);
+        for (slot, events) in events.by_watcher() {
+            let connection = &mut self.connections[slot];
+            if events.are_too_many() {
+                recipients.full.insert(slot);
+                continue;
+            }
+            let delivery = connection.event_delivery();
+            recipients.give(slot, connection, |it| events.add_to(it, position, delivery));
         }
         let Recipients {
             full, mut woken, ..
@@ -243,12 +255,9 @@ impl Gateway {
             (NoticeBody::Concluded { end, .. }, _) => {
                 self.with_api(|api| api.on_publish_concluded(world, ticket, end))
             }
-            (
-                NoticeBody::Attached {
-                    session, former, ..
-                },
-                Some(slot),
-            ) => self.welcome(slot, world, *session, former, position),
+            (NoticeBody::Attached { session, .. }, Some(slot)) => {
+                self.welcome(slot, world, *session, position)
+            }
             (
                 &NoticeBody::Attached {
                     session,

@@ -4,7 +4,6 @@
 //! executed everything that the client can have seen elsewhere (promise 5).
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use rand::Rng;
 use reprise_actor::{DirectorySnapshot, Payer, Proposal, ToReplicator, unknown_world};
@@ -13,11 +12,10 @@ use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
 use reprise_limits::{Principal, Retry};
 use reprise_types::input::{Attach, Claim, Input};
-use reprise_types::protocol::{ServerMessage, Welcome};
+use reprise_types::protocol::{HASHING_MINOR, ServerMessage, Welcome};
 use reprise_types::{
     Bytes, Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId,
 };
-use reprise_world::FormerReducers;
 use reprise_world::limits::EXPIRY_STEP;
 
 use super::Gateway;
@@ -231,7 +229,6 @@ impl Gateway {
         slot: usize,
         world: WorldId,
         session: SessionId,
-        former: &Arc<FormerReducers>,
         position: Position,
     ) {
         let connection = &mut self.connections[slot];
@@ -240,13 +237,9 @@ impl Gateway {
         };
         let Attach {
             identity,
-            claim,
             attachment,
             ..
         } = greeting.attach.take().expect("it said hello");
-        if let Some(unversioned) = &mut connection.unversioned {
-            unversioned.on_welcome(claim, former);
-        }
         let principal = Principal::new(identity, greeting.address);
         self.routes
             .get(world)
@@ -267,7 +260,8 @@ impl Gateway {
                 .directory
                 .urls_for(identity, world, &self.process.config),
         }));
-        if connection.knows_hashes {
+        let knows_hashes = connection.minor >= HASHING_MINOR;
+        if knows_hashes {
             connection.outbox.say(&ServerMessage::TakesHashes);
         }
         connection.outbox.say_at(position, &welcome);
@@ -283,7 +277,7 @@ impl Gateway {
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             informed: Informed::at(position),
             // The libraries that know hashes are those that translate types.
-            _counted: match connection.knows_hashes {
+            _counted: match knows_hashes {
                 true => self.process.translating_clients.add(world),
                 false => self.process.rigid_clients.add(world),
             },

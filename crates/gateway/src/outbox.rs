@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use reprise_actor::Rope;
+use reprise_query::EventDelivery;
 use reprise_types::probe::planted;
 use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Bytes, Moment, Position, QueryId, wire};
@@ -87,6 +88,17 @@ impl Outbox {
         delta::begin_section(self.delta.tail_mut(), query, operations.len());
         self.delta.push_shared(operations);
         self.due.is_none()
+    }
+
+    /// Adds what each of several queries was given by its feed.
+    pub(super) fn add_feeds<'a>(
+        &mut self,
+        position: Position,
+        feeds: impl IntoIterator<Item = (QueryId, &'a [u8])>,
+        delivery: EventDelivery,
+    ) {
+        self.position = position;
+        delivery.write_sections(self.delta.tail_mut(), feeds);
     }
 
     /// Starts to fetch the memory that the next [`add`](Self::add) will write.

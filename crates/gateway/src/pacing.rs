@@ -239,8 +239,8 @@ impl Gateway {
         let mut wanted = player.view.feeds();
         wanted.sort_unstable();
 
-        let mut wanted = wanted.into_iter().peekable();
-        moved.retain(|feed| {
+        let (mut wanted, mut missed) = (wanted.into_iter().peekable(), Vec::new());
+        moved.retain_mut(|feed| {
             let Some((_, query)) = wanted.next_if(|(old, _)| *old == feed.old) else {
                 return true;
             };
@@ -253,10 +253,15 @@ impl Gateway {
                 },
             );
             if !feed.operations.is_empty() && !planted("lane-change-misses-changes") {
-                connection.outbox.add(position, query, &feed.operations);
+                missed.push((query, std::mem::take(&mut feed.operations)));
             }
             false
         });
+        if !missed.is_empty() {
+            let delivery = connection.event_delivery();
+            let missed = missed.iter().map(|(query, it)| (*query, &it[..]));
+            (connection.outbox).add_feeds(position, missed, delivery);
+        }
         assert!(
             wanted.next().is_none(),
             "a view has left a feed behind in its old lane"

@@ -15,7 +15,6 @@ use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId,
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
-use super::unversioned::Unversioned;
 use super::world_route::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
@@ -299,15 +298,10 @@ impl Gateway {
 
     pub(super) fn on_spoilt(&mut self, world: WorldId, ticket: Ticket, place: usize, error: Error) {
         if let Some(slot) = self.slot_of(ticket)
-            && let is_unversioned = self.connections[slot].unversioned.is_some()
             && let Some((change, _)) = self.connections[slot].player().view.changes.front()
         {
-            if !is_unversioned {
-                let query = change.add[place].0;
-                self.say(slot, &ServerMessage::Spoilt(query));
-            } else if let Err(must_update) = Unversioned::check_spoilt(change, &error) {
-                return self.close(slot, must_update);
-            }
+            let query = change.add[place].0;
+            self.say(slot, &ServerMessage::Spoilt(query));
         }
         self.on_watching(world, ticket, Err(error));
     }
@@ -394,6 +388,7 @@ impl Gateway {
             feeds[place].1.clear();
         }
         let slot = ticket.slot() as u32;
+        let delivery = self.connections[ticket.slot()].event_delivery();
         let view = &mut self.connections[ticket.slot()].player().view;
         let watchers = &mut self.routes.get(world).lanes.get(lane).watchers;
 
@@ -408,16 +403,13 @@ impl Gateway {
 
         let added = std::mem::take(&mut view.adding);
         let (mut tables, mut rows) = (Vec::new(), Vec::new());
-        for (((query, _), (feed, operations)), planned) in
-            change.add.into_iter().zip(feeds).zip(added)
-        {
+        let queries = change.add.iter().map(|(query, _)| *query);
+        for ((query, &(feed, _)), planned) in queries.clone().zip(&feeds).zip(added) {
             tables.push(planned.source.announce(query, &mut rows));
             view.queries.insert(query, (feed, planned));
             watchers.add(feed, Watcher { slot, query });
-            if !operations.is_empty() {
-                delta::write_section(&mut rows, query, &operations);
-            }
         }
+        delivery.write_sections(&mut rows, queries.zip(feeds.iter().map(|it| &it.1[..])));
 
         self.release(world, lane, ticket, catalog_version, released);
         Swap {

@@ -122,8 +122,6 @@ pub enum NoticeBody {
         attachment: u64,
         /// Where the world stood afterwards.
         position: Position,
-        /// What the client may have packed calls for on earlier connections.
-        former: Arc<crate::FormerReducers>,
     },
     /// The connection did not get the session that it claimed.
     Rejected(Error),

@@ -124,7 +124,7 @@ impl Clients {
                 connection,
                 world,
                 address: None,
-                minor: u32::from(socket % SOCKETS % 2),
+                minor: 1 + u32::from(socket % SOCKETS % 3),
             });
             connection
         });

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::{Change, Tables};
 use reprise_types::protocol::delta::Operation;
-use reprise_types::{Table, TableId, probe};
+use reprise_types::{Position, Table, TableId, probe};
 
 use super::feeds::Watched;
 use super::finder::Finder;
@@ -16,20 +16,24 @@ use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
 use super::sorted::{drop_shared, sort_from};
 use super::step::{Event, NetSteps, Step};
-use super::{FeedChanges, FeedId, Feeds};
+use super::{ChangeLog, FeedChanges, FeedId, Feeds};
 use crate::limits::{LEAST_WARMED_FEEDS, MAX_WARMED_CHANGES};
 use crate::plan::RowRef;
 
 impl Feeds {
     /// Works out every feed's operations for a run of whole transactions, given the tables after
-    /// them. A row gets at most one operation in a feed; events come one by one, in order.
+    /// them. A row gets at most one operation in a feed; events come one by one, in order, and
+    /// are read through [`FeedEvents`](super::FeedEvents).
     pub fn advance<'a>(
         &mut self,
         tables: &Tables,
         changes: &[Change],
         events: impl IntoIterator<Item = Event<'a>>,
     ) -> FeedChanges {
-        self.follow(tables, Step::interleave(changes, events))
+        self.advance_by(
+            tables,
+            [&ChangeLog::of(Position(0), Position(1), changes, events)],
+        )
     }
 
     /// The steps are changes and events, in the order in which they happened.

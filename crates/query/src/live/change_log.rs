@@ -1,7 +1,8 @@
 //! The changes and events of a run of log entries, as flat bytes that other threads can share.
 //!
 //! Each step is a header and then its key, its row before and its row after. A stored row has a
-//! key, so it is never empty, and a length of zero stands for no row. An event has no key.
+//! key, so it is never empty, and a length of zero stands for no row. An event has no key, and
+//! its row ends with its [stamp](super::events).
 
 use std::slice::SliceIndex;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use reprise_store::{Change, Mirror, Tables};
 use reprise_types::{Position, TableId};
 use smallvec::SmallVec;
 
+use super::events::stamp;
 use super::step::{Event, Step};
 use super::{FeedChanges, Feeds, History, Past};
 use crate::limits::MAX_KEPT_LOG_BYTES;
@@ -51,9 +53,29 @@ impl ChangeLog {
         changes: &[Change],
         events: impl IntoIterator<Item = Event<'a>>,
     ) {
-        Step::interleave(changes, events).for_each(|step| self.write(&step));
+        let mut earlier_events = 0;
+        for step in Step::interleave(changes, events) {
+            if step.as_event().is_some() {
+                self.write(&step, &stamp(to, earlier_events));
+                earlier_events += 1;
+            } else {
+                self.write(&step, &[]);
+            }
+        }
         let end = self.steps.len();
         self.entries.push(Entry { from, to, end });
+    }
+
+    /// That of one entry.
+    pub(super) fn of<'a>(
+        from: Position,
+        to: Position,
+        changes: &[Change],
+        events: impl IntoIterator<Item = Event<'a>>,
+    ) -> Self {
+        let mut log = Self::default();
+        log.push(from, to, changes, events);
+        log
     }
 
     /// Takes all that it holds, and keeps its room for the next entries.
@@ -95,16 +117,16 @@ impl ChangeLog {
         is_sound
     }
 
-    #[inline]
-    fn write(&mut self, step: &Step<'_>) {
+    #[inline(always)]
+    fn write(&mut self, step: &Step<'_>, stamp: &[u8]) {
         let [before, after] = [step.before, step.after].map(Option::unwrap_or_default);
         let key_length = u16::try_from(step.key.len()).expect("keys are short");
         let mut header = [0; HEADER_BYTES];
         header[..2].copy_from_slice(&step.table.0.to_le_bytes());
         header[2..4].copy_from_slice(&key_length.to_le_bytes());
         header[4..8].copy_from_slice(&(before.len() as u32).to_le_bytes());
-        header[8..].copy_from_slice(&(after.len() as u32).to_le_bytes());
-        for part in [&header[..], step.key, before, after] {
+        header[8..].copy_from_slice(&((after.len() + stamp.len()) as u32).to_le_bytes());
+        for part in [&header[..], step.key, before, after, stamp] {
             self.steps.extend_from_slice(part);
         }
         self.len += 1;
@@ -164,7 +186,7 @@ impl<'a> Iterator for Steps<'a> {
             table: TableId(short(0)),
             key,
             before: (!before.is_empty()).then_some(before),
-            after: (!after.is_empty() || key.is_empty()).then_some(after),
+            after: (!after.is_empty()).then_some(after),
         })
     }
 

@@ -85,7 +85,7 @@ impl History {
         changes: &[Change],
         events: impl IntoIterator<Item = Event<'a>>,
     ) {
-        self.record_steps(from, to, Step::interleave(changes, events));
+        self.record_all(&ChangeLog::of(from, to, changes, events));
     }
 
     pub(super) fn record_steps<'a>(

@@ -9,17 +9,21 @@ use reprise_types::{Field, IndexId, QueryId, Reader, Table};
 const OUR_OWN: &str = "the delta was written by this node";
 
 /// A delta with the same effect, and at most one operation for each row of each query. Every event
-/// is kept, in order. The delta must be one that this node made, and `table_of` describes
+/// is kept, in order across all queries. The delta must be one that this node made, and `table_of` describes
 /// each query's rows.
 pub fn merge_delta<'a>(table_of: impl Fn(QueryId) -> &'a Table, delta: &[u8]) -> Vec<u8> {
     let mut queries = BTreeMap::<QueryId, Section<'_>>::new();
+    let mut merged = Vec::new();
     for section in delta::sections(delta) {
         let (query, operations) = section.expect(OUR_OWN);
-        let (merged, table) = (queries.entry(query).or_default(), table_of(query));
-        delta::operations(operations).for_each(|it| merged.add(table, it.expect(OUR_OWN)));
+        if Operation::starts_with_event(operations) {
+            delta::write_section(&mut merged, query, operations);
+            continue;
+        }
+        let (rows, table) = (queries.entry(query).or_default(), table_of(query));
+        delta::operations(operations).for_each(|it| rows.add(table, it.expect(OUR_OWN)));
     }
 
-    let mut merged = Vec::new();
     for (query, section) in queries {
         delta::write_section(&mut merged, query, &section.into_operations());
     }
@@ -29,7 +33,6 @@ pub fn merge_delta<'a>(table_of: impl Fn(QueryId) -> &'a Table, delta: &[u8]) ->
 #[derive(Default)]
 struct Section<'a> {
     rows: BTreeMap<Cow<'a, [u8]>, Fate<'a>>,
-    events: Vec<u8>,
 }
 
 /// All that has happened to one row.
@@ -42,7 +45,7 @@ enum Fate<'a> {
 impl<'a> Section<'a> {
     fn add(&mut self, table: &Table, operation: Operation<'a>) {
         let (key, fate) = match operation {
-            Operation::Event(_) => return operation.write(&mut self.events),
+            Operation::Event(_) => unreachable!("no query has both rows and events"),
             Operation::Remove(key) => (key.into(), Fate::Removed),
             Operation::Put(row) => {
                 let mut key = Vec::new();
@@ -58,7 +61,7 @@ impl<'a> Section<'a> {
     }
 
     fn into_operations(self) -> Vec<u8> {
-        let mut operations = self.events;
+        let mut operations = Vec::new();
         for (key, fate) in &self.rows {
             let operation = match *fate {
                 Fate::Put(ref row) => Operation::Put(row),

@@ -146,7 +146,7 @@ impl Segment {
         self.entries[place as usize].time
     }
 
-    /// A stored row has a key, so it is never empty. An event may be.
+    /// A stored row has a key and an event has a stamp, so neither is ever empty.
     fn parts(&self, place: u32) -> [Option<&[u8]>; 3] {
         let entry = &self.entries[place as usize];
         let [key, mut before, after] = entry.parts(&self.bytes);
@@ -157,7 +157,7 @@ impl Segment {
         [
             (!key.is_empty()).then_some(key),
             (!before.is_empty()).then_some(before),
-            (!after.is_empty() || key.is_empty()).then_some(after),
+            (!after.is_empty()).then_some(after),
         ]
     }
 

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use reprise_limits::Principal;
 use reprise_query::{
     Budget, ChangeLog, Event, FeedId, Feeds, History, Lease, Memory, Passage, Watcher, merge_delta,
+    unstamped,
 };
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::protocol::delta::{self, Operation};
@@ -132,7 +133,8 @@ fn a_change_log_and_a_mirror_of_the_watched_tables_give_the_same_operations() {
 
             let expected = feeds.advance(story.tables(), &changes, as_events(&events));
             let found = others.advance_by(mirror.tables(), [&log]);
-            assert!(found.iter().eq(expected.iter()));
+            let read = |(feed, operations)| (feed, unstamped(operations));
+            assert!(found.iter().map(read).eq(expected.iter().map(read)));
         }
 
         let from = position(dice.random_range(0..story.past.len()));
@@ -348,7 +350,7 @@ struct View {
 
 impl View {
     fn apply(&mut self, table: &Table, operations: &[u8]) {
-        for operation in delta::operations(operations) {
+        for operation in delta::operations(&unstamped(operations)) {
             match operation.unwrap() {
                 Operation::Put(row) => drop(self.rows.insert(key_of(table, row), row.to_vec())),
                 Operation::Remove(key) => drop(self.rows.remove(key)),

@@ -225,7 +225,8 @@ pub(crate) fn told(changes: &FeedChanges, feed: FeedId) -> Vec<String> {
 /// Every stored table here starts with its key, and every event ends with its text.
 pub(crate) fn describe(operations: &[u8]) -> Vec<String> {
     let id = |row: &[u8]| u64::from_be_bytes(*row.first_chunk().unwrap());
-    let words = delta::operations(operations).map(|operation| match operation.unwrap() {
+    let operations = reprise_query::unstamped(operations);
+    let words = delta::operations(&operations).map(|operation| match operation.unwrap() {
         Operation::Put(row) => format!("put {}", id(row)),
         Operation::Patch { key, mask, .. } => format!("patch {} {mask:04b}", id(key)),
         Operation::Remove(key) => format!("remove {}", id(key)),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_client::{Core, Event as News, Verdict, ViewChange};
 use reprise_node::ConnectionId;
+use reprise_query::EventDelivery;
 use reprise_types::limits::MAX_SQL_BYTES;
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, RequestId, Sequence, probe};
@@ -35,13 +36,13 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub(super) fn new(core: Core, known_as: Option<Identity>) -> Self {
+    pub(super) fn new(core: Core, known_as: Option<Identity>, minor: u32) -> Self {
         Self {
             core,
             known_as,
             socket: None,
             calls: SessionCalls::default(),
-            view: ViewCheck::default(),
+            view: ViewCheck::new(EventDelivery::for_minor(minor)),
             unsettled: BTreeMap::new(),
             queries: BTreeMap::new(),
             watched: BTreeMap::new(),

@@ -152,6 +152,7 @@ impl Simulation {
                 player.client = Some(Client::new(
                     Core::new(config, dice.number(), now),
                     player.identity,
+                    super::sockets::minor_of(id),
                 ));
             }
             None => {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use reprise_client::LinkId;
 use reprise_node::{ConnectionId, GatewayEvent, GatewayId};
 use reprise_types::protocol::ServerMessage;
-use reprise_types::protocol::{HASHING_MINOR, MINOR};
+use reprise_types::protocol::{MINOR, NEWEST_MINOR};
 use reprise_types::{Answer, Moment, NodeId, Position, probe, wire};
 
 use super::PlayerEvent;
@@ -51,6 +51,11 @@ impl Sockets {
     pub(super) fn node(&self, connection: ConnectionId) -> Option<NodeId> {
         self.open.get(&connection).map(|socket| socket.node)
     }
+}
+
+/// Some players are offered no hashes and get an event for each query, as older clients do.
+pub(super) fn minor_of(player: usize) -> u32 {
+    [NEWEST_MINOR, NEWEST_MINOR, MINOR][player % 3]
 }
 
 impl Simulation {
@@ -152,8 +157,7 @@ impl Simulation {
             connection,
             world,
             address: super::address_of(player),
-            // Some are offered no hashes, and so restore their views as older clients do.
-            minor: [HASHING_MINOR, HASHING_MINOR, MINOR][player % 3],
+            minor: minor_of(player),
         };
         self.deliver(node, Mail::Gateway(gateway, opened));
         self.pass_to_player(connection, PlayerEvent::Opened);

@@ -48,6 +48,12 @@ impl<'a> Operation<'a> {
         }
     }
 
+    /// Whether the first of a run of operations is an event.
+    #[inline]
+    pub fn starts_with_event(operations: &[u8]) -> bool {
+        operations.first().is_some_and(|head| head & 3 == 3)
+    }
+
     #[inline]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let head = reader.length()?;

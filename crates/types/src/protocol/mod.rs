@@ -24,12 +24,14 @@ use crate::{
 /// The version that this build speaks.
 pub const VERSION: u32 = 1;
 
-/// What a client gives as `minor` in its URL, if it does all that the protocol asks under that number.
-/// A client that gives none is told to update at the first point where that matters.
+/// The least that a client may give as `minor` in its URL. Each later number adds to what it reads.
 pub const MINOR: u32 = 1;
 
-/// What it gives if it also reads [`ServerMessage::TakesHashes`] and [`ServerMessage::Kept`].
+/// From this one, a client reads [`ServerMessage::TakesHashes`] and [`ServerMessage::Kept`].
 pub const HASHING_MINOR: u32 = 2;
+
+/// From this one, a client gets each event once and in order, however many of its queries match.
+pub const NEWEST_MINOR: u32 = 3;
 
 /// From a client. It says `Hello`, and nothing else but `Ping` until it is welcomed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,7 +189,7 @@ pub enum ServerMessage {
     /// The world has a new module.
     Upgraded(Box<Upgraded>),
     /// The `Subscribed` that comes next is a refusal for what this query now finds, and the others
-    /// may load without it. It is sent only to a client of [`MINOR`].
+    /// may load without it.
     Spoilt(QueryId),
     /// This node takes `Resubscribe`. It comes just before the `Welcome` of a client of [`HASHING_MINOR`].
     TakesHashes,

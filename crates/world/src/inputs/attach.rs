@@ -38,7 +38,6 @@ impl World {
                 session,
                 attachment: attach.attachment,
                 position,
-                former: self.game.former.clone(),
             },
             Err(error) => NoticeBody::Rejected(error),
         };

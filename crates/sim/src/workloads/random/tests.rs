@@ -328,7 +328,7 @@ impl Pair {
         let result = view.result.clone();
         let table = (result.as_deref()).unwrap_or(self.state.schema().table(view.table));
         let mut events = Vec::new();
-        for operation in delta::operations(operations) {
+        for operation in delta::operations(&reprise_query::unstamped(operations)) {
             let kind = view.apply(table, operation.unwrap(), &mut events);
             self.seen.insert(kind.into());
             (self.seen).extend(view.watch.sql.contains("JOIN").then(|| "joined".into()));
