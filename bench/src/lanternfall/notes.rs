@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use reprise_client::{Cache, Verdict};
+use reprise_client::{Cache, PackedValue, Verdict};
 use reprise_types::{
     Bytes, Data, Error, Failure, FailureKind, Identity, Malformed, Moment, Position, Reader,
 };
@@ -75,7 +75,8 @@ pub(crate) struct Deed {
 enum SentVerdict {
     Committed {
         position: Position,
-        value: Bytes,
+        #[serde(with = "as_bytes")]
+        value: PackedValue,
     },
     Failed {
         position: Position,
@@ -266,5 +267,20 @@ impl Deed {
 
     pub(crate) fn is_committed(&self) -> bool {
         matches!(self.verdict, Verdict::Committed { .. })
+    }
+}
+
+/// A result crosses between processes without its type, since the model compares its bytes.
+mod as_bytes {
+    use serde::{Deserializer, Serializer};
+
+    use super::{Bytes, Deserialize, PackedValue, Serialize};
+
+    pub(super) fn serialize<S: Serializer>(value: &PackedValue, to: S) -> Result<S::Ok, S::Error> {
+        Bytes::serialize(value, to)
+    }
+
+    pub(super) fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<PackedValue, D::Error> {
+        Bytes::deserialize(from).map(PackedValue::from)
     }
 }

@@ -1,7 +1,9 @@
 //! A player on the real client. What is recorded is what a game would be shown.
 
 use rand::Rng;
-use reprise_client::{Config, Core, Event, LinkId, Output, RowChange, Verdict, ViewChange};
+use reprise_client::{
+    Config, Core, Event, LinkId, Output, PackedRow, RowChange, Verdict, ViewChange,
+};
 use reprise_types::{Data, Moment, Outcome, Sequence};
 use rustc_hash::FxHashMap;
 use witness::{Echo, SHELVES};
@@ -157,7 +159,7 @@ impl Player {
             self.note_view(Vec::new(), false);
         }
         let (position, result) = match verdict {
-            Verdict::Committed { position, value } => (position, Ok(value)),
+            Verdict::Committed { position, value } => (position, Ok(value.into())),
             Verdict::Failed { position, failure } => (position, Err(failure)),
             Verdict::Refused(_) => return self.seat.note_refusal(tag),
             Verdict::Unknown(error) => {
@@ -170,8 +172,8 @@ impl Player {
     }
 
     fn echoes(&self) -> Vec<u64> {
-        let echo = |(_, change)| match change {
-            RowChange::Event(echo) => Echo::from_packed(echo).ok().map(|it| it.tag),
+        let echo = |(_, change): (_, RowChange<PackedRow<'_>>)| match change {
+            RowChange::Event(echo) => Echo::from_packed(&echo).ok().map(|it| it.tag),
             _ => None,
         };
         self.core.cache().changes().filter_map(echo).collect()

@@ -107,7 +107,7 @@ pub(crate) struct Widened {
 #[derive(Debug)]
 pub(crate) struct Adapter {
     known_parameters: Type,
-    known_result: Type,
+    pub(crate) known_result: Arc<Type>,
     parameters: Type,
     result: Type,
 }
@@ -120,7 +120,7 @@ impl Adapter {
         let fits = can_widen(&known_parameters, &parameters) && can_read(&known_result, &result);
         fits.then_some(Self {
             known_parameters,
-            known_result,
+            known_result: Arc::new(known_result),
             parameters,
             result,
         })
@@ -133,7 +133,7 @@ impl Adapter {
 
     /// Whether a result reads the same under this adapter as under an earlier one, or under none.
     pub(crate) fn has_same_result(&self, earlier: Option<&Self>) -> bool {
-        self.result == *earlier.map_or(&self.known_result, |it| &it.result)
+        self.result == *earlier.map_or(&*self.known_result, |it| &it.result)
     }
 
     pub(crate) fn result(&self, packed: &[u8]) -> Option<Bytes> {

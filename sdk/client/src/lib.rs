@@ -32,6 +32,7 @@ mod expected;
 mod limits;
 mod output;
 mod own_types;
+mod packed;
 mod sans_io;
 #[cfg(feature = "driver")]
 pub mod typed;
@@ -42,5 +43,6 @@ pub use config::{Config, Patience, TokenSource};
 pub use driver::{Client, Match};
 pub use expected::{Expected, Shape};
 pub use output::{Event, LinkId, Output, Verdict};
+pub use packed::{PackedRow, PackedValue};
 pub use reprise_types as types;
 pub use sans_io::{Core, ViewChange};

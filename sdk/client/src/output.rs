@@ -3,9 +3,9 @@
 use std::fmt;
 
 use reprise_types::protocol::Rows;
-use reprise_types::{
-    Bytes, Data, Error, Failure, Identity, Position, RequestId, Sequence, SessionId,
-};
+use reprise_types::{Data, Error, Failure, Identity, Position, RequestId, Sequence, SessionId};
+
+use crate::PackedValue;
 
 /// One attempt to connect, and the connection that comes of it. A client has one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,7 +14,7 @@ pub struct LinkId(pub u32);
 /// Something for the driver to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// Open a WebSocket to the world on this node, at `/v1/worlds/NAME/connect?minor=2`.
+    /// Open a WebSocket to the world on this node, at `/v1/worlds/NAME/connect?minor=3`.
     Open {
         /// What to call it.
         link: LinkId,
@@ -103,7 +103,7 @@ pub enum Verdict {
         /// Where it ran.
         position: Position,
         /// What it returned, packed.
-        value: Bytes,
+        value: PackedValue,
     },
     /// It ran once, and was rolled back.
     Failed {
@@ -122,7 +122,7 @@ impl Verdict {
     /// What the call returned, if it committed and returned a `T`.
     pub fn value<T: Data>(&self) -> Option<T> {
         match self {
-            Self::Committed { value, .. } => T::from_packed(value).ok(),
+            Self::Committed { value, .. } => value.unpack().ok(),
             _ => None,
         }
     }

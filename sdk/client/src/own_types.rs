@@ -3,7 +3,7 @@
 //! Packed values say nothing of their types, so a `u64` unpacks as an `i64` or an `f64` too, and is then another number.
 
 use reprise_types::input::Invocation;
-use reprise_types::{Data, Error, ErrorCode, Field, Malformed, Schema, Type};
+use reprise_types::{Data, Error, ErrorCode, Field, Malformed, Reducer, Schema, Type};
 
 /// Fails if `T` would find other values in rows of these columns than they hold.
 pub(crate) fn check_row<T: Data>(columns: &[Field]) -> Result<(), Malformed> {
@@ -11,21 +11,29 @@ pub(crate) fn check_row<T: Data>(columns: &[Field]) -> Result<(), Malformed> {
     fields_agree(columns, &T::ty()).then_some(()).ok_or(problem)
 }
 
+/// Fails if `T` would find another value in one of this type than it holds.
+pub(crate) fn check_value<T: Data>(ty: &Type) -> Result<(), Malformed> {
+    let problem = Malformed("the type is not laid out as the value is");
+    let agrees = parts_agree(parts(ty), &T::ty());
+    agrees.then_some(()).ok_or(problem)
+}
+
 /// Fails if a node would accept arguments that were packed from `given`, and take them for other values. It is left to
-/// refuse the rest, since bindings may yet translate them.
+/// refuse the rest, since bindings may yet translate them. A reducer that the schema lacks may be on the node already,
+/// with any types.
 pub(crate) fn check_call(schema: &Schema, call: &Invocation, given: &Type) -> Result<(), Error> {
-    let Some(reducer) = schema
-        .reducer_id(&call.reducer)
-        .map(|id| schema.reducer(id))
-    else {
-        return Ok(());
-    };
+    let reducer = find_reducer(schema, call.target().0)?;
     if fields_agree(&reducer.parameters, given) || reducer.check_arguments(&call.arguments).is_err()
     {
         return Ok(());
     }
     let takes = Type::Struct(reducer.parameters.clone());
     Err(ErrorCode::BadArguments.because(format!("`{}` takes {takes}, not {given}", reducer.name)))
+}
+
+pub(crate) fn find_reducer<'a>(schema: &'a Schema, name: &str) -> Result<&'a Reducer, Error> {
+    let unknown = || ErrorCode::UnknownReducer.because(format!("there is no reducer `{name}`"));
+    Ok(schema.reducer(schema.reducer_id(name).ok_or_else(unknown)?))
 }
 
 fn fields_agree(fields: &[Field], own: &Type) -> bool {
@@ -75,6 +83,15 @@ mod tests {
     use reprise_types::evolution::parse_type;
 
     use super::*;
+
+    #[test]
+    fn a_call_of_a_reducer_that_the_schema_lacks_is_not_sent() {
+        let (reducer, arguments) = ("put".into(), 50_u64.to_packed().into());
+        let call = Invocation { reducer, arguments };
+
+        let refusal = check_call(&Schema::default(), &call, &Type::U64).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::UnknownReducer);
+    }
 
     #[test]
     fn types_agree_unless_one_would_read_other_values() {

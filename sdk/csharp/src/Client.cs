@@ -128,7 +128,9 @@ namespace Reprise
             var found = new TaskCompletionSource<PackedRows>();
             Ask(sql, freshness, result => callbacks.Finish(found, result.Value, result.Error));
             session.SendRequests();
-            return new Rows(await found.Task);
+            var rows = new Rows(await found.Task);
+            cache.CheckQuery(sql, session.Schema, hasOwnResult: true);
+            return rows;
         }
 
         /// <summary>For bindings: runs a reducer once, after this client's earlier calls.</summary>

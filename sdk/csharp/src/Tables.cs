@@ -90,7 +90,7 @@ namespace Reprise
             client.Bind(shape, read, (before, after) => client.Raise(Happened, it => it(after)));
         }
 
-        /// <summary>An event comes once for each query of the view that matches it.</summary>
+        /// <summary>Events come in the order of their transactions, each once, however many queries match it.</summary>
         public event Action<TRow> Happened;
     }
 }

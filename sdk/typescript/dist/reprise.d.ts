@@ -222,6 +222,8 @@ declare class RowSet {
 	checkFit(columns: Field[]): Narrower | undefined;
 	/** Throws if a migration function takes a row that the bindings can read, and changes the type of a column that is used. */
 	checkConversion({ tables, reducers }: Schema, isUsed?: (_column: string) => boolean): void;
+	/** Throws if a column that is selected now gives a `bigint` where the bindings have a `number`. */
+	checkWidening({ tables }: Schema, isSelected: (column: string) => boolean): void;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
 	checkKey(key: Field[]): void;
 	/** The rows that have these values. */
@@ -340,7 +342,7 @@ export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "schema"
 export declare class Events<Row = Fields> extends Query<Row> {
 	#private;
 	constructor(rows: RowSet);
-	/** An event comes once for each query of the view that matches it. */
+	/** Events come in the order of their transactions, each once, however many queries match it. */
 	on(callback: (event: Row) => void): Unsubscribe;
 }
 export interface CallOptions {

@@ -5,6 +5,7 @@
 // They agree again when the delta ends, and only then is the row that readers see replaced.
 
 import { malformed } from "./errors.js";
+import { namesIn } from "./names.js";
 import { RowSet } from "./rows.js";
 import { Reader, Writer } from "./wire/bytes.js";
 import type { Narrower } from "./wire/evolution.js";
@@ -96,7 +97,7 @@ export class Cache {
     const result = held?.hasOwnResult ? held.shown : new RowSet(sql);
     this.#results.set(sql, result);
     if (held && !held.hasOwnResult) {
-      [held.result, result.schema] = [result, held.table];
+      [held.result, result.schema, result.expected] = [result, held.table, held.shown.expected];
       for (const [key, row] of held.rows) {
         result.holders.set(key, new Set([held.rows]));
         result.replace(key, row);
@@ -112,7 +113,7 @@ export class Cache {
   update(dropped: number[], added: Added[], delta: Uint8Array): void {
     for (const query of dropped) this.#drop(query);
     for (const [query, table, sql] of added) {
-      this.checkQuery(sql, this.#schema);
+      this.checkQuery(sql, this.#schema, table === OWN_RESULT);
       if (table === OWN_RESULT) this.#addResult(query, sql);
       else this.#add(query, table, sql);
     }
@@ -126,12 +127,17 @@ export class Cache {
     this.#notes.forEach(settle);
   }
 
-  /** Throws if a query names a table, and a column of it that has been converted since the bindings were written. */
-  checkQuery(sql: string, schema: Schema): void {
-    const words = wordsOf(sql);
-    const isNamed = (name: string) => words.has(name.toLowerCase());
+  /**
+   * Throws if a query names a table, and a column of it that has been converted since the bindings were written.
+   * A result of its own does not say where its columns are from, so its numbers cannot be narrowed. It throws
+   * too if it selects one that has become a `bigint`.
+   */
+  checkQuery(sql: string, schema: Schema, hasOwnResult = false): void {
+    const { isNamed, isSelected } = namesIn(sql);
     for (const [name, table] of this.#tables) {
-      if (isNamed(name)) table.checkConversion(schema, isNamed);
+      if (!isNamed(name)) continue;
+      table.checkConversion(schema, (it) => isNamed(it) || (hasOwnResult && isSelected(it)));
+      if (hasOwnResult) table.checkWidening(schema, isSelected);
     }
   }
 
@@ -155,7 +161,7 @@ export class Cache {
   carryOver(schema: Schema, kept: ColumnSource[][]): void {
     this.schema = schema;
     for (const [query, { table: old, sql, hasOwnResult }] of this.#sources) {
-      this.checkQuery(sql, schema);
+      this.checkQuery(sql, schema, hasOwnResult);
       if (hasOwnResult) continue;
       const id = schema.tables.findIndex(({ name }) => name === old.name);
       const source = this.#add(query, id, sql);
@@ -193,7 +199,7 @@ export class Cache {
     shown.checkConversion(this.schema);
     shown.checkKey(table.indexes[0]?.columns ?? []);
     const result = this.#results.get(sql);
-    if (result) result.schema = table;
+    if (result) [result.schema, result.expected] = [table, shown.expected];
     const rows = this.#sources.get(query)?.rows ?? new Map<string, Fields>();
     const source = { table, rows, sql, shown, hasOwnResult: false, result, narrow };
     this.#sources.set(query, source);
@@ -255,15 +261,6 @@ export class Cache {
     if (!shown.touched.has(key)) this.#notes.push({ shown, key });
     shown.touched.add(key);
   }
-}
-
-/**
- * In lower case, and without the names of functions. Text in quotes is left out, unless there may be a comment,
- * whose quotes need not pair up.
- */
-function wordsOf(sql: string): Set<string> {
-  const code = /--|\/\*/.test(sql) ? sql : sql.replace(/'[^']*'/g, " ");
-  return new Set(code.toLowerCase().match(/\w+\b(?!\()/g));
 }
 
 /** Takes the columns and the key of a query that has a result of its own. */

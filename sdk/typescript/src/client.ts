@@ -119,7 +119,7 @@ export class Client {
   /** Runs a query once. It sees every write that was acknowledged before, unless it is `local`. */
   query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
     return Query.fetch(query, async (sql) => {
-      const found = await this.sql(sql, freshness);
+      const found = await this.#ask(sql, freshness);
       const table = this.#cache.table(query.table);
       const narrow = table.checkFit(found.columns);
       table.checkConversion(this.schema);
@@ -130,7 +130,13 @@ export class Client {
   }
 
   /** The same for any `SELECT`. */
-  sql(sql: string, freshness: Freshness = "latest"): Promise<Rows> {
+  async sql(sql: string, freshness?: Freshness): Promise<Rows> {
+    const found = await this.#ask(sql, freshness);
+    this.#cache.checkQuery(sql, this.schema, true);
+    return found;
+  }
+
+  #ask(sql: string, freshness: Freshness = "latest"): Promise<Rows> {
     this.#session.wake();
     return this.#session.queries.add(sql, freshness);
   }

@@ -3,16 +3,19 @@
 import { badArguments, mention, RepriseError } from "./errors.js";
 import { valueText } from "./matching.js";
 import { Signal } from "./signal.js";
-import { canRead, type Narrower, narrower, parse } from "./wire/evolution.js";
-import { describe, type Field, type Schema, type TableSchema } from "./wire/schema.js";
-import { type Fields, isRecord, isSame } from "./wire/values.js";
+import { becomesBigint, canRead, type Narrower, narrower, parse } from "./wire/evolution.js";
+import { describe, type Field, type Schema, type TableSchema, type Type } from "./wire/schema.js";
+import { type Fields, fieldOf, isRecord, isSame } from "./wire/values.js";
+
+/** A column, with its type in the bindings. A game cannot ask by fields that it does not know. */
+type IndexedColumn = Field & { known: Type };
 
 /** The rows by their values in some columns. */
 class Index {
-  readonly #columns: Field[];
+  readonly #columns: IndexedColumn[];
   readonly #groups = new Map<string, Set<Fields>>();
 
-  constructor(columns: Field[], rows: Iterable<Fields>) {
+  constructor(columns: IndexedColumn[], rows: Iterable<Fields>) {
     this.#columns = columns;
     for (const row of rows) this.add(row);
   }
@@ -33,7 +36,9 @@ class Index {
   }
 
   #key(values: Fields): string {
-    return this.#columns.map(({ name, type }) => valueText(type, values[name], name)).join();
+    return this.#columns
+      .map(({ name, type, known }) => valueText(type, values[name], name, known))
+      .join();
   }
 }
 
@@ -113,6 +118,16 @@ export class RowSet {
     }
   }
 
+  /** Throws if a column that is selected now gives a `bigint` where the bindings have a `number`. */
+  checkWidening({ tables }: Schema, isSelected: (column: string) => boolean): void {
+    for (const { name, type } of tables.find((it) => it.name === this.name)?.columns ?? []) {
+      const known = fieldOf(this.expected, name);
+      if (typeof known === "string" && isSelected(name) && becomesBigint(parse(known), type)) {
+        throw outdated(`${this.name}.${name}`, known, describe(type));
+      }
+    }
+  }
+
   /** Throws unless the bindings' key is the one that tells these rows apart. */
   checkKey(key: Field[]): void {
     if (!this.expectedKey) return;
@@ -131,7 +146,8 @@ export class RowSet {
     const find = (name: string) => {
       const column = columns.find((it) => it.name === name);
       if (!column) throw badArguments(`\`${this.name}\` has no column ${mention(name)}`);
-      return column;
+      const known = fieldOf(this.expected, name);
+      return { ...column, known: typeof known === "string" ? parse(known) : column.type };
     };
     const names = Object.keys(values);
     const index = this.#indexes.get(names.join()) ?? new Index(names.map(find), this.rows.values());

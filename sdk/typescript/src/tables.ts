@@ -72,7 +72,7 @@ export class Events<Row = Fields> extends Query<Row> {
     this.#rows = rows;
   }
 
-  /** An event comes once for each query of the view that matches it. */
+  /** Events come in the order of their transactions, each once, however many queries match it. */
   on(callback: (event: Row) => void): Unsubscribe {
     return this.#rows.happened.add((event) => callback(event as Row));
   }

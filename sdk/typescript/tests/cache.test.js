@@ -93,3 +93,47 @@ test("a query may not name a column that a migration function has converted", ()
   watch(after, 65535, "SELECT gold FROM got");
   watch(after, 65535, "SELECT GOLD(*) AS n FROM item");
 });
+
+/** A cache whose bindings know `item` by these types, and whose world has it with those. */
+function outdatedCache(expected, row) {
+  const { fields: columns } = parse(row);
+  const indexes = [{ name: "key", columns: columns.slice(0, 1), unique: true }];
+  const cache = new Cache();
+  cache.schema = { tables: [{ name: "item", kind: "rows", columns, indexes }], reducers: [] };
+  cache.table("item").expected = expected;
+  return cache;
+}
+
+test("rows are found whatever they hold in fields that the bindings lack", () => {
+  const cache = outdatedCache(
+    { id: "u8", at: "{x: u8}", by: "(Gold | Gems: {count: u8})" },
+    "{id: u8, at: {x: u8, y: option<u8>}, by: (Gold: {tip: option<u8>} | Gems: {count: u8})}",
+  );
+  const early = cache.result("items");
+  const put = (...row) => [0, row.length + 1, row.length * 4, ...row];
+  const rows = [put(1, 5, 0, 0, 0), put(2, 5, 1, 9, 0, 1, 3), put(3, 6, 1, 9, 1, 4)];
+  cache.update([], [[0, 0, "items"]], Uint8Array.from(rows.flat()));
+
+  for (const shown of [cache.table("item"), early]) {
+    const ids = (values) => [...shown.matching(values)].map(({ id }) => id);
+    assert.deepEqual(ids({ at: { x: 5 } }), [1, 2]);
+    assert.deepEqual(ids({ at: { x: 5, y: 9 } }), [1, 2]);
+    assert.deepEqual(ids({ by: { tag: "Gold" } }), [1, 2]);
+    assert.deepEqual(ids({ by: { tag: "Gems", value: { count: 4 } } }), [3]);
+  }
+});
+
+test("a result of its own may not select a column that has become a bigint", () => {
+  const cache = outdatedCache(
+    { id: "u8", gold: "u32", ore: "u8", bag: "list<{gems: i8}>" },
+    "{id: u8, gold: u64, ore: u32, bag: list<{gems: i64}>}",
+  );
+  const check = (sql) => cache.checkQuery(sql, cache.schema, true);
+
+  for (const list of ["id, gold", "MAX(Gold) AS most", "bag", "*", "id, item.*", '"from", gold']) {
+    assert.throws(() => check(`SELECT ${list} FROM item`), { code: "outdated_client" }, list);
+  }
+  check("SELECT id, ore FROM item WHERE gold > 5 ORDER BY gold LIMIT 3");
+  check("SELECT COUNT(*) FROM item");
+  cache.checkQuery("SELECT * FROM item", cache.schema);
+});

@@ -172,6 +172,7 @@ internal static class Player
     private static Query Query(string word)
     {
         var tables = world.Tables;
+        if (word.StartsWith("SELECT+")) return word.Replace('+', ' ');
         var parts = word.Split(':');
         var number = uint.Parse(parts.ElementAtOrDefault(1) ?? "0");
         var zone = tables.Piece.Where(it => it.Zone.Eq(number));

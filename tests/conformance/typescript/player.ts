@@ -90,6 +90,7 @@ async function connect(urls: string, name: string, token: string, patience: stri
 }
 
 function query(word: string) {
+  if (word.startsWith("SELECT+")) return word.replaceAll("+", " ");
   const { piece, label, tally, sample } = world.tables;
   const [name = "", digits] = word.split(":");
   const number = Number(digits ?? 0);

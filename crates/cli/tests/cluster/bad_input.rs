@@ -147,6 +147,9 @@ fn bad_greetings() {
         let (future, forged) = (Socket::hello(99, None), Socket::hello(VERSION, Some("me")));
         check(ErrorCode::UnsupportedVersion, "speaks protocol 1", future);
         check(ErrorCode::Unauthenticated, "token", forged);
+        let greet = |it: &mut Socket| it.send(wire::encode(&Socket::hello(VERSION, None)));
+        let refusal = last_words(|| Socket::unversioned(stage, 0), &greet);
+        assert_error(&refusal, ErrorCode::UnsupportedVersion, "add `?minor=3`");
         let sequence = Sequence(1);
         check(
             ErrorCode::Malformed,

@@ -111,7 +111,6 @@ mod tutorial;
 mod typescript;
 mod unindexed;
 mod unopened_lives;
-mod unversioned;
 mod upgrades;
 mod users_files;
 mod verify;

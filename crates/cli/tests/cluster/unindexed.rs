@@ -1,11 +1,10 @@
 //! A player's share of the live queries that no index serves never costs them a view for good.
 
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, MINOR, ServerMessage, Subscribe};
+use reprise_types::protocol::{ClientMessage, MINOR, ServerMessage, Subscribe, Welcome};
 use reprise_types::{ErrorCode, Position, QueryId, RequestId, wire};
 
-use crate::rig::{Socket, find};
-use crate::unversioned::visited;
+use crate::rig::{Socket, Stage, find, wait_until};
 
 /// It makes this many comparisons on every change. A player may have 32.
 fn unindexed(from: u32, comparisons: u32) -> String {
@@ -45,6 +44,15 @@ fn ask(
         }
         None
     })
+}
+
+/// The payroll, and a guest who has been there and gone.
+fn visited() -> (Stage, Welcome) {
+    let stage = Stage::with("payroll-1");
+    let revision = || stage.copy(0, stage.world())["revision"].as_u64();
+    wait_until("the world to be revised", || revision() > Some(1));
+    let (_, welcome) = Socket::with_session(&stage, 0);
+    (stage, welcome)
 }
 
 #[test]

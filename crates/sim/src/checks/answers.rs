@@ -113,7 +113,7 @@ impl SessionCalls {
         let is_as_told = kept_runs <= 1
             && match &verdict {
                 Verdict::Committed { position, value } => {
-                    results.any(|it| it == (*position, Ok(value.clone())))
+                    results.any(|it| it == (*position, Ok(value.clone().into())))
                 }
                 Verdict::Failed { position, failure } => {
                     results.any(|it| it == (*position, Err(failure.kind)))

@@ -278,7 +278,10 @@ mod tests {
             let (mut calls, value) = (SessionCalls::default(), Bytes::new());
             calls.welcomed(session);
             calls.made(Sequence(1), invocation.clone(), &sequel);
-            let verdict = Verdict::Committed { position, value };
+            let verdict = Verdict::Committed {
+                position,
+                value: value.into(),
+            };
             (calls.settled_in_one(Sequence(1), verdict, &[&first, &sequel])).is_ok()
         };
         assert!(is_believed(position));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use reprise_client::{Core, RowChange};
+use reprise_query::EventDelivery;
 use reprise_types::Position;
 
 use super::Promise::{OnlyForward, TrueViews};
@@ -10,8 +11,9 @@ use super::{Checked, History, require, unpack_rows};
 use crate::workloads::Watch;
 
 /// Follows one client's view.
-#[derive(Default)]
 pub(crate) struct ViewCheck {
+    /// What the client's minor version is promised.
+    delivery: EventDelivery,
     /// Every query that the client has asked for, by its SQL.
     meanings: BTreeMap<String, Watch>,
     /// Where the view stood, and its queries, when it was last checked.
@@ -23,13 +25,22 @@ pub(crate) struct ViewCheck {
 fn events_of(core: &Core) -> Vec<(&str, &[u8])> {
     let cache = core.cache();
     let events = cache.changes().filter_map(|(table, change)| match change {
-        RowChange::Event(packed) => Some((cache.schema().table(table).name.as_str(), packed)),
+        RowChange::Event(packed) => Some((cache.schema().table(table).name.as_str(), packed.bytes)),
         _ => None,
     });
     events.collect()
 }
 
 impl ViewCheck {
+    pub(crate) fn new(delivery: EventDelivery) -> Self {
+        Self {
+            delivery,
+            meanings: BTreeMap::new(),
+            position: Position::default(),
+            queries: Vec::new(),
+        }
+    }
+
     pub(crate) fn asked_for(&mut self, watch: Watch) {
         self.meanings.insert(watch.sql.clone(), watch);
     }
@@ -163,7 +174,8 @@ impl ViewCheck {
         Ok(())
     }
 
-    /// An event comes if a query that was already there wants it, and at most once for each that might have.
+    /// An event comes if a query that was already there wants it. It comes once and in its order, or for an
+    /// older client at most once for each query that might have wanted it.
     fn events_are_true(
         &self,
         position: Position,
@@ -193,8 +205,23 @@ impl ViewCheck {
             let tally = tallies.entry((table, packed)).or_default();
             tally.least +=
                 usize::from(!missed_events && state.is_some() && wanting.clone().any(was_there));
-            tally.most += wanting.count();
+            tally.most += match self.delivery {
+                EventDelivery::Once => wanting.count().min(1),
+                EventDelivery::PerQuery => wanting.count(),
+            };
         }
+
+        let mut emitted = history.events_in(self.position, position);
+        let mut comes_later = |event: &(&str, &[u8])| {
+            emitted.any(|((table, packed, _), _)| (&table[..], &packed[..]) == *event)
+        };
+        require!(
+            TrueViews,
+            self.delivery == EventDelivery::PerQuery || events.iter().all(&mut comes_later),
+            "from position {} to {position} of {}, the events {events:?} are not in the order of their transactions",
+            self.position,
+            history.name
+        );
 
         for event in events {
             tallies.entry(*event).or_default().came += 1;

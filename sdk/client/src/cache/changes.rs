@@ -5,6 +5,7 @@ use std::ops::Range;
 use reprise_types::{Data, Malformed, TableId};
 
 use super::{CachedTable, Entry};
+use crate::PackedRow;
 
 /// What happened to a row, as far as the whole view is concerned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,10 +25,10 @@ pub enum RowChange<Row> {
     Event(Row),
 }
 
-impl RowChange<&[u8]> {
-    /// The same change, with its rows unpacked.
+impl RowChange<PackedRow<'_>> {
+    /// The same change, with its rows unpacked. It is an error if `T` is not laid out as the table is.
     pub fn unpack<T: Data>(self) -> Result<RowChange<T>, Malformed> {
-        self.try_map(T::from_packed)
+        self.try_map(PackedRow::unpack)
     }
 }
 
@@ -116,14 +117,21 @@ impl Changes {
         }
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (TableId, RowChange<&[u8]>)> {
-        let read = |range: &Option<Range<usize>>| range.clone().map(|range| &self.bytes[range]);
+    pub(super) fn iter<'a>(
+        &'a self,
+        tables: &'a [CachedTable],
+    ) -> impl Iterator<Item = (TableId, RowChange<PackedRow<'a>>)> {
         self.notes.iter().filter_map(move |note| {
+            let columns = &tables[usize::from(note.table.0)].columns;
+            let read = |range: &Option<Range<usize>>| {
+                let bytes = &self.bytes[range.clone()?];
+                Some(PackedRow { columns, bytes })
+            };
             let change = match (read(&note.before), read(&note.after)) {
                 (None, Some(event)) if note.key.is_none() => RowChange::Event(event),
                 (None, Some(row)) => RowChange::Insert(row),
                 (Some(row), None) => RowChange::Delete(row),
-                (Some(before), Some(after)) if before != after => {
+                (Some(before), Some(after)) if before.bytes != after.bytes => {
                     RowChange::Update { before, after }
                 }
                 _ => return None,

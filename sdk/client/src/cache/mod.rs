@@ -23,6 +23,7 @@ pub use changes::RowChange;
 use outgrown::Outgrown;
 pub use result::LiveResult;
 
+use crate::PackedRow;
 use crate::own_types::check_row;
 
 /// Typical keys and rows are held inline, so that patching a row reads one place in memory.
@@ -136,8 +137,8 @@ impl Cache {
     /// What the latest update did: each row's net change once, and every event in order.
     ///
     /// Rows that an upgrade has changed the shape of are only in [`all_changes`](Self::all_changes).
-    pub fn changes(&self) -> impl Iterator<Item = (TableId, RowChange<&[u8]>)> {
-        self.changes.iter()
+    pub fn changes(&self) -> impl Iterator<Item = (TableId, RowChange<PackedRow<'_>>)> {
+        self.changes.iter(&self.tables)
     }
 }
 

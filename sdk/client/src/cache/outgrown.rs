@@ -35,8 +35,8 @@ impl Cache {
         });
         let new = self.changes().filter_map(|(id, change)| {
             let table = self.schema.table(id);
-            let is_told = matches!(change, RowChange::Insert(row) if self.was_held(id, row));
-            let Ok(change) = change.try_map(|row| Ok::<_, Infallible>((table, row)));
+            let is_told = matches!(change, RowChange::Insert(row) if self.was_held(id, &row));
+            let Ok(change) = change.try_map(|row| Ok::<_, Infallible>((table, row.bytes)));
             (!is_told).then_some(change)
         });
         old.chain(new)

@@ -17,7 +17,7 @@ use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{Data, Error, ErrorCode, Position, Schema, Signature, json};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::own_types::check_call;
+use crate::own_types::{check_call, find_reducer};
 use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
 pub use matches::Match;
 use task::{Command, Task};
@@ -63,7 +63,8 @@ impl Client {
     }
 
     /// Runs a reducer once. Its arguments are a tuple, or a struct, in the order that it takes them.
-    /// Numbers must be of its own types, so write `1_u32` and not `1`.
+    /// Numbers must be of its own types, so write `1_u32` and not `1`. A reducer that a publish adds is
+    /// refused until the client has heard of that publish.
     pub fn call<A: Data>(
         &self,
         reducer: &str,
@@ -225,10 +226,9 @@ fn pack_json(
     reducer: String,
     arguments: &serde_json::Value,
 ) -> Result<Invocation, Error> {
-    let unknown = || ErrorCode::UnknownReducer.because(format!("there is no reducer `{reducer}`"));
-    let id = schema.reducer_id(&reducer).ok_or_else(unknown)?;
-    let arguments = json::pack_arguments(schema.reducer(id), arguments)?;
-    Ok(Invocation { reducer, arguments }.signed(Signature::of(schema.reducer(id))))
+    let live = find_reducer(schema, &reducer)?;
+    let arguments = json::pack_arguments(live, arguments)?;
+    Ok(Invocation { reducer, arguments }.signed(Signature::of(live)))
 }
 
 /// Runs the game's code. A panic has been reported by its hook, and stops neither the client nor the

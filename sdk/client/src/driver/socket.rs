@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use reprise_tls::{Address, Trust, is_distrust};
-use reprise_types::protocol::HASHING_MINOR;
+use reprise_types::protocol::NEWEST_MINOR;
 use reprise_types::{Bytes, Error, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -129,7 +129,7 @@ impl Connection {
         let stream = Watched(stream, self.has_read.clone());
 
         let url = format!(
-            "ws://{}{}/v1/worlds/{}/connect?minor={HASHING_MINOR}",
+            "ws://{}{}/v1/worlds/{}/connect?minor={NEWEST_MINOR}",
             address.host_and_port, address.path, self.world
         );
         let Some(name) = address.tls_name else {

@@ -11,14 +11,15 @@ use reprise_types::input::Invocation;
 use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_NAME_BYTES, MAX_UNSETTLED_CALLS};
 use reprise_types::protocol::ClientMessage;
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Moment, Outcome, Schema, Sequence, Signature, probe,
+    Answer, Bytes, Error, ErrorCode, Moment, Outcome, Position, Reducer, Schema, Sequence,
+    Signature, Type, probe,
 };
 
 use super::verdicts::{Held, Verdicts};
 use super::{Outbox, View, pause_after};
 use crate::expected::{Adapter, ChangedReducers};
 use crate::limits::MAX_QUEUED_CALLS;
-use crate::{Event, Verdict};
+use crate::{Event, PackedValue, Verdict};
 
 #[derive(Debug, Default)]
 pub(super) struct Calls {
@@ -33,9 +34,16 @@ pub(super) struct Calls {
     /// The reducers that are no longer what their arguments would be packed for.
     changed: ChangedReducers,
     /// Each reducer's, in the newest schema that a node has sent.
-    signatures: Option<BTreeMap<String, Signature>>,
+    forms: Option<BTreeMap<String, Form>>,
     /// Set once a call has committed with a result that the bindings cannot hold, which ends the client.
     pub(super) overflow: Option<Error>,
+}
+
+/// What a reducer takes and returns.
+#[derive(Debug)]
+struct Form {
+    signature: Signature,
+    returns: Arc<Type>,
 }
 
 #[derive(Debug)]
@@ -44,6 +52,8 @@ struct Call {
     invocation: Invocation,
     /// What it was packed for. `None` until the client has been told of its reducer.
     signature: Option<Signature>,
+    /// What the game is given, once the client has been told of the form that it was packed for.
+    returns: Option<Arc<Type>>,
     /// What translated its arguments, and so must translate its result, with the arguments as the game gave them.
     adapter: Option<(Arc<Adapter>, Bytes)>,
     /// Whether it was signed while its reducer was not as the bindings know it, so that their types do not apply.
@@ -63,7 +73,22 @@ impl Call {
             .clone();
         self.invocation.arguments = adapter.arguments(&given)?;
         self.adapter = Some((adapter.clone(), given));
+        self.returns = Some(adapter.known_result.clone());
         Ok(())
+    }
+
+    /// A call that names no form is taken to be packed for the first that the client is told of.
+    fn learn(&mut self, live: Option<&Form>) {
+        if let Some(live) = live
+            && *self.signature.get_or_insert(live.signature) == live.signature
+        {
+            self.returns.get_or_insert_with(|| live.returns.clone());
+        }
+    }
+
+    fn committed(&self, position: Position, value: Bytes) -> Verdict {
+        let value = PackedValue::new(value, self.returns.clone());
+        Verdict::Committed { position, value }
     }
 
     /// The world translates an attempt that is on its way. One in doubt may have run under either form,
@@ -101,17 +126,19 @@ impl Calls {
         let call = self.newest;
         let (name, signature) = invocation.target();
         let bypasses_bindings = signature.is_some() && self.changed.contains_key(name);
-        let signature = signature.or_else(|| self.signatures.as_ref()?.get(name).copied());
+        let live = self.forms.as_ref().and_then(|forms| forms.get(name));
         invocation.reducer.truncate(name.len());
         let mut unsent = Call {
             invocation,
             signature,
+            returns: None,
             adapter: None,
             bypasses_bindings,
             keeps_form: false,
             deadline,
             stage: Stage::Unsent,
         };
+        unsent.learn(live);
         let adapted = match self.changed.get(&*unsent.invocation.reducer) {
             Some(Ok(adapter)) if !bypasses_bindings => unsent.adapt(adapter),
             _ => Ok(()),
@@ -152,17 +179,21 @@ impl Calls {
             Some(Ok(_)) if call.adapter.is_none() => return Some(Signature::misfit(reducer)),
             _ => {}
         }
-        let live = self.signatures.as_ref()?.get(reducer);
-        (live != Some(&call.signature?)).then(|| Signature::misfit(reducer))
+        let live = self.forms.as_ref()?.get(reducer).map(|it| it.signature);
+        (live != Some(call.signature?)).then(|| Signature::misfit(reducer))
     }
 
     /// Makes no further attempt on the reducers that no longer fit, nor at a call that was packed for another
     /// signature than this schema's. A call in doubt is withdrawn instead.
     pub(super) fn adopt(&mut self, schema: &Schema, changed: ChangedReducers, outbox: &mut Outbox) {
-        let names = schema.reducers.iter().map(|it| it.name.clone());
-        let signatures = BTreeMap::from_iter(names.zip(schema.signatures()));
+        let form = |(reducer, signature): (&Reducer, _)| {
+            let returns = Arc::new(reducer.returns.clone());
+            (reducer.name.clone(), Form { signature, returns })
+        };
+        let forms = BTreeMap::from_iter(schema.reducers.iter().zip(schema.signatures()).map(form));
         for call in self.unsettled.values_mut() {
-            let live = signatures.get(&call.invocation.reducer).copied();
+            let form = forms.get(&call.invocation.reducer);
+            let live = form.map(|it| it.signature);
             if let Some(Ok(adapter)) = changed.get(&*call.invocation.reducer)
                 && call.signature != live
             {
@@ -173,9 +204,9 @@ impl Calls {
                     call.signature = live;
                 }
             }
-            call.signature = call.signature.or(live);
+            call.learn(form);
         }
-        (self.changed, self.signatures) = (changed, Some(signatures));
+        (self.changed, self.forms) = (changed, Some(forms));
 
         let misfit = |(&sequence, call): (_, &Call)| Some((sequence, self.misfit(call)?));
         let misfits: Vec<_> = self.unsettled.iter().filter_map(misfit).collect();
@@ -291,8 +322,8 @@ impl Calls {
         let verdict = match (answer, &call.stage) {
             (Answer::Ran(Outcome { position, result }), _) => match result {
                 Ok(value) => match call.adapter.as_ref().map(|it| it.0.result(&value)) {
-                    None => Verdict::Committed { position, value },
-                    Some(Some(value)) => Verdict::Committed { position, value },
+                    None => call.committed(position, value),
+                    Some(Some(value)) => call.committed(position, value),
                     Some(None) => {
                         let overflow = result_overflow(&call.invocation.reducer);
                         Verdict::Unknown(self.overflow.insert(overflow).clone())

@@ -61,7 +61,7 @@ impl Core {
                     project,
                     &it.known,
                     &column.ty,
-                    row::column(columns, row, it.place),
+                    row::column(columns, &row, it.place),
                 )
                 .map_err(|problem| {
                     ErrorCode::OutdatedClient

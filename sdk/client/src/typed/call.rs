@@ -64,9 +64,10 @@ impl<T: Data> Future for Call<T> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let unreadable = || ErrorCode::OutdatedClient.because("its result is of another type");
         (self.verdict.as_mut().poll(context)).map(|verdict| match verdict {
-            Verdict::Committed { .. } => verdict
-                .value()
-                .ok_or_else(|| CallError::Unknown(unreadable())),
+            // The core has held the reducer's signature against the bindings.
+            Verdict::Committed { value, .. } => {
+                T::from_packed(&value).map_err(|_| CallError::Unknown(unreadable()))
+            }
             Verdict::Failed { failure, .. } => Err(CallError::Failed(failure)),
             Verdict::Refused(error) => Err(CallError::Refused(error)),
             Verdict::Unknown(error) => Err(CallError::Unknown(error)),

@@ -8,7 +8,7 @@ use reprise_types::evolution::{OVERFLOW, project};
 use reprise_types::{Data, Error, ErrorCode, Field, KeyPart, Reader, Schema, TableId, Type, row};
 
 use crate::expected::growable;
-use crate::{Cache, RowChange, Shape};
+use crate::{Cache, PackedRow, RowChange, Shape};
 
 /// A row of a table, or an event.
 pub trait Row: Data + Clone + Send + Sync + 'static {
@@ -218,7 +218,8 @@ impl Update<'_> {
             return Vec::new();
         };
         let own = cache.changes().enumerate().filter(|(_, it)| it.0 == *id);
-        let unpack = |change: RowChange<&[u8]>| change.try_map(|row| layout.unpack(row)).ok();
+        let unpack =
+            |change: RowChange<PackedRow<'_>>| change.try_map(|row| layout.unpack(&row)).ok();
         (own.filter_map(|(place, (_, change))| Some((place, unpack(change)?)))).collect()
     }
 

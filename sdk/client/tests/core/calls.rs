@@ -7,7 +7,9 @@ use reprise_client::Verdict;
 use reprise_types::input::Claim;
 use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_UNSETTLED_CALLS};
 use reprise_types::protocol::{ClientMessage, ServerMessage};
-use reprise_types::{Answer, Error, ErrorCode, Position, Reducer, Sequence, Trigger, Type};
+use reprise_types::{
+    Answer, Data, Error, ErrorCode, Outcome, Position, Reducer, Sequence, Trigger, Type,
+};
 
 use crate::stage::{Op, Stage, committed, ran, sail};
 
@@ -271,4 +273,26 @@ fn a_call_that_is_queued_before_the_first_welcome_is_not_sent_if_its_bindings_ar
         assert_eq!(stage.sent.contains(&attempt(call, 0)), is_sent);
         assert_eq!(stage.verdicts().is_empty(), is_sent);
     }
+}
+
+#[test]
+fn a_result_is_not_read_as_another_number_of_the_same_width() {
+    let mut stage = Stage::connected();
+    let early = stage.call();
+    stage.schema.reducers.push(Reducer {
+        name: "sail".into(),
+        trigger: Trigger::Anyone,
+        parameters: Vec::new(),
+        returns: Type::I64,
+        budget_us: None,
+    });
+    stage.reconnect(10);
+    let late = stage.call();
+    for (call, position) in [(early, Position(11)), (late, Position(12))] {
+        let result = Ok(150_i64.to_packed().into());
+        stage.reply(call, Answer::Ran(Outcome { position, result }));
+    }
+
+    let read = |(_, it): &(_, Verdict)| (it.value::<i64>(), it.value::<u64>());
+    assert!(stage.verdicts().iter().map(read).eq([(Some(150), None); 2]));
 }

@@ -240,7 +240,7 @@ pub(crate) fn ran(position: u64) -> Answer {
 pub(crate) fn committed(position: u64) -> Verdict {
     Verdict::Committed {
         position: Position(position),
-        value: Bytes::new(),
+        value: Bytes::new().into(),
     }
 }
 

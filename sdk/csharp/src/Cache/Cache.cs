@@ -7,7 +7,6 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
-using System.Text.RegularExpressions;
 
 namespace Reprise
 {
@@ -65,7 +64,7 @@ namespace Reprise
 
         public void Add(int query, int table, string sql)
         {
-            CheckQuery(sql, Schema);
+            CheckQuery(sql, Schema, table == OwnResult);
             if (!sources.TryGetValue(query, out var source))
             {
                 sources[query] = source = new Source { Sql = sql, HasOwnResult = table == OwnResult };
@@ -76,14 +75,19 @@ namespace Reprise
         }
 
         /// <summary>Throws if a query names a table, and a column of it that has been converted since the bindings were written.</summary>
-        public void CheckQuery(string sql, Schema schema)
+        /// <remarks>
+        /// A result of its own does not say where its columns are from, so its numbers cannot be narrowed. It throws too
+        /// if it selects one that has become wider.
+        /// </remarks>
+        public void CheckQuery(string sql, Schema schema, bool hasOwnResult = false)
         {
-            if (schema.OldRows.Count == 0) return;
-            // Text in quotes is left out, unless there may be a comment, whose quotes need not pair up.
-            var code = sql.Contains("--") || sql.Contains("/*") ? sql : Regex.Replace(sql, "'[^']*'", " ");
-            var withoutFunctions = Regex.Replace(code, @"\b\w+\(", " ");
-            var words = new HashSet<string>(Regex.Split(withoutFunctions, @"\W+"), StringComparer.OrdinalIgnoreCase);
-            foreach (var table in mirrors.Where(it => words.Contains(it.Key))) table.Value.Shape.CheckConversion(schema, words);
+            if (schema.OldRows.Count == 0 && !hasOwnResult) return;
+            var names = new QueryNames(sql);
+            foreach (var table in mirrors.Where(it => names.IsNamed(it.Key)))
+            {
+                table.Value.Shape.CheckConversion(schema, it => names.IsNamed(it) || hasOwnResult && names.IsSelected(it));
+                if (hasOwnResult) table.Value.Shape.CheckWidening(schema, names.IsSelected);
+            }
         }
 
         private void Point(Source source, int table)
@@ -126,7 +130,7 @@ namespace Reprise
         public void CarryOver(Upgrade upgrade)
         {
             Schema = upgrade.Schema;
-            foreach (var source in sources.Values) CheckQuery(source.Sql, Schema);
+            foreach (var source in sources.Values) CheckQuery(source.Sql, Schema, source.HasOwnResult);
             var names = Schema.Tables.Select(table => table.Name).ToList();
             foreach (var source in sources.Values.Where(source => !source.HasOwnResult))
             {

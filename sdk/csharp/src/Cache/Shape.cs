@@ -41,18 +41,30 @@ namespace Reprise
         }
 
         /// <summary>Throws if a migration function takes a row that the bindings can read, and changes a column's type.</summary>
-        /// <remarks>With <paramref name="used"/>, only those columns count.</remarks>
-        internal void CheckConversion(Schema schema, ISet<string> used = null)
+        /// <remarks>With <paramref name="isUsed"/>, only those columns count.</remarks>
+        internal void CheckConversion(Schema schema, Func<string, bool> isUsed = null)
         {
             var live = schema.Tables.Where(it => it.Name == Table).SelectMany(it => it.Columns).ToList();
             Func<string, string, bool> isRetyped = (name, type) => live.Any(it => it.Name == name && it.Type.ToString() != type);
             foreach (var row in schema.OldRows.Where(it => it.Name == Table && CanRead(it.Type.Parts)))
             {
                 var retyped = row.Type.Parts.Where(it => isRetyped(it.Name, it.Type.ToString()))
-                    .Select(it => it.Name).Where(name => used == null || used.Contains(name));
+                    .Select(it => it.Name).Where(name => isUsed == null || isUsed(name));
                 var converted = columns.FirstOrDefault(it => isRetyped(it.Key, it.Value) && retyped.Contains(it.Key));
                 if (converted.Key == null) continue;
                 throw RepriseException.Outdated($"{Table}.{converted.Key}", converted.Value, "converted by a migration");
+            }
+        }
+
+        /// <summary>Throws if a column that is selected now holds a number of another type than the bindings have.</summary>
+        internal void CheckWidening(Schema schema, Func<string, bool> isSelected)
+        {
+            var live = schema.Tables.Where(it => it.Name == Table).SelectMany(it => it.Columns).ToList();
+            foreach (var column in columns.Where(it => isSelected(it.Key)))
+            {
+                var found = live.FirstOrDefault(it => it.Name == column.Key)?.Type;
+                if (found == null || !DataType.Parse(column.Value).IsWidenedIn(found)) continue;
+                throw RepriseException.Outdated($"{Table}.{column.Key}", column.Value, found.ToString());
             }
         }
 

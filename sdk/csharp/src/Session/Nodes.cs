@@ -39,7 +39,7 @@ namespace Reprise
         public Uri SocketUrl(string world)
         {
             var root = Regex.Replace(Url, "^http", "ws").TrimEnd('/');
-            return new Uri($"{root}/v1/worlds/{Uri.EscapeDataString(world)}/connect?pieces=true&minor=2");
+            return new Uri($"{root}/v1/worlds/{Uri.EscapeDataString(world)}/connect?pieces=true&minor=3");
         }
     }
 

@@ -53,6 +53,14 @@ namespace Reprise
             return !isSent || live.fields.All(it => Part(it) != null || it.Type.kind == Kind.Option);
         }
 
+        /// <summary>Whether the world's type has a wider number anywhere.</summary>
+        public bool IsWidenedIn(DataType live)
+        {
+            if (kind != live.kind) return IsNarrowerThan(live);
+            if (inner != null) return inner.IsWidenedIn(live.inner);
+            return live.Parts.Any(it => Part(it)?.IsWidenedIn(it.Type) == true);
+        }
+
         /// <summary>Takes a value of this type, and writes it as one of the world's.</summary>
         public void Widen(DataType live, Reader value, Writer writer)
         {

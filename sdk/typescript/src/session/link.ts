@@ -35,7 +35,7 @@ export function socketUrl(node: string, world: string): string {
     const message = `\`${node}\` is not a node's URL, such as http://127.0.0.1:7001`;
     throw new RepriseError("malformed", message);
   }
-  return `ws${isSecure}://${address}/v1/worlds/${encodeURIComponent(world)}/connect?pieces=true&minor=2`;
+  return `ws${isSecure}://${address}/v1/worlds/${encodeURIComponent(world)}/connect?pieces=true&minor=3`;
 }
 
 export class Link {

@@ -4,7 +4,14 @@
 // under their names. Only a number that has become wider is turned back into what the bindings promise.
 
 import { RepriseError } from "../errors.js";
-import { type Field, isUnit, type ReducerSchema, type Scalar, type Type } from "./schema.js";
+import {
+  type Field,
+  isUnit,
+  partOf,
+  type ReducerSchema,
+  type Scalar,
+  type Type,
+} from "./schema.js";
 import type { Fields } from "./values.js";
 
 const WIDER: Partial<Record<Type["kind"], Type["kind"][]>> = {
@@ -47,6 +54,13 @@ function fits(known: Type, live: Type, use: "read" | "send"): boolean {
   // An enum's first payload turns all of its variants from strings into objects.
   const isPlain = (variants: Field[]) => variants.every((it) => isUnit(it.type));
   return use === "send" || isPlain(known.fields) === isPlain(live.fields);
+}
+
+/** Whether an integer anywhere in the type has grown from one that is a `number` to one that is a `bigint`. */
+export function becomesBigint(known: Type, live: Type): boolean {
+  if ("inner" in known && "inner" in live) return becomesBigint(known.inner, live.inner);
+  if (!("fields" in known)) return /^[ui]64$/.test(live.kind) && !!WIDER[known.kind];
+  return known.fields.some(({ name, type }) => becomesBigint(type, partOf(live, name) ?? type));
 }
 
 /** Gives a value as the bindings know it, changing it in place. It throws if a number does not fit. */

@@ -171,3 +171,8 @@ export function changesAReducer(old: Schema, later: Schema): boolean {
   const signatures = new Map(later.reducers.map((it) => [it.name, signature(it)]));
   return old.reducers.some((it) => signatures.get(it.name) !== signature(it));
 }
+
+/** The type of a struct's field, or of an enum's variant, if it has one of this name. */
+export function partOf(type: Type, name: string): Type | undefined {
+  return "fields" in type ? type.fields.find((it) => it.name === name)?.type : undefined;
+}

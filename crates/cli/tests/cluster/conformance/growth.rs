@@ -78,6 +78,30 @@ fn a_client_reads_a_widened_column_until_it_is_sent_a_number_that_it_cannot_hold
 }
 
 #[test]
+fn a_result_of_its_own_never_gives_a_game_a_number_of_another_type() {
+    let stage = Stage::alone("gamut");
+    stage.run("place", json!({"tag": 1, "zone": 1, "worth": 5}));
+    let watch = |query: &str| {
+        let mut players = [Player::in_typescript(), Player::in_csharp()];
+        (players.iter_mut()).for_each(|it| it.join(&stage, &stage.urls[0], query));
+        players
+    };
+    let selecting = watch("SELECT+name,slot,zone+FROM+piece");
+    let filtering = watch("worths totals");
+
+    grow(&stage);
+    stage.run("place", json!({"tag": 1, "zone": 1, "worth": 5}));
+
+    for mut player in selecting {
+        assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
+    }
+    for mut player in filtering {
+        crate::rig::wait_until("the new worth", || player.ask("results") == "1/1005 1005");
+        assert_eq!(player.reported("closed"), [""; 0]);
+    }
+}
+
+#[test]
 fn a_call_that_left_before_the_news_of_growth_is_translated() {
     let (stage, mut socket) = find("a socket that lasts until the news", || {
         let stage = Stage::with("gamut");

@@ -311,6 +311,9 @@ impl Player {
 }
 
 fn query(word: &str) -> String {
+    if word.starts_with("SELECT+") {
+        return word.replace('+', " ");
+    }
     let (name, number) = word.split_once(':').unwrap_or((word, "0"));
     let number: u32 = number.parse().unwrap();
     let zone = Piece::all().filter(Piece::ZONE.eq(number));

@@ -122,7 +122,7 @@ fn a_node_says_unasked_that_a_frame_is_still_arriving() {
 fn a_large_frame_comes_in_pieces_if_the_client_asks() {
     let stage = stage_with(1, &[]);
     let stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).unwrap();
-    let url = "ws://node/v1/worlds/gamut/connect?pieces=true";
+    let url = "ws://node/v1/worlds/gamut/connect?pieces=true&minor=1";
     let mut socket = tungstenite::client(url, stream).unwrap().0;
     let mut ask = |message: &ClientMessage| {
         socket.send(wire::encode(message).into()).unwrap();

@@ -148,3 +148,26 @@ fn a_join_that_is_asked_once_gives_each_row_once_however_many_partners_it_has() 
         assert_eq!(found, vec![labels; found.len()], "{command}");
     }
 }
+
+#[test]
+fn events_come_once_and_in_the_order_of_their_transactions_whichever_queries_match_them() {
+    let stage = Stage::alone("gamut");
+    let counts = Vec::from_iter((1..=100).map(|it| it.to_string()));
+    let every_other = |first| Vec::from_iter(counts.iter().skip(first).step_by(2).cloned());
+    let conditions = [0, 1].map(|first| format!("IN+({})", every_other(first).join(",")));
+    let conditions = conditions.into_iter().chain([">+50".to_owned()]);
+    let queries =
+        Vec::from_iter(conditions.map(|it| format!("SELECT+*+FROM+tick+WHERE+count+{it}")));
+
+    for mut player in Player::all_at(&stage, 0, &queries.join(" ")) {
+        player.ask("bump 100");
+        let settled = player.wait_for(100, "settled");
+        assert!(
+            settled.iter().all(|it| it.starts_with("committed")),
+            "{settled:?}"
+        );
+
+        player.wait_for(100, "tick");
+        assert_eq!(player.reported("tick"), counts);
+    }
+}

@@ -67,10 +67,7 @@ impl Socket {
     ) -> Self {
         static ATTACHMENTS: AtomicU64 = AtomicU64::new(3);
         let address = stage.urls[node].trim_start_matches("http://");
-        let path = match minor {
-            0 => format!("{}/connect", stage.world()),
-            _ => format!("{}/connect?minor={minor}", stage.world()),
-        };
+        let path = format!("{}/connect?minor={minor}", stage.world());
         find("a welcome", || {
             let mut socket = Self::to(TcpStream::connect(address).ok()?, &path);
             socket.send(wire::encode(&ClientMessage::Hello {
@@ -79,7 +76,8 @@ impl Socket {
                 claim,
                 attachment: ATTACHMENTS.fetch_add(1, Relaxed),
             }));
-            matches!(socket.receive()[..], [ServerMessage::Welcome(_), ..]).then_some(socket)
+            let is_welcome = |it: &ServerMessage| matches!(it, ServerMessage::Welcome(_));
+            socket.receive().iter().any(is_welcome).then_some(socket)
         })
     }
 

@@ -3,7 +3,9 @@
 use mischief::people::Letter;
 use reprise_client::Verdict;
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, MINOR, ServerMessage, Subscribe, VERSION};
+use reprise_types::protocol::{
+    ClientMessage, MINOR, NEWEST_MINOR, ServerMessage, Subscribe, VERSION,
+};
 use reprise_types::{ErrorCode, Identity, Position, QueryId, RequestId, SessionId, wire};
 use serde_json::{Value as Json, json};
 
@@ -82,8 +84,9 @@ fn resuming_another_players_view_from_the_past_shows_nothing_of_it() {
 
     let (_, first) = Socket::with_session(&stage, 0);
     let queries = [&queries[..], &["SELECT * FROM shout".to_owned()]].concat();
-    let resumed = [0, MINOR].map(|minor| (Claim::Resume(first.session), minor));
-    let fresh = [(2, 0), (3, MINOR)].map(|(nonce, minor)| (Claim::Open { nonce }, minor));
+    let resumed = [MINOR, NEWEST_MINOR].map(|minor| (Claim::Resume(first.session), minor));
+    let fresh =
+        [(2, MINOR), (3, NEWEST_MINOR)].map(|(nonce, minor)| (Claim::Open { nonce }, minor));
     for (claim, minor) in resumed.into_iter().chain(fresh) {
         let mut mallory = Socket::back(&stage, 0, &first, claim, minor);
         mallory.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
