@@ -89,7 +89,7 @@ debian_has_recent_rust() {
 
 # The WebAssembly target is not here: the first build of a module sees to it (crates/builder).
 prepare() {
-    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH:/usr/sbin:$tools/usr/bin"
+    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH:/usr/sbin:$tools/usr/bin:$tools/deny/bin"
     have cc || install_packages build-essential
     rust_is_recent || install_rust
 }
@@ -195,9 +195,9 @@ prepare_nextest() {
     cargo nextest show-config version &>/dev/null || cargo install --locked cargo-nextest@0.9.143
 }
 
-# It runs for a second or two, so it is not worth optimising.
+# Compiling it would take five minutes of processor time.
 prepare_deny() {
-    have cargo-deny || cargo install --quiet --locked --debug cargo-deny@0.19.0
+    have cargo-deny || install_from_conda_forge "$tools/deny" 'cargo-deny==0.19.0'
 }
 
 # The files that differ from where this branch left BASE, whether or not they are committed.
@@ -268,8 +268,11 @@ test_all() {
     prepare_lints
     prepare_fuzz_targets
     echo "Building and linting, which takes some minutes the first time."
-    side_by_side build_tests prepare_test_tools prepare_cargo_tools check_fuzz_targets
-    side_by_side build_modules check_rust check_other_sources check_dependencies
+    side_by_side build_tests prepare_module_compiler prepare_nextest check_with_other_tools check_fuzz_targets
+    echo "Built after $SECONDS s."
+    side_by_side build_modules check_rust check_lints
+    echo "Linted after $SECONDS s."
+    rm -rf "$target/tmp/shared"
     REPRISE_MODULES=$test_modules cargo nextest run --cargo-quiet --locked --workspace --profile test "$@"
 }
 
@@ -294,9 +297,16 @@ prepare_test_tools() {
     prepare_script_lints
 }
 
-prepare_cargo_tools() {
-    prepare_nextest
+check_with_other_tools() {
+    prepare_test_tools
     prepare_deny
+    check_other_sources
+    check_dependencies
+}
+
+# The first module takes a minute and a half, mostly on one core, if it needs a standard library for WebAssembly.
+prepare_module_compiler() {
+    cargo run --quiet --locked -p reprise-builder --example compile_module --target-dir "$target/builder" tests/modules/echo
 }
 
 # No one build keeps every core busy. A pipeline fails if any part does, and Ctrl-C ends them all.
@@ -307,7 +317,6 @@ side_by_side() {
 check_rust() {
     cargo fmt --all --check
     cargo test --quiet --locked --workspace --doc --no-fail-fast | { grep -vE '^$|^running 0|ok. 0 passed' || true; }
-    check_lints
 }
 
 check_other_sources() {
@@ -332,12 +341,16 @@ build_tests() {
 # Every test has a process of its own, and would otherwise wait for its turn to ask Cargo for its module.
 test_modules=$(realpath -m "$target/test-modules")
 
+# A module is compiled on one core, and Cargo builds one at a time in a target folder, so several folders are used.
 build_modules() {
-    local folder
     rm -rf "$test_modules"
-    for folder in examples/*/ tests/modules/*/; do
-        "$target/debug/reprise" build "$folder" --out "$test_modules/$(basename "$folder").wasm" >/dev/null
-    done
+    # shellcheck disable=SC2016
+    printf '%s\0' examples/*/ tests/modules/*/ | xargs -0 -n 10 -P 4 --process-slot-var=slot sh -ec '
+        target=$1 modules=$2 && shift 2
+        [ "$slot" = 0 ] || export CARGO_TARGET_DIR="$target/modules-$slot"
+        for folder; do
+            "$target/debug/reprise" build "$folder" --out "$modules/$(basename "$folder").wasm" >/dev/null
+        done' sh "$(realpath -m "$target")" "$test_modules"
 }
 
 build_planted() {
