@@ -173,7 +173,11 @@ impl Recover {
                 progress.account(stopped, backups);
                 return Some("it waits for the directory".to_owned());
             }
-            Verdict::Lacks(lack) => return Some(lack),
+            Verdict::Lacks(lack) => {
+                // What it has given up is known only once it serves, and other worlds may be waiting for it.
+                progress.is_waiting |= progress.revived.contains(name);
+                return Some(lack);
+            }
             _ if !self.concerns(name) => {
                 return Some(format!(
                     "it has stopped too, and an empty node needs it to find its worlds; run this with \
@@ -439,4 +443,52 @@ pub(crate) fn ask_each(
 
 fn joined(names: &BTreeSet<String>) -> String {
     Vec::from_iter(names.iter().map(String::as_str)).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_node::survey::{Condition, Holding};
+
+    use super::*;
+
+    /// Whether the command goes on watching a directory that has a primary, and is still catching up.
+    fn waits_for_the_directory(mut progress: Progress) -> bool {
+        let copy = Holding {
+            world: WorldId::DIRECTORY,
+            last: EntryId::default(),
+            voters: Vec::new(),
+            extent: Default::default(),
+            nonce: None,
+            condition: Condition::Led,
+            gap: None,
+            refusal: Some("this copy is catching up".to_owned()),
+        };
+        let survey = &Survey(vec![Inventory {
+            copies: vec![copy],
+            ..Inventory::default()
+        }]);
+        let stopped = Stopped {
+            survey,
+            urls: &BTreeMap::new(),
+            world: WorldId::DIRECTORY,
+            name: DIRECTORY_NAME,
+        };
+        let command = <Recover as clap::Args>::augment_args(clap::Command::new("recover"));
+        let flags = command.get_matches_from(["recover", "--accept-loss", "--url=http://unused"]);
+        let recover = <Recover as clap::FromArgMatches>::from_arg_matches(&flags).unwrap();
+
+        let lack = recover.attend(&stopped, &mut progress, &mut Backups::open(None, survey));
+        assert!(lack.unwrap().contains("catching up"));
+        progress.is_waiting
+    }
+
+    #[test]
+    fn a_world_whose_loss_has_just_been_accepted_is_watched_until_it_serves() {
+        let revived = Progress {
+            revived: [DIRECTORY_NAME.to_owned()].into(),
+            ..Progress::default()
+        };
+        assert!(waits_for_the_directory(revived));
+        assert!(!waits_for_the_directory(Progress::default()));
+    }
 }
