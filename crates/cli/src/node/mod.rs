@@ -183,6 +183,9 @@ struct Node {
     /// For tests, which cannot wait ten minutes for a receipt to expire
     #[arg(long, hide = true)]
     receipt_lifetime_ms: Option<u64>,
+    /// For tests on a busy machine, where a late node or disk must not be taken for a failed one
+    #[arg(long, env = "REPRISE_PEER_TIMEOUT_MS", hide = true, value_parser = clap::value_parser!(u64).range(160..=2000))]
+    peer_timeout_ms: Option<u64>,
     /// The most that a world's rows may come to, unless `reprise quota` says otherwise. Give every
     /// node the same [default: 32768]
     #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
@@ -379,7 +382,10 @@ impl Node {
 
     fn tuning(&self) -> Tuning {
         let usual = Tuning::default();
+        let peer_timeout = (self.peer_timeout_ms).map_or(usual.peer_timeout, Duration::from_millis);
         Tuning {
+            peer_timeout,
+            disk_stall: usual.disk_stall + (peer_timeout - usual.peer_timeout),
             awake_copies: reprise_os::process::address_limit()
                 .map_or(usual.awake_copies, Tuning::awake_copies_within),
             snapshot_replay: (self.snapshot_replay_ms)

@@ -4,34 +4,31 @@ use std::fs;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_types::{ErrorCode, wire};
 
 use super::world::{Figure, Sample};
-use crate::rig::{assert_says, repository, run};
+use crate::rig::{assert_says, built_once, repository, run};
 
 pub(super) fn typescript_player() -> Command {
-    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
-        let folder = generate("typescript");
+    let folder = built_once("typescript-player", |folder| {
+        generate_into(folder, "typescript");
         let script = repository("tests/conformance/typescript/build.js");
-        run(Command::new("node").arg(script).arg(&folder));
-        folder
+        run(Command::new("node").arg(script).arg(folder));
     });
     let mut command = Command::new("node");
-    command.arg(FOLDER.join("player.mjs"));
+    command.arg(folder.join("player.mjs"));
     command
 }
 
 pub(super) fn csharp_player() -> Command {
-    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
-        let folder = generate("csharp");
-        run(Command::new(repository("tests/conformance/csharp/build.sh")).arg(&folder));
-        folder
+    let folder = built_once("csharp-player", |folder| {
+        generate_into(folder, "csharp");
+        run(Command::new(repository("tests/conformance/csharp/build.sh")).arg(folder));
     });
     let mut command = Command::new("mono");
-    command.arg(FOLDER.join("Player.exe"));
+    command.arg(folder.join("Player.exe"));
     command
 }
 
@@ -41,12 +38,16 @@ fn generate(language: &str) -> PathBuf {
     let name = format!("bindings/{}-{}", process::id(), CALLS.fetch_add(1, Relaxed));
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     _ = fs::remove_dir_all(&folder);
+    generate_into(&folder, language);
+    folder
+}
+
+fn generate_into(folder: &Path, language: &str) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
     command
         .arg("generate")
         .arg(repository("tests/modules/gamut"));
-    run(command.args(["--language", language, "--out"]).arg(&folder));
-    folder
+    run(command.args(["--language", language, "--out"]).arg(folder));
 }
 
 #[test]

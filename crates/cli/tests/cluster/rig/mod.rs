@@ -10,29 +10,30 @@ mod operator;
 mod player;
 mod s3;
 mod sabotage;
+mod scene;
 mod seaweed;
+mod shared_builds;
 mod slow_road;
 mod socket;
 mod stage;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
 pub(crate) use browser::browse;
-pub(crate) use crowd::{Crowd, Tallies};
+pub(crate) use crowd::Crowd;
 pub(crate) use narrow_link::NarrowLink;
 pub(crate) use newcomer::Newcomer;
 pub(crate) use operator::Operator;
 pub(crate) use player::{Player, finish};
 pub(crate) use s3::S3;
+pub(crate) use scene::{PATIENCE, final_answer, find, json_lines, wait_until};
 pub(crate) use seaweed::Seaweed;
+pub(crate) use shared_builds::built_once;
 pub(crate) use slow_road::{delayed_request, held_request, read_status, send_raw};
 pub(crate) use socket::{Socket, connect_from};
 pub(crate) use stage::{NODES, Stage, others};
 
-/// Only a test that is going to fail waits this long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 const LOG_LINES_SHOWN: usize = 40;
 
 /// A file of this repository.
@@ -46,20 +47,6 @@ pub(crate) fn repository(path: &str) -> PathBuf {
 #[track_caller]
 pub(crate) fn run(command: &mut Command) {
     output(command).unwrap_or_else(|complaint| panic!("{command:?}: {complaint}"));
-}
-
-/// Tries until `attempt` finds something.
-#[track_caller]
-pub(crate) fn find<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
-    match reprise_harness::wait_for(what, PATIENCE, attempt) {
-        Ok(found) => found,
-        Err(error) => panic!("{error}"),
-    }
-}
-
-#[track_caller]
-pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
-    find(what, || holds().then_some(()));
 }
 
 #[track_caller]
@@ -85,12 +72,4 @@ fn show_log(whose: &str, log: &str) {
     let lines: Vec<_> = log.lines().collect();
     let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
     eprintln!("--- {whose}\n{}", tail.join("\n"));
-}
-
-/// What a command prints for a program.
-#[track_caller]
-pub(crate) fn json_lines(command: &mut Command) -> Vec<serde_json::Value> {
-    let printed = output(command.arg("--json")).unwrap();
-    let values = serde_json::Deserializer::from_str(&printed).into_iter();
-    values.collect::<Result<_, _>>().unwrap()
 }

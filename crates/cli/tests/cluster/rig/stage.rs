@@ -8,7 +8,7 @@ use reprise_client::Config;
 use reprise_harness::{LocalCluster, Response, STANDARD_FLUSH, SilentPort};
 use serde_json::Value as Json;
 
-use super::{find, show_log, wait_until};
+use super::{final_answer, find, json_lines, show_log, wait_until};
 
 pub(crate) const NODES: [usize; 3] = [0, 1, 2];
 
@@ -28,9 +28,15 @@ impl Stage {
         Self::start(module, &[module], &[])
     }
 
-    /// The same on one node, which no election or late peer can make close a bare socket.
+    /// One node, with one world that is named after its module. Use it unless replication is the test's subject: it
+    /// costs a third as much, and no election or late peer can disturb it.
     pub(crate) fn alone(module: &'static str) -> Self {
-        let stage = Self::of_size(1, module, &[module], &[]);
+        Self::start_alone(module, &[module], &[])
+    }
+
+    /// One node with these flags, and these worlds that all run the module.
+    pub(crate) fn start_alone(module: &str, worlds: &[&'static str], flags: &[&str]) -> Self {
+        let stage = Self::of_size(1, module, worlds, &[&["--"], flags].concat());
         stage.wait_to_serve(0);
         stage
     }
@@ -62,8 +68,16 @@ impl Stage {
             cluster: LocalCluster::up(binary, nodes, STANDARD_FLUSH, arguments).unwrap(),
             worlds: worlds.to_vec(),
         };
+        let file = tempfile::NamedTempFile::with_suffix(".wasm").unwrap();
+        std::fs::write(&file, module).unwrap();
         for world in worlds {
-            stage.publish(world, &module).unwrap();
+            let mut publish = stage.command();
+            json_lines(
+                publish
+                    .arg("publish")
+                    .arg(file.path())
+                    .args(["--world", world]),
+            );
         }
         stage
     }
@@ -73,10 +87,10 @@ impl Stage {
     pub(crate) fn order(&self, words: &str) -> Json {
         let urls: Vec<_> = self.running().map(|node| &*self.urls[node]).collect();
         let mut command = self.command();
-        command.env("REPRISE_URL", urls.join(",")).arg("--json");
-        let output = command.args(words.split(' ')).output().unwrap();
-        assert!(output.status.success(), "{words}: {output:?}");
-        serde_json::from_slice(&output.stdout).unwrap()
+        command.env("REPRISE_URL", urls.join(","));
+        let lines = json_lines(command.args(words.split(' ')));
+        let [only] = <[Json; 1]>::try_from(lines).expect("it prints one value");
+        only
     }
 
     /// Ends the cluster, and keeps only its first node's data folder.
@@ -118,10 +132,7 @@ impl Stage {
     ) -> Response {
         let nodes: Vec<_> = nodes.into_iter().collect();
         let mut turns = nodes.iter().cycle();
-        let is_final = |response: &Response| ![429, 503, 504].contains(&response.status);
-        find("an answer", || {
-            request(*turns.next()?).ok().filter(is_final)
-        })
+        final_answer(|| request(*turns.next().expect("a node is running")))
     }
 
     /// Posts to a path under the world, as whoever holds the token.
