@@ -4,6 +4,8 @@
 
 mod keys;
 mod several;
+#[cfg(test)]
+mod tests;
 mod worlds;
 
 use std::sync::Arc;

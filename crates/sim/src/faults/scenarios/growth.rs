@@ -31,6 +31,17 @@ impl Simulation {
         self.finish()
     }
 
+    /// A third node joins two founders. The cluster must then outlive the first.
+    pub(super) fn two_founders_grow_and_lose_one(&mut self) -> Checked {
+        let world = self.play()?;
+        self.gather()?;
+        self.until_grown()?;
+        self.doom(Fault::Stop(Ending::Crash), FOUNDER);
+        self.run_for(ms(500))?;
+        self.until_served(world)?;
+        self.finish()
+    }
+
     /// Every node loses power as soon as a world's second seat has been logged, and again at its third.
     pub(super) fn blackouts_while_growing(&mut self) -> Checked {
         let world = self.play()?;

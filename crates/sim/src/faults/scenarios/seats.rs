@@ -30,15 +30,8 @@ impl Simulation {
     pub(super) fn keeper_of_a_note_restarts(&mut self) -> Checked {
         let world = self.play()?;
         self.until_whole()?;
-        let [keeper, leaver, dead] = self.cast(world);
-        self.doom(Fault::Stop(Ending::Crash), dead);
-        self.run_for(ms(1000))?;
-        self.ask_to_stop(leaver)?;
-        self.ask_to_stop(keeper)?;
-        self.switch_on(leaver)?;
-        self.switch_on(keeper)?;
-        self.until_served(world)?;
-        self.finish()
+        let stopped = self.stop_two_beside_a_dead_voter(world)?;
+        self.serve_again_on(world, stopped)
     }
 
     /// A voter keeps its seat while only its process is dead, and loses it once its machine is too.
@@ -54,12 +47,42 @@ impl Simulation {
         );
 
         self.doom(Fault::Stop(Ending::PowerCut), dead);
-        self.until("its seats to be given up", |it| {
-            let mut placements = reprise_directory::placements(it.directory());
-            placements.all(|it| !it.seating.voters.contains(&dead))
-        })?;
+        self.until_without_seats(&[dead])?;
         self.reboot(rebooted, ms(500));
         self.until_served(world)?;
+        self.finish()
+    }
+
+    /// Two machines of six are off, and no repair comes. Each of the other four then reboots in turn.
+    pub(super) fn survivors_of_a_lost_zone_reboot(&mut self) -> Checked {
+        (self.settings.zones, self.settings.tuning.repair_grace) = (3, ms(3_600_000));
+        let (world, _) = self.play_without_failovers()?;
+        let zone = self.dice.within(0..3);
+        let (lost, survivors): (Vec<_>, Vec<_>) =
+            self.settings.node_ids().partition(|it| it.0 % 3 == zone);
+        lost.iter().for_each(|&node| self.switch_off(node));
+        self.until_without_seats(&lost)?;
+        for node in survivors {
+            self.reboot(node, ms(300));
+            self.run_for(ms(1000))?;
+            self.until_settled()?;
+            self.until_served(world)?;
+        }
+        lost.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.finish()
+    }
+
+    /// A game's two voters differ. The third machine comes back, and must get its seat again to settle that.
+    pub(super) fn game_is_disputed_on_two_seats(&mut self) -> Checked {
+        let world = self.play()?;
+        self.until_whole()?;
+        let [primary, replica, third] = self.cast(world);
+        self.switch_off(third);
+        self.until_without_seats(&[third])?;
+        let odd = *self.dice.pick(&[primary, replica]);
+        self.mislead_until_disputed(odd, world)?;
+        self.switch_on(third)?;
+        self.until("it to be caught", |it| !it.is_tainted(odd))?;
         self.finish()
     }
 
@@ -123,6 +146,14 @@ impl Simulation {
         self.run_for(ms(500))?;
 
         let odd = *self.dice.pick(&[primary, replica]);
+        self.mislead_until_disputed(odd, world)?;
+        self.mend(third, &others);
+        self.until("it to be caught", |it| !it.is_tainted(odd))?;
+        self.switch_on(joiner)?;
+        self.finish()
+    }
+
+    fn mislead_until_disputed(&mut self, odd: NodeId, world: WorldId) -> Checked {
         // A wrong step may be overwritten before any round has seen it.
         let serves = |it: &Self| it.machines[odd.0 as usize - 1].serving.contains(&world);
         for attempt in 0..40 {
@@ -134,11 +165,7 @@ impl Simulation {
                 self.run_for(ms(200))?;
             }
         }
-        self.until("the dispute", |it| !serves(it))?;
-        self.mend(third, &others);
-        self.until("it to be caught", |it| !it.is_tainted(odd))?;
-        self.switch_on(joiner)?;
-        self.finish()
+        self.until("the dispute", |it| !serves(it))
     }
 
     /// Two empty founders hear the founding's id from the third, which is then emptied too.
@@ -162,8 +189,15 @@ impl Simulation {
         Ok(())
     }
 
+    pub(super) fn until_without_seats(&mut self, nodes: &[NodeId]) -> Checked {
+        self.until("seats to be given up", |it| {
+            let mut placements = reprise_directory::placements(it.directory());
+            placements.all(|it| nodes.iter().all(|node| !it.seating.voters.contains(node)))
+        })
+    }
+
     /// Until every voter is seated, and has had the time to learn the cluster's revision.
-    fn until_whole(&mut self) -> Checked {
+    pub(super) fn until_whole(&mut self) -> Checked {
         self.until_settled()?;
         self.until("the newest revision", |it| {
             it.checker.histories[0].revision() == Revision::NEWEST
@@ -171,7 +205,7 @@ impl Simulation {
         self.run_for(ms(3000))
     }
 
-    fn ask_to_stop(&mut self, node: NodeId) -> Checked {
+    pub(super) fn ask_to_stop(&mut self, node: NodeId) -> Checked {
         self.inflict(Fault::HandOver, node, NEVER);
         self.until("the node to exit", |it| it.life(node).is_none())?;
         self.run_for(ms(400))
