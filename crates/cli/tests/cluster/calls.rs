@@ -223,7 +223,7 @@ fn timers_fire_once_or_repeatedly_and_not_at_all_if_cancelled() {
 
 #[test]
 fn a_job_too_big_for_one_call_visits_every_row_once() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     stage.run("fill", json!({"count": 1000}));
     stage.run("start_proofreading", json!({}));
 

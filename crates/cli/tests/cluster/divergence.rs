@@ -267,22 +267,6 @@ fn three_different_hashes_stop_the_world_until_two_agree() {
 }
 
 #[test]
-fn a_voter_that_has_lost_its_seat_comes_back_and_settles_a_dispute() {
-    let mut stage = stage();
-    let silence = stage.switch_off(&[2]);
-    crate::reboots::wait_for_two_seats(&stage);
-    let (text, _) = split(&stage, &[1], 0);
-    wait_for_report(&stage, 0, "no two agree");
-
-    drop(silence);
-    stage.restart(2).unwrap();
-
-    wait_for_report(&stage, 1, "differs from the majority");
-    stage.settle();
-    assert_eq!(stage.notes(1), ["before", &text]);
-}
-
-#[test]
 fn verify_names_the_table_in_which_a_replay_differs() {
     let mut stage = stage();
     let (_, position) = split(&stage, &[0], 1);

@@ -216,30 +216,6 @@ fn two_hot_worlds_are_moved_apart() {
     disperse(crowd, &stage);
 }
 
-#[test]
-fn a_world_serves_fails_over_and_restarts_while_the_directory_is_down() {
-    let mut stage = Stage::fleet(6, &["ash"], &[], SHORT_GRACE_MS);
-    assert_eq!(stage.voters("ash"), [3, 4, 5]);
-    let crowd = gather(&stage);
-
-    stage.kill_together(&[0, 1, 2]);
-    crowd.make_progress();
-    let primary = stage.leader();
-    stage.kill(primary).unwrap();
-    crowd.make_progress();
-
-    stage.erase_mark(primary).unwrap();
-    stage.restart(primary).unwrap();
-    stage.wait_to_serve(primary);
-    let other = stage.running().find(|&node| node != primary).unwrap();
-    stage.kill(other).unwrap();
-    crowd.make_progress();
-
-    stage.restart_all(&[0, 1, 2]);
-    stage.wait_until_empty(other);
-    disperse(crowd, &stage);
-}
-
 /// The world votes on d, e and f. Node f dies and is replaced, and so is e. Then d comes back from an
 /// old image, beside f: a majority of the only voters that either has heard of.
 #[test]

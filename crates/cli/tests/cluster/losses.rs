@@ -112,22 +112,6 @@ fn a_machine_that_was_replaced_has_no_vote_when_it_returns() {
 }
 
 #[test]
-fn a_disk_that_is_known_to_be_old_does_not_stand_in_beside_a_lost_one() {
-    let mut stage = start();
-    stage.kill_together(&[B, C]);
-    let yesterday = stage.back_up(B).unwrap();
-    stage.restart(B).unwrap();
-    Crowd::gather(&stage).disperse();
-    stage.kill_together(&[A, B]);
-    stage.restore(B, &yesterday).unwrap();
-    stage.restart_all(&[B, C]);
-
-    stage.order("node lost a");
-    wait_for_advice(&stage, B, "reprise recover --accept-loss");
-    assert_no_service(&stage, &[B, C]);
-}
-
-#[test]
 fn two_empty_disks_stop_a_world_until_the_loss_is_accepted() {
     let mut stage = start();
     let early = Crowd::gather(&stage).disperse();

@@ -52,7 +52,7 @@ fn a_match_has_its_templates_rows_wherever_it_is_placed_and_lasts_while_it_has_a
 
 #[test]
 fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
-    let stage = Stage::start("mischief", &["arena"], &[]);
+    let stage = Stage::start_alone("mischief", &["arena"], &[]);
     stage.order("world template arena --expire-after 1");
     // On a busy machine, the match may be gone before anyone has entered it.
     let (socket, entered) = find("a player to enter", || {
@@ -75,7 +75,7 @@ fn a_match_outlasts_the_wait_for_a_player_whose_connection_has_broken() {
 /// Every client ends on `forbidden`. On `session_expired` it would give its waiting calls to a new session.
 #[test]
 fn a_client_of_one_match_is_turned_away_from_the_next_with_its_key() {
-    let stage = Stage::start("mischief", &["arena"], &[]);
+    let stage = Stage::start_alone("mischief", &["arena"], &[]);
     stage.order("world template arena --expire-after 600");
     let hello = |token: &Option<String>, claim| {
         find("an answer", || {
@@ -112,7 +112,7 @@ fn a_client_of_one_match_is_turned_away_from_the_next_with_its_key() {
 
 #[test]
 fn a_match_expires_although_a_hub_answers_all_that_its_timer_sends() {
-    let stage = Stage::start("caravan", &["arena"], &[]);
+    let stage = Stage::start_alone("caravan", &["arena"], &[]);
     let module = reprise_builder::bundled_module("echo").unwrap();
     stage.publish("hub", &module).unwrap();
     stage.order("messages accept arena* --world hub");
@@ -141,7 +141,7 @@ fn a_match_expires_although_a_hub_answers_all_that_its_timer_sends() {
 
 #[test]
 fn a_node_is_ready_while_a_match_is_being_deleted() {
-    let stage = Stage::start("mischief", &["arena"], &[]);
+    let stage = Stage::start_alone("mischief", &["arena"], &[]);
     // By then it is no longer excused as new.
     stage.order("world template arena --expire-after 3");
     let get = |path: &str| stage.http(0, "GET", path, &stage.token, b"").unwrap();
@@ -160,7 +160,7 @@ fn a_node_is_ready_while_a_match_is_being_deleted() {
 
 #[test]
 fn a_match_is_filled_once_its_templates_quota_is_lifted() {
-    let stage = Stage::start("mischief", &["arena"], &[]);
+    let stage = Stage::start_alone("mischief", &["arena"], &[]);
     stage.add_scores(0..2000);
     stage.order("world template arena --expire-after 0");
     let set_quota = |method, query| {

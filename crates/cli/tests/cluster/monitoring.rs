@@ -166,7 +166,7 @@ fn a_node_that_has_lost_its_peers_is_alive_but_not_ready_and_its_metrics_say_why
 
 #[test]
 fn the_log_can_be_json_that_names_each_event_and_its_world() {
-    let stage = Stage::start("bank", &["bank"], &["--log-format=json"]);
+    let stage = Stage::start_alone("bank", &["bank"], &["--log-format=json"]);
     wait_until("the copy's role in the log", || {
         let log = stage.log(0).unwrap();
         let lines = log

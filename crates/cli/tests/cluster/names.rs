@@ -106,7 +106,7 @@ fn a_bare_delete_that_waited_in_a_paused_node_spares_a_later_world() {
 
 #[test]
 fn a_bare_request_destroys_nothing_in_a_world_whose_name_has_been_used_before() {
-    let stage = Stage::start("bank", &["bank", "orchard"], &[]);
+    let stage = Stage::start_alone("bank", &["bank", "orchard"], &[]);
     let ask = |request: &str, body: &[u8]| {
         let (method, path) = request.split_once(' ').unwrap();
         let path = format!("worlds/{path}");

@@ -14,36 +14,31 @@ pub(crate) fn is_present(stage: &Stage, session: u64) -> bool {
 
 /// Opens a socket, neither reads nor closes it, and waits for `disconnect` to be given its session.
 fn outlast_a_silent_client(stage: &Stage) {
-    let (_socket, Welcome { session, .. }) = Socket::with_session(stage, 1);
+    let (_socket, Welcome { session, .. }) = Socket::with_session(stage, 0);
     assert!(is_present(stage, session.0));
     wait_until("the player to leave", || !is_present(stage, session.0));
 }
 
 #[test]
 fn a_client_that_vanishes_without_closing_its_socket_is_seen_to_leave() {
-    outlast_a_silent_client(&Stage::with("mischief"));
+    outlast_a_silent_client(&Stage::alone("mischief"));
 }
 
 #[test]
 fn a_client_that_only_answers_pings_stays() {
-    let stage = Stage::with("mischief");
-    find("more pings than a silent client gets", || {
-        let (mut socket, Welcome { session, .. }) = Socket::with_session(&stage, 1);
-        match socket.answer_pings(5) {
-            Ok(()) => is_present(&stage, session.0).then_some(()),
-            // A busy node may send its clients away, but not for this reason.
-            Err(error) => {
-                assert!(!error.message.contains("ping"), "{error}");
-                None
-            }
-        }
-    });
+    let stage = Stage::alone("mischief");
+    let (mut socket, Welcome { session, .. }) = Socket::with_session(&stage, 0);
+
+    // That is more pings than a silent client gets.
+    socket.answer_pings(5).unwrap();
+
+    assert!(is_present(&stage, session.0));
 }
 
 #[test]
 fn a_tab_whose_scripts_are_frozen_stays() {
-    let stage = Stage::with("mischief");
-    browse("background.js", &[&stage.urls[1]], |_| {
+    let stage = Stage::alone("mischief");
+    browse("background.js", &[&stage.urls[0]], |_| {
         outlast_a_silent_client(&stage)
     });
 }

@@ -39,7 +39,7 @@ fn projects_that_share_a_target_folder_each_build_and_publish_their_own_code() {
         "build theirs/meadow --out theirs.wasm",
     );
 
-    let stage = Stage::start("bank", &[], &[]);
+    let stage = Stage::start_alone("bank", &[], &[]);
     for (module, world, motto) in [
         ("ours/meadow", "first", "ours"),
         ("theirs/meadow", "second", "theirs"),
@@ -99,7 +99,7 @@ fn a_projects_file_cannot_choose_an_archive() {
 
 #[test]
 fn a_copy_of_a_running_project_does_not_reach_the_originals_world() {
-    let (copy, original) = (TempDir::new().unwrap(), crate::rig::Stage::with("bank"));
+    let (copy, original) = (TempDir::new().unwrap(), crate::rig::Stage::alone("bank"));
     fs::create_dir(copy.path().join(".reprise")).unwrap();
     let copied = json!({
         "REPRISE_URL": original.urls[0], "REPRISE_TOKEN": original.token, "REPRISE_WORLD": "bank", "project": "/games/first",

@@ -134,7 +134,7 @@ fn a_match_is_made_through_a_proxy() {
 
 #[test]
 fn head_is_answered_as_get_is_without_the_body() {
-    let stage = Stage::with(WORLD);
+    let stage = Stage::alone(WORLD);
     for path in [
         "v1/health",
         "v1/alive",

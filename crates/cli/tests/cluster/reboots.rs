@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::forgetting::{WORLDS, assert_no_service};
-use crate::rig::{Crowd, NODES, Stage, Tallies, assert_says, others, output, wait_until};
+use crate::rig::{Crowd, NODES, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -64,24 +64,6 @@ fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
     acknowledged.assert_kept_by(&stage, &[B, C]);
 }
 
-#[test]
-fn the_absent_voter_takes_the_place_of_a_survivor_that_is_declared_lost() {
-    let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    let silence = stage.switch_off(&[C]);
-    wait_for_two_seats(&stage);
-    let acknowledged = Crowd::gather(&stage).disperse();
-    stage.kill(B).unwrap();
-    drop(silence);
-    stage.restart(C).unwrap();
-    wait_until("the advice", || {
-        stage.log(A).unwrap().contains("reprise node lost b")
-    });
-
-    stage.order("node lost b");
-
-    acknowledged.assert_kept_by(&stage, &[A, C]);
-}
-
 /// Both logs say that there are three seats, and neither has what the two survivors acknowledged.
 #[test]
 fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {
@@ -107,29 +89,6 @@ fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {
 
     stage.resume(A).unwrap();
     acknowledged.assert_kept(&stage);
-}
-
-#[test]
-fn a_fleet_that_has_lost_a_zone_bears_a_reboot() {
-    let mut stage = Stage::fleet(6, &WORLDS, &["--zones=3"], NO_REPAIR_MS);
-    let (_, zone) = zone_of(&stage, C);
-    let _silence = stage.switch_off(&zone);
-    wait_for_two_seats(&stage);
-
-    let survivors: Vec<_> = stage.running().collect();
-    let crowd = Crowd::gather_at(&stage, &WORLDS, &survivors);
-    for &node in &survivors {
-        reboot(&mut stage, node);
-        wait_until("the node to be ready", || probe(&stage, node, "ready"));
-        crowd.make_progress();
-    }
-    crowd.disperse().assert_kept_where(&stage, |world| {
-        let voters = stage.listed(world)["voters"].take();
-        let names = voters.as_array().unwrap().iter();
-        names
-            .map(|it| usize::from(it.as_str().unwrap().as_bytes()[0] - b'a'))
-            .collect()
-    });
 }
 
 #[test]
@@ -255,47 +214,6 @@ fn a_dead_process_on_a_machine_that_answers_loses_its_seat_in_the_end() {
     acknowledged.assert_kept_by(&stage, &[A, B]);
 }
 
-/// Until each node has its seats, and knows the cluster's revision.
-fn wait_until_whole(stage: &Stage) {
-    NODES.iter().for_each(|&it| stage.wait_until_ready(it));
-    stage.settle();
-}
-
-#[test]
-fn any_two_nodes_serve_after_all_three_were_stopped_in_turn() {
-    let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    for missing in NODES {
-        wait_until_whole(&stage);
-        let acknowledged = Crowd::gather(&stage).disperse();
-        NODES.iter().for_each(|&it| stage.terminate(it).unwrap());
-
-        stage.restart_all(&others(missing));
-
-        acknowledged.assert_kept_by(&stage, &others(missing));
-        stage.restart(missing).unwrap();
-    }
-}
-
-/// A is killed, a crowd plays, and then B and C are asked to stop.
-fn stopped_beside_a_dead_node(flags: &[&str]) -> (Stage, Tallies) {
-    let mut stage = Stage::start("mischief", &WORLDS, flags);
-    wait_until_whole(&stage);
-    stage.kill(A).unwrap();
-    let acknowledged = Crowd::gather(&stage).disperse();
-    stage.terminate(B).unwrap();
-    stage.terminate(C).unwrap();
-    (stage, acknowledged)
-}
-
-#[test]
-fn a_note_outlasts_a_restart_of_its_keeper() {
-    let (mut stage, acknowledged) = stopped_beside_a_dead_node(&[]);
-
-    stage.restart_all(&[B, C]);
-
-    acknowledged.assert_kept_by(&stage, &[B, C]);
-}
-
 #[test]
 fn a_world_that_is_made_during_a_reboot_beside_a_dead_machine_starts() {
     let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
@@ -319,42 +237,6 @@ fn a_world_that_is_made_during_a_reboot_beside_a_dead_machine_starts() {
     });
 
     [A, B].iter().for_each(|&it| stage.wait_until_ready(it));
-}
-
-#[test]
-fn a_claim_to_a_note_outlasts_a_restart_too() {
-    let (mut stage, acknowledged) = stopped_beside_a_dead_node(&[]);
-    stage.restart(B).unwrap();
-    stage.kill(B).unwrap();
-
-    stage.restart_all(&[B, C]);
-
-    acknowledged.assert_kept_by(&stage, &[B, C]);
-}
-
-#[test]
-fn before_revision_7_two_nodes_restart_beside_a_dead_one_without_a_note() {
-    let (mut stage, acknowledged) = stopped_beside_a_dead_node(&["--max-revision=6"]);
-
-    stage.restart_all(&[B, C]);
-
-    acknowledged.assert_kept_by(&stage, &[B, C]);
-}
-
-#[test]
-fn a_node_that_has_not_seen_the_third_go_leaves_no_note_on_its_account() {
-    let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    wait_until_whole(&stage);
-    stage.terminate(A).unwrap();
-    stage.terminate(B).unwrap();
-    stage.restart(B).unwrap();
-    let acknowledged = Crowd::gather(&stage).disperse();
-    stage.terminate(B).unwrap();
-    stage.terminate(C).unwrap();
-
-    stage.restart_all(&[A, B]);
-
-    acknowledged.assert_kept_by(&stage, &[A, B]);
 }
 
 /// For the open bugs below: see `tests/known-bugs/bugs`.

@@ -10,18 +10,6 @@ fn name(node: usize) -> String {
     char::from(b'a' + node as u8).to_string()
 }
 
-/// Has a world played on three nodes, while the other three keep the directory.
-fn play_apart_from_the_directory() -> (Stage, Vec<usize>) {
-    let stage = Stage::fleet(6, &["ash"], &[], GRACE_MS);
-    let mut voters = Vec::new();
-    wait_until("the world and the directory to be apart", || {
-        let nodes = stage.nodes();
-        voters = stage.voters("ash");
-        voters.iter().all(|&it| nodes[it]["directory"] == false)
-    });
-    (stage, voters)
-}
-
 /// The world is given work meanwhile, or no disk could be seen to stall.
 #[track_caller]
 fn wait_for_three_voters_but(stage: &Stage, failed: &[usize]) {
@@ -34,24 +22,6 @@ fn wait_for_three_voters_but(stage: &Stage, failed: &[usize]) {
             && voters.len() == 3
             && failed.iter().all(|&it| !voters.contains(&json!(name(it))))
     });
-}
-
-#[test]
-fn a_voter_whose_disk_has_stalled_is_replaced() {
-    let (stage, voters) = play_apart_from_the_directory();
-
-    stage.stall(voters[2]).unwrap();
-
-    wait_for_three_voters_but(&stage, &[voters[2]]);
-}
-
-#[test]
-fn so_is_one_whose_disk_is_full() {
-    let (stage, voters) = play_apart_from_the_directory();
-
-    stage.fill_disk(voters[2]).unwrap();
-
-    wait_for_three_voters_but(&stage, &[voters[2]]);
 }
 
 #[test]

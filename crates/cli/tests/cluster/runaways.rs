@@ -68,7 +68,7 @@ fn a_copy_that_began_from_a_snapshot_runs_out_of_budget_where_the_others_do() {
 
 #[test]
 fn a_player_learns_how_a_reducer_failed_and_watchers_see_nothing_of_it() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let player = Player::starting_at(&stage, 0);
     player.watch(&["SELECT * FROM note", "SELECT * FROM shout"]);
     let (notes, shouts) = (

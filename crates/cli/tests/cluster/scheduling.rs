@@ -185,7 +185,7 @@ fn of_a_flood_of_large_failing_calls_few_reach_the_log_and_no_one_else_is_thrott
 
 #[test]
 fn a_timer_passes_background_work_that_was_due_before_it_and_that_work_is_still_done() {
-    let stage = Stage::with("siege");
+    let stage = Stage::alone("siege");
     stage.run("sow", json!({"count": 2000, "every": null, "steps": 1000}));
 
     wait_until("every crop to be reaped", || {

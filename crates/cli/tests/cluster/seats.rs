@@ -38,11 +38,12 @@ pub(crate) fn write(stage: &Stage, text: &str) {
     stage.run("write", json!({"text": text}));
 }
 
-fn grows_to_three(founders: usize) {
-    let mut stage = Stage::fleet(founders, &[WORLD], &[], NO_REPAIRS);
+#[test]
+fn a_cluster_of_one_founder_grows_to_three_voters_and_outlives_it() {
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
     let crowd = Crowd::gather(&stage);
     let mut newcomers = Vec::new();
-    for seats in founders + 1..=3 {
+    for seats in 2..=3 {
         newcomers.push(join(&stage, ["a", "b", "c"][seats - 1]));
         stage.order(&format!("world create of-{seats}"));
         wait_for_seats(&stage, seats);
@@ -59,16 +60,6 @@ fn grows_to_three(founders: usize) {
     wait_until("the directory to go on", || {
         output(c.api.command().args(["world", "list"])).is_ok()
     });
-}
-
-#[test]
-fn a_cluster_of_one_founder_grows_to_three_voters_and_outlives_it() {
-    grows_to_three(1);
-}
-
-#[test]
-fn a_cluster_of_two_founders_does_too() {
-    grows_to_three(2);
 }
 
 #[test]

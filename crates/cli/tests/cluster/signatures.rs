@@ -222,7 +222,7 @@ fn a_job_visits_every_row_once_though_an_upgrade_widens_its_tables_key() {
 
 #[test]
 fn a_new_ceiling_for_the_same_module_runs_no_upgrade_reducer() {
-    let stage = Stage::with("payroll-1");
+    let stage = Stage::alone("payroll-1");
     let module = bundled_module("payroll-1").unwrap();
     let revision = |node| stage.copy(node, stage.world())["revision"].take();
     wait_until("the world to be revised", || revision(0).as_u64() > Some(1));

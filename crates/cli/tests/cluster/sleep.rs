@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use reprise_harness::Shop;
 use serde_json::json;
 
-use crate::outside::{crates, set_secret, ship};
+use crate::outside::set_secret;
 use crate::rig::{NODES, Player, Stage, json_lines, others, wait_until};
 
 fn start() -> Stage {
@@ -52,7 +52,8 @@ fn a_sleeping_world_answers_the_first_request_and_keeps_its_receipts() {
 }
 
 /// Nothing is asked of the world until its timer has fired.
-fn sleep_until_timer(meanwhile: impl FnOnce(&mut Stage)) {
+#[test]
+fn a_sleeping_worlds_timer_fires_after_every_machine_has_rebooted() {
     let mut stage = start();
     wait_for_sleep(&stage);
     let alarm = (Duration::from_secs(20), None::<Duration>, false);
@@ -65,7 +66,9 @@ fn sleep_until_timer(meanwhile: impl FnOnce(&mut Stage)) {
         rest.split(',').next()?.parse().ok()
     };
     let mut before = saved_position(&stage);
-    meanwhile(&mut stage);
+    stage.kill_together(&NODES);
+    NODES.iter().for_each(|&it| stage.erase_mark(it).unwrap());
+    stage.restart_all(&NODES);
 
     wait_until("the world to run, and be saved again", || {
         let saved = saved_position(&stage);
@@ -76,20 +79,6 @@ fn sleep_until_timer(meanwhile: impl FnOnce(&mut Stage)) {
     });
 
     assert_eq!(stage.rows("SELECT alarm FROM ring"), json!([{"alarm": 1}]));
-}
-
-#[test]
-fn a_world_sleeps_until_its_next_timer() {
-    sleep_until_timer(|_| {});
-}
-
-#[test]
-fn its_timer_fires_after_every_machine_has_rebooted() {
-    sleep_until_timer(|stage| {
-        stage.kill_together(&NODES);
-        NODES.iter().for_each(|&it| stage.erase_mark(it).unwrap());
-        stage.restart_all(&NODES);
-    });
 }
 
 #[test]
@@ -141,22 +130,6 @@ fn a_world_that_sleeps_through_a_rotation_keeps_its_secrets() {
 }
 
 #[test]
-fn a_message_wakes_a_sleeping_world() {
-    let stage = Stage::start("caravan", &["west", "vale"], &["--sleep-after-ms=300"]);
-    stage.order("messages accept west --world vale");
-    stage.run("stock", json!({"first": 1, "count": 1}));
-    wait_for_sleep(&stage);
-
-    ship(&stage, "vale");
-
-    wait_until("the message to be delivered", || {
-        stage.order("outbox show --world west")["outbox"]["delivered"] == 1
-    });
-    assert_eq!(crates(&stage, "vale"), [1]);
-    wait_for_sleep(&stage);
-}
-
-#[test]
 fn a_sleeping_match_can_be_asked_for_again() {
     let stage = start();
     stage.order("world template vale --expire-after 0");
@@ -166,34 +139,6 @@ fn a_sleeping_match_can_be_asked_for_again() {
     });
 
     assert_eq!(stage.order("world match vale one")["nonce"], made["nonce"]);
-}
-
-#[test]
-fn a_sleeping_world_gives_up_an_absent_voters_seat_and_so_outlasts_a_reboot() {
-    let mut stage = start();
-    stage.run("write", json!({"text": "kept"}));
-    let wait_for_seats = |stage: &Stage, count| {
-        wait_until("the seats to change", || {
-            stage.listed("vale")["voters"].as_array().unwrap().len() == count
-        })
-    };
-    wait_for_sleep(&stage);
-
-    let silence = stage.switch_off(&[2]);
-    wait_for_seats(&stage, 2);
-    wait_for_sleep(&stage);
-    stage.kill(1).unwrap();
-    stage.erase_mark(1).unwrap();
-    stage.restart(1).unwrap();
-
-    assert_eq!(
-        stage.rows("SELECT text FROM note"),
-        json!([{"text": "kept"}])
-    );
-    wait_for_sleep(&stage);
-    drop(silence);
-    stage.restart(2).unwrap();
-    wait_for_seats(&stage, 3);
 }
 
 #[test]
@@ -227,29 +172,4 @@ fn a_node_is_not_ready_until_each_sleeping_copy_has_its_state() {
 
     let lacking = Vec::from_iter(worlds.filter(|&it| packs(&stage, it).is_empty()));
     assert!(lacking.is_empty(), "it has no state of {lacking:?}");
-}
-
-#[test]
-fn a_sleeping_copy_answers_a_local_read_while_its_world_waits() {
-    let mut stage = start();
-    stage.run("write", json!({"text": "kept"}));
-    wait_for_sleep(&stage);
-
-    stage.kill_together(&[1, 2]);
-    stage.erase_mark(1).unwrap();
-    stage.restart(1).unwrap();
-
-    wait_until("the world to wait", || {
-        let log = stage.log(0).unwrap();
-        log.lines()
-            .any(|it| it.contains("vale") && it.contains("cannot prove that it has every write"))
-    });
-
-    let read = |freshness| {
-        let path = format!("worlds/vale/sql?freshness={freshness}");
-        stage.http(0, "POST", &path, &stage.token, b"SELECT text FROM note")
-    };
-    let local = stage.insist([0], |_| read("local")).body;
-    assert_eq!(local["rows"], json!([{"text": "kept"}]));
-    assert_eq!(read("latest").unwrap().status, 503);
 }

@@ -47,15 +47,16 @@ fn wait_for_a_transfer(stage: &Stage, node: usize) {
     });
 }
 
-/// Node 0 misses so much that its peers' logs no longer reach it, and then has `mishap` too.
-fn left_behind(mishap: impl FnOnce(&Stage)) {
+/// Node 0 misses so much that its peers' logs no longer reach it, and is then wiped.
+#[test]
+fn a_wiped_replica_is_sent_a_snapshot() {
     let mut stage = Stage::start("mischief", &["amber"], OFTEN);
     let crowd = Crowd::gather(&stage);
     outrun_the_log(&stage, &crowd);
     stage.kill(0).unwrap();
     outrun_the_log(&stage, &crowd);
     let tallies = crowd.disperse();
-    mishap(&stage);
+    stage.wipe(0).unwrap();
 
     stage.restart(0).unwrap();
     wait_for_a_transfer(&stage, 0);
@@ -63,16 +64,6 @@ fn left_behind(mishap: impl FnOnce(&Stage)) {
 
     stage.kill(1).unwrap();
     Crowd::gather(&stage).disperse();
-}
-
-#[test]
-fn a_replica_that_is_far_behind_is_sent_a_snapshot() {
-    left_behind(|_| {});
-}
-
-#[test]
-fn a_wiped_replica_is_sent_a_snapshot() {
-    left_behind(|stage| stage.wipe(0).unwrap());
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn a_player_who_floods_a_looping_reducer_is_throttled_and_named_and_no_one_else_
 
 #[test]
 fn a_throttled_http_call_is_told_when_to_retry_and_then_runs_under_the_same_key() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let call = |key: &str| {
         stage.call(
             0,
@@ -88,7 +88,7 @@ fn a_throttled_http_call_is_told_when_to_retry_and_then_runs_under_the_same_key(
 
 #[test]
 fn a_player_who_keeps_scanning_a_large_table_is_throttled_and_no_one_else_is() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     for _ in 0..50 {
         stage.run("fill", json!({"count": 1000}));
     }
@@ -114,7 +114,7 @@ fn a_player_who_keeps_scanning_a_large_table_is_throttled_and_no_one_else_is() {
 
 #[test]
 fn one_player_cannot_take_all_the_live_queries_that_no_index_serves() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let [glutton, neighbour] = [0; 2].map(|node| Player::bound_to(&stage, node));
     let watch = |player: &Player, numbers: std::ops::Range<u32>| {
         let unindexed = |number| format!("SELECT * FROM ring WHERE alarm <> {number}");

@@ -90,7 +90,7 @@ fn a_log_that_ends_before_its_snapshot_is_named() {
 
 #[test]
 fn a_folder_that_a_node_is_using_is_refused() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let (report, is_sound) = stage.verify(0);
     assert!(!is_sound);
     assert_says(report, "another process is using it");

@@ -57,10 +57,10 @@ fn an_action_on_one_node_reaches_watchers_on_all_three() {
 
 #[test]
 fn a_joined_row_comes_and_goes_with_the_row_that_it_is_joined_to() {
-    let stage = Stage::with("lanternfall");
+    let stage = Stage::alone("lanternfall");
     let (ann, _) = enter(&stage, 0, "Ann", WEST);
-    let (bob, _) = enter(&stage, 1, "Bob", EAST);
-    let watcher = Player::bound_to(&stage, 2);
+    let (bob, _) = enter(&stage, 0, "Bob", EAST);
+    let watcher = Player::bound_to(&stage, 0);
     watcher.watch(&[
         "SELECT avatar.* FROM avatar JOIN location ON avatar.id = location.id \
                      WHERE location.chunk = 1",
@@ -85,8 +85,8 @@ fn a_joined_row_comes_and_goes_with_the_row_that_it_is_joined_to() {
 
 #[test]
 fn a_view_is_swapped_in_one_step_that_leaves_shared_rows_alone() {
-    let stage = Stage::with("lanternfall");
-    let player = Player::starting_at(&stage, 2);
+    let stage = Stage::alone("lanternfall");
+    let player = Player::starting_at(&stage, 0);
     player.watch(&["SELECT * FROM vein WHERE chunk IN (0, 1)"]);
     let changes = player.record::<Vein>("vein");
     let (sizes, seen) = std::sync::mpsc::channel();
@@ -151,7 +151,7 @@ fn events_reach_those_who_listen_each_once_and_in_order() {
 
 #[test]
 fn one_off_queries_project_filter_join_order_limit_count_and_sum() {
-    let stage = Stage::with("lanternfall");
+    let stage = Stage::alone("lanternfall");
     let players = [
         ("Ann", WEST),
         ("Bob", EAST),

@@ -102,7 +102,7 @@ fn a_repeat_from_a_later_snapshot_adds_rows_only_if_some_are_missing() {
 #[test]
 fn a_transaction_needs_the_one_before_it_but_not_that_ones_rows() {
     let folder = TempDir::new().unwrap();
-    let stage = Stage::start(
+    let stage = Stage::start_alone(
         "caravan",
         &["west"],
         &[&flag(&folder), "--archive-interval=100ms"],

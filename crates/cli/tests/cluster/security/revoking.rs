@@ -196,7 +196,7 @@ fn its_socket_lasts_only_while_the_node_can_ask_the_directory() {
 
 #[test]
 fn its_open_cursor_stops_giving_rows() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     stage.run("open", json!({"first": 1, "count": 50, "balance": 1}));
     let address = stage.urls[0].trim_start_matches("http://");
     let url = format!("postgres://anyone:{}@{address}/bank", issue(&stage));

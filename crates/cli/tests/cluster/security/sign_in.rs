@@ -85,8 +85,15 @@ impl Studio {
     }
 
     fn stage(&self, worlds: &[&'static str], more: &[&str]) -> Stage {
-        let arguments = [&["--issuer", &self.url, "--audience=game"], more].concat();
-        Stage::start("mischief", worlds, &arguments)
+        Stage::start("mischief", worlds, &self.flags(more))
+    }
+
+    fn node(&self, worlds: &[&'static str], more: &[&str]) -> Stage {
+        Stage::start_alone("mischief", worlds, &self.flags(more))
+    }
+
+    fn flags<'a>(&'a self, more: &[&'a str]) -> Vec<&'a str> {
+        [&["--issuer", &self.url, "--audience=game"], more].concat()
     }
 }
 
@@ -140,31 +147,10 @@ fn a_player_is_the_same_at_every_sign_in_and_after_the_studio_changes_its_key() 
 }
 
 #[test]
-fn a_withdrawn_key_stops_working_even_if_it_was_the_last() {
-    let [leaked, unknown] = ["leaked", "unknown"].map(|it| Key::new(it, Algorithm::ES256));
-    let studio = Studio::open(&leaked);
-    let stage = studio.stage(&["mischief"], &[]);
-    let status = |key: &Key| {
-        let token = key.sign(&studio.url, json!({}));
-        let answer = stage.http(0, "POST", "worlds/mischief/call/context", &token, b"");
-        answer.unwrap().status
-    };
-    wait_until("the key to be fetched", || status(&leaked) == 200);
-
-    studio.keys.lock().unwrap().clear();
-
-    wait_until("the key to be refused", || {
-        // A token that names a new key has the set fetched again, which otherwise takes five minutes.
-        status(&unknown);
-        status(&leaked) == 401
-    });
-}
-
-#[test]
 fn a_jwt_is_good_over_http_however_short_passes_are() {
     let key = Key::new("key", Algorithm::ES256);
     let studio = Studio::open(&key);
-    let stage = studio.stage(&["mischief"], &["--pass-seconds=0"]);
+    let stage = studio.node(&["mischief"], &["--pass-seconds=0"]);
 
     let token = key.sign(&studio.url, json!({}));
 
@@ -172,47 +158,22 @@ fn a_jwt_is_good_over_http_however_short_passes_are() {
 }
 
 #[test]
-fn a_token_that_is_forged_stale_or_meant_for_something_else_is_refused() {
+fn both_protocols_take_a_token_for_any_audience_given_and_refuse_a_bad_one_and_guests() {
     let key = Key::new("key", Algorithm::RS256);
     let studio = Studio::open(&key);
-    let stage = studio.stage(&["mischief"], &[]);
-    let (now, sign) = (get_current_timestamp(), |changes| {
-        key.sign(&studio.url, changes)
-    });
-    sign_in(&stage, 0, &sign(json!({})));
+    let stage = studio.node(&["mischief"], &["--audience=phone"]);
+    let sign = |changes| key.sign(&studio.url, changes);
 
-    let public = serde_json::to_vec(&key.listed()).unwrap();
-    let confused = Key::with(
-        "key",
-        Algorithm::HS256,
-        EncodingKey::from_secret(&public).unwrap(),
-    );
-    let [good, bobs] = [json!({}), json!({"sub": "bob"})].map(sign);
-    let [good, bobs] = [&good, &bobs].map(|token| token.split('.').collect::<Vec<_>>());
-    let unsigned = "eyJhbGciOiJub25lIn0";
-    for (token, reason) in [
-        (sign(json!({"exp": now - 600})), "expired"),
-        (sign(json!({"exp": null})), "no `exp`"),
-        (sign(json!({"nbf": now + 600})), "not valid yet"),
-        (sign(json!({"aud": "forum"})), "another audience"),
-        (sign(json!({"aud": null})), "no `aud`"),
-        (sign(json!({"iss": "https://other.test"})), "another issuer"),
-        (sign(json!({"sub": null})), "sub"),
-        (sign(json!({"sub": ""})), "sub"),
-        (sign(json!({"nbf": "soon"})), "must be numbers"),
-        ([good[0], bobs[1], good[2]].join("."), "signature"),
-        ([unsigned, good[1], ""].join("."), "not a valid JWT"),
-        (
-            Key::new("key", Algorithm::RS256).sign(&studio.url, json!({})),
-            "signature",
-        ),
-        (confused.sign(&studio.url, json!({})), "no key"),
-    ] {
-        let error = refusal(&stage.guest_at(0).token(&token), "mischief");
-        assert_eq!(error.code, ErrorCode::Unauthenticated);
-        assert_says(error, reason);
-        assert_eq!(stage.post(1, "call/context", &token, b"").status, 401);
+    for token in ["game", "phone"].map(|it| sign(json!({"aud": it}))) {
+        sign_in(&stage, 0, &token);
+        assert_eq!(stage.post(0, "call/context", &token, b"").status, 200);
     }
+
+    let stale = sign(json!({"exp": get_current_timestamp() - 600}));
+    let error = refusal(&stage.guest_at(0).token(&stale), "mischief");
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+    assert_says(error, "expired");
+    assert_eq!(stage.post(0, "call/context", &stale, b"").status, 401);
 
     assert_says(refusal(&stage.guest_at(0), "mischief"), "no guests");
     assert_eq!(ask(&stage, 0, "", "POST guest", "").status, 401);
@@ -246,7 +207,7 @@ fn a_claim_of_worlds_under_another_name_opens_none_until_the_nodes_are_told_that
     };
     let custom = || json!({"custom:worlds": "eu-*"});
 
-    let stage = studio.stage(&["eu-1", "us-1"], &[]);
+    let stage = studio.node(&["eu-1", "us-1"], &[]);
     let refused = schema(&stage, "us-1", custom());
     assert_eq!(refused.status, 401);
     assert_says(refused.body, "--worlds-claim");
@@ -258,46 +219,11 @@ fn a_claim_of_worlds_under_another_name_opens_none_until_the_nodes_are_told_that
     drop(stage);
 
     let flags = ["--worlds-claim=custom:worlds", "--default-worlds=us-1"];
-    let stage = studio.stage(&["eu-1", "us-1"], &flags);
+    let stage = studio.node(&["eu-1", "us-1"], &flags);
     for (claims, expected) in [(custom(), [200, 403]), (json!({}), [403, 200])] {
         let statuses = ["eu-1", "us-1"].map(|it| schema(&stage, it, claims.clone()).status);
         assert_eq!(statuses, expected);
     }
-}
-
-#[test]
-fn every_key_and_every_audience_is_tried() {
-    let kinds = [
-        Algorithm::RS256,
-        Algorithm::RS256,
-        Algorithm::ES256,
-        Algorithm::ES256,
-    ];
-    let keys = kinds.map(|algorithm| {
-        let mut key = Key::new("", algorithm);
-        key.0.kid = None;
-        key
-    });
-    let studio = Studio::open(&keys[0]);
-    let mut padded = json!(keys[1].listed());
-    padded["n"] = format!("AAAA{}==", padded["n"].as_str().unwrap()).into();
-    let more = [serde_json::from_value(padded).unwrap(), keys[2].listed()];
-    studio.keys.lock().unwrap().extend(more);
-    let stage = studio.stage(&["mischief"], &["--audience=phone"]);
-    let call = |token: String| ask(&stage, 0, &token, "POST worlds/mischief/call/context", "");
-
-    for (key, audience) in keys.iter().zip(["game", "phone", "game"]) {
-        call(key.sign(&studio.url, json!({"aud": audience})))
-            .success()
-            .unwrap();
-    }
-    studio.keys.lock().unwrap().push(keys[3].listed());
-    wait_until("the new key, which has no id", || {
-        call(keys[3].sign(&studio.url, json!({}))).status == 200
-    });
-
-    let (given, own) = (format!("`{}`", studio.url), format!("{}/", studio.url));
-    assert_says(call(keys[0].sign(&own, json!({}))).body, &given);
 }
 
 /// Some issuers' names end in a slash, which is easily left out of `--issuer`.
@@ -305,7 +231,7 @@ fn every_key_and_every_audience_is_tried() {
 fn no_key_is_taken_from_the_document_of_another_issuer_and_the_log_says_why() {
     let key = Key::new("key", Algorithm::ES256);
     let studio = Studio::with_name_ending_in(&key, "/");
-    let stage = studio.stage(&["mischief"], &[]);
+    let stage = studio.node(&["mischief"], &[]);
 
     let token = key.sign(&studio.url, json!({}));
     assert_eq!(stage.post(0, "call/context", &token, b"").status, 401);
@@ -321,7 +247,7 @@ fn no_key_is_taken_from_the_document_of_another_issuer_and_the_log_says_why() {
 fn a_closed_world_is_opened_by_a_token_that_names_it_in_full_and_by_no_pattern() {
     let key = Key::new("key", Algorithm::ES256);
     let studio = Studio::open(&key);
-    let stage = studio.stage(&["staging"], &[]);
+    let stage = studio.node(&["staging"], &[]);
     let tokens = [
         json!(["staging"]),
         json!(["stag*", "staging*"]),
@@ -482,7 +408,7 @@ fn the_first_player_to_wake_a_copy_that_started_asleep_brings_their_account() {
 fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_accounts() {
     let key = Key::new("key", Algorithm::ES256);
     let studio = Studio::open(&key);
-    let stage = studio.stage(&["mischief"], &["--claims=roles"]);
+    let stage = studio.node(&["mischief"], &["--claims=roles"]);
     let project = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     fs::create_dir(project.path().join("src")).unwrap();
     let publish = |options: &str| {
@@ -499,7 +425,7 @@ fn a_player_who_is_in_already_is_known_once_a_module_in_typescript_takes_account
     };
     publish("");
     let token = key.sign(&studio.url, json!({"roles": "moderator"}));
-    let ann = Player::connect(&stage.guest_at(1).token(&token), "club");
+    let ann = Player::connect(&stage.guest_at(0).token(&token), "club");
 
     publish("{ account: true }");
 

@@ -136,7 +136,7 @@ fn a_nodes_word_for_its_client_holds_whatever_a_proxy_says_of_the_address() {
 
 #[test]
 fn strangers_who_announce_large_bodies_take_no_room_from_a_player() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let token = Player::starting_at(&stage, 0).token;
     let _strangers = [(); 64].map(|()| {
         let mut stream = connect_from(1, &stage.urls[0]);
@@ -160,7 +160,7 @@ fn strangers_who_announce_large_bodies_take_no_room_from_a_player() {
 
 #[test]
 fn a_websocket_must_sign_in_first_briefly_and_soon() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let silent = Socket::open(&stage, 0);
     let last_words = |abuse: &dyn Fn(&mut Socket)| {
         let mut socket = Socket::open(&stage, 0);

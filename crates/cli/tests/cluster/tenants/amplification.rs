@@ -100,7 +100,7 @@ fn a_view_that_multiplies_a_change_is_closed_alone_and_gets_no_part_of_it() {
 
 #[test]
 fn a_frame_of_calls_whose_refusals_are_long_closes_its_connection() {
-    let mut stage = Stage::start("mischief", &[], &[]);
+    let mut stage = Stage::start_alone("mischief", &[], &[]);
     publish_list_of(&mut stage, wide_struct());
     let mut frame = Vec::new();
     for sequence in 1..=200 {
@@ -124,7 +124,7 @@ fn a_frame_of_calls_whose_refusals_are_long_closes_its_connection() {
 
 #[test]
 fn fields_that_json_leaves_out_are_counted_before_they_are_made() {
-    let mut stage = Stage::start("mischief", &[], &[]);
+    let mut stage = Stage::start_alone("mischief", &[], &[]);
     let studio = publish_list_of(&mut stage, wide_struct());
 
     let arguments = json!({"list": vec![json!({}); 2000]}).to_string();
@@ -138,7 +138,7 @@ fn fields_that_json_leaves_out_are_counted_before_they_are_made() {
 
 #[test]
 fn a_result_that_would_be_huge_as_json_is_refused_by_both_protocols() {
-    let mut stage = Stage::start("mischief", &[], &[]);
+    let mut stage = Stage::start_alone("mischief", &[], &[]);
     let studio = publish_list_of(&mut stage, wide_struct());
     let row = json!({"id": 1, "list": vec![json!({}); 1000]}).to_string();
     let imported = stage.post(0, "import/thing", &studio, row.as_bytes());
@@ -160,7 +160,7 @@ fn a_result_that_would_be_huge_as_json_is_refused_by_both_protocols() {
 
 #[test]
 fn a_value_that_would_be_huge_as_json_is_left_out_of_an_answer_that_says_it_ran() {
-    let stage = Stage::start("mischief", &[], &[]);
+    let stage = Stage::start_alone("mischief", &[], &[]);
     let nest = |inner, _| Type::Struct(vec![Field::new(&"n".repeat(64), inner)]);
     let module = giving_module((0..8).fold(Type::U8, nest));
     let published = ask(&stage, &stage.token, "POST worlds/odd/publish", &module);

@@ -8,7 +8,7 @@ use reprise_types::{QueryId, RequestId, wire};
 use serde_json::json;
 
 use super::guest;
-use super::reads::stage_with_scores;
+use super::reads::node_with_scores;
 use crate::rig::{Socket, Stage, connect_from, find, send_raw, wait_until};
 
 const NO_ROOM: &str = "have not been read";
@@ -18,9 +18,9 @@ const MORE_THAN_A_SHARE: usize = 20;
 const ENDLESS_QUERIES: u64 = 12;
 
 /// With 100 kB of rows. Only the address that the rig itself uses is trusted.
-fn small_nodes() -> Stage {
+fn small_node() -> Stage {
     let flags = ["--trusted-networks=127.0.0.1/32", "--memory-mb=4096"];
-    let stage = Stage::start("mischief", &["mischief"], &flags);
+    let stage = Stage::start_alone("mischief", &["mischief"], &flags);
     fill_level(&stage, 0);
     stage
 }
@@ -96,7 +96,7 @@ fn look_at(stream: &TcpStream) -> Result<(), String> {
 }
 
 fn one_address_is_refused_alone(ask: fn(&Stage, u8) -> TcpStream) {
-    let stage = small_nodes();
+    let stage = small_node();
 
     let unread = [(); MORE_THAN_A_SHARE].map(|()| ask(&stage, 2));
 
@@ -122,7 +122,7 @@ fn the_guests_of_an_address_have_one_share_for_answers_that_they_do_not_read() {
 
 #[test]
 fn guests_behind_a_trusted_proxy_have_a_share_each() {
-    let stage = small_nodes();
+    let stage = small_node();
 
     let unread = [(); MORE_THAN_A_SHARE].map(|()| ask_for_a_large_view(&stage, 1));
 
@@ -136,7 +136,7 @@ fn guests_behind_a_trusted_proxy_have_a_share_each() {
 /// Each is sent one update of 10 MB, which is within a connection's own bounds.
 #[test]
 fn an_address_that_hoards_updates_has_connections_closed_and_another_has_not() {
-    let stage = small_nodes();
+    let stage = small_node();
     let sql = "SELECT * FROM score WHERE level = 1";
     let mut sockets = Vec::<(Socket, TcpStream)>::new();
     for host in [3].into_iter().chain([2; 2 * MORE_THAN_A_SHARE]) {
@@ -164,7 +164,7 @@ fn an_address_that_hoards_updates_has_connections_closed_and_another_has_not() {
 
 /// The owner's queries have a budget that lasts for hours.
 fn queries_stop_when_their_client_goes<T>(ask: impl Fn(&Stage, &str) -> T) {
-    let stage = stage_with_scores(2000);
+    let stage = node_with_scores(2000);
     let endless = "SELECT COUNT(*) FROM score a JOIN score b ON a.level = b.level \
                    JOIN score c ON b.level = c.level";
     let are_jobs_waiting = || {

@@ -262,7 +262,7 @@ fn a_step_of_a_restore_with_millions_of_empty_rows_or_counters_is_refused_as_it_
 
 #[test]
 fn a_token_has_only_so_much_room_for_steps_of_many_small_rows_that_wait() {
-    let stage = &Stage::start("mischief", &[], &[]);
+    let stage = &Stage::start_alone("mischief", &[], &[]);
     let token = &tenant(stage, "studio", LONG_CALLS);
     (ask(
         stage,

@@ -78,7 +78,7 @@ fn a_full_node_that_never_votes_stops_no_world() {
 /// Rows alone would come to far less than the nodes have for them.
 #[test]
 fn small_worlds_fill_their_nodes_by_what_they_take_beside_their_rows() {
-    let stage = Stage::start("mischief", &["first"], &["--memory-mb=32"]);
+    let stage = Stage::start_alone("mischief", &["first"], &["--memory-mb=32"]);
     let manage = |request: &str| ask(&stage, &stage.token, request, b"");
     let create = |number: usize| manage(&format!("PUT worlds/w{number}"));
     (0..50).for_each(|it| _ = create(it).success().unwrap());
@@ -265,7 +265,7 @@ fn full_nodes_take_new_code_under_the_same_rule_and_let_its_table_be_made_privat
 /// The world would take 17 MB, and the copies of its indexes 13 more.
 #[test]
 fn rows_do_not_become_visible_beyond_the_room_that_their_nodes_have() {
-    let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
+    let stage = Stage::start_alone("bank", &["bank"], &["--memory-mb=32"]);
     let rule = Visibility::Rule("more_0 <> 0".into());
     publish_notes_as(&stage, rule, 3, 1).success().unwrap();
     let write = |step: u32| {
@@ -288,7 +288,7 @@ fn a_restore_is_refused_once_its_indexes_of_visible_rows_would_not_fit() {
     use reprise_types::input::Restoration;
     use reprise_types::{Data, TableId, wire};
 
-    let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
+    let stage = Stage::start_alone("bank", &["bank"], &["--memory-mb=32"]);
     let send = |step| {
         ask(
             &stage,

@@ -21,7 +21,7 @@ fn restore(module: &[u8], ceiling_us: u32) -> Vec<u8> {
 
 #[test]
 fn a_token_cannot_go_over_the_ceiling_that_it_was_granted() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let usual = tenant(&stage, "usual", &["--worlds=t-*"]);
     let trusted = tenant(&stage, "trusted", &["--worlds=t-*", "--ceiling-us=50000"]);
     let [brief, long] = [10_000, 50_000].map(|budget_us| spinning_module(budget_us, ""));
@@ -74,7 +74,7 @@ fn a_token_creates_no_more_worlds_than_it_was_granted_even_on_several_nodes_at_o
 
 #[test]
 fn a_quota_outlives_its_world() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let token = tenant(&stage, "studio", &["--worlds=t-*", "--quota-mb=3"]);
     let module = bundled_module("mischief").unwrap();
     let run = |request, body: &[u8]| ask(&stage, &token, request, body).success().unwrap();
@@ -107,7 +107,7 @@ fn a_quota_outlives_its_world() {
 
 #[test]
 fn a_match_is_held_to_the_names_the_count_and_the_quota_of_its_token() {
-    let stage = Stage::start("mischief", &["vale"], &[]);
+    let stage = Stage::start_alone("mischief", &["vale"], &[]);
     stage.order("world template vale --expire-after 0");
     let narrow = tenant(&stage, "narrow", &["--worlds=vale"]);
     let token = tenant(

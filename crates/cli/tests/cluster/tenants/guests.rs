@@ -101,7 +101,7 @@ fn a_long_change_of_view_is_planned_in_turns_that_leave_time_for_others() {
 /// Either query would take hours, if its patterns were tried on the long text for nothing.
 #[test]
 fn patterns_are_never_tried_on_a_hidden_row_and_are_paid_for_on_a_visible_one() {
-    let mut stage = Stage::start("mischief", &[], &[]);
+    let mut stage = Stage::start_alone("mischief", &[], &[]);
     let columns = ["id", "box", "answers", "secrecy", "code"].map(|it| Field::new(it, Type::U32));
     let index = |place: u16| Index {
         name: format!("by_{place}"),
@@ -148,7 +148,7 @@ fn patterns_are_never_tried_on_a_hidden_row_and_are_paid_for_on_a_visible_one() 
 
 #[test]
 fn arguments_are_never_built_into_a_tree() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let body = format!(r#"{{"from": [{}0]}}"#, "[[[[0]]]],".repeat(200_000));
     let before = peak_megabytes(&stage, 0);
 
@@ -168,7 +168,7 @@ fn arguments_are_never_built_into_a_tree() {
 
 #[test]
 fn only_a_few_large_answers_are_written_at_once() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     stage.run("open", json!({"first": 1, "count": 1000, "balance": 1}));
     let sql = format!("SELECT id AS {} FROM account", "a".repeat(16_000));
     let request = format!(
@@ -220,7 +220,7 @@ fn a_large_answer_that_has_no_room_is_not_written() {
 
 #[test]
 fn nor_is_a_reducers_large_result() {
-    let stage = Stage::start("mischief", &[], &["--memory-mb=2500"]);
+    let stage = Stage::start_alone("mischief", &[], &["--memory-mb=2500"]);
     let nest = |inner, length| Type::Struct(vec![Field::new(&"n".repeat(length), inner)]);
     let module = giving_module([64, 48].into_iter().fold(Type::U8, nest));
     let published = ask(&stage, &stage.token, "POST worlds/odd/publish", &module);
@@ -297,7 +297,7 @@ fn answer(socket: &mut Socket, sequence: u64, acknowledged: u64) -> Option<Answe
 
 #[test]
 fn a_call_that_was_acknowledged_on_an_earlier_connection_is_answered() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let refusal = find("a refusal", || {
         let (mut first, welcome) = Socket::with_session(&stage, 0);
         answer(&mut first, 101, 100).filter(|it| matches!(it, Answer::Ran(_)))?;

@@ -7,8 +7,8 @@ use super::{guest, module_with};
 use crate::rig::{Stage, assert_says, find, wait_until};
 
 /// A world of one table, which has indexes on `id` and `x`.
-fn sea(rule: &str) -> Stage {
-    let mut stage = Stage::start("mischief", &[], &[]);
+fn sea(nodes: usize, rule: &str) -> Stage {
+    let mut stage = Stage::of_size(nodes, "mischief", &[], &[]);
     publish(&stage, rule);
     stage.worlds = vec!["sea"];
     stage
@@ -62,7 +62,7 @@ fn answer_of(stage: &Stage, node: usize, sql: &str) -> Value {
 
 #[test]
 fn a_join_that_guesses_a_hidden_value_is_answered_as_one_that_does_not() {
-    let stage = sea("cloak <> 1");
+    let stage = sea(1, "cloak <> 1");
     let ship = |id, x, aim, cloak| json!({"id": id, "x": x, "aim": aim, "cloak": cloak, "log": ""});
     launch(&stage, (0..2000).map(|id| ship(id, 1, 0, 1)));
     launch(
@@ -79,7 +79,7 @@ fn a_join_that_guesses_a_hidden_value_is_answered_as_one_that_does_not() {
 /// If its lookups came upon the hidden ships, the join would be too costly.
 #[test]
 fn an_index_keeps_to_visible_rows_after_a_restart_and_after_its_rule_has_changed() {
-    let mut stage = sea("cloak <> 1");
+    let mut stage = sea(3, "cloak <> 1");
     let ship = |id, x, aim, cloak| json!({"id": id, "x": x, "aim": aim, "cloak": cloak, "log": ""});
     launch(&stage, (0..2000).map(|id| ship(id, 1, 1, 1)));
     launch(&stage, (2000..4000).map(|id| ship(id, 2, 1, 2)));
@@ -119,7 +119,7 @@ fn an_index_keeps_to_visible_rows_after_a_restart_and_after_its_rule_has_changed
 #[test]
 fn a_costly_rule_is_not_tried_for_nothing_on_rows_that_are_looked_up() {
     let patterns = Vec::from_iter((0..13).map(|it| format!("log NOT LIKE '%a_{it}'")));
-    let stage = sea(&patterns.join(" AND "));
+    let stage = sea(1, &patterns.join(" AND "));
     let log = "a".repeat(250_000) + "9";
     for id in 0..400 {
         let ship = json!({"id": id, "x": 0, "aim": 0, "cloak": 0, "log": log});
@@ -139,7 +139,7 @@ fn a_costly_rule_is_not_tried_for_nothing_on_rows_that_are_looked_up() {
 #[test]
 fn a_new_rule_hides_just_its_rows_on_every_node_though_they_fail_beside_writes_in_its_steps() {
     const SHIPS: u32 = 150_000;
-    let mut stage = sea("cloak <> 1");
+    let mut stage = sea(3, "cloak <> 1");
     let mut cloaks = Vec::from_iter((0..SHIPS).map(|id| id % 3));
     let ship = |id, cloak| json!({"id": id, "x": id % 7, "aim": 0, "cloak": cloak, "log": ""});
     for first in (0..SHIPS).step_by(15_000) {

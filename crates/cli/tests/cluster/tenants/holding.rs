@@ -14,7 +14,7 @@ use crate::rig::{Stage, find, wait_until};
 
 #[test]
 fn one_player_cannot_take_every_place_for_postgres() {
-    let stage = Stage::with("mischief");
+    let stage = Stage::alone("mischief");
     let address = stage.urls[0].trim_start_matches("http://");
     let connect = |token: &str| {
         let url = format!("postgres://anyone:{token}@{address}/mischief");
@@ -35,7 +35,7 @@ fn one_player_cannot_take_every_place_for_postgres() {
 #[test]
 #[cfg(target_os = "linux")]
 fn an_answer_that_is_never_read_is_dropped_with_its_connection() {
-    let mut stage = Stage::start("mischief", &[], &[]);
+    let mut stage = Stage::start_alone("mischief", &[], &[]);
     let studio = publish_list_of(&mut stage, wide_struct());
     // Some 30 MB as JSON, which is far more than the sockets hold.
     let row = json!({"id": 1, "list": vec![json!({}); 500]}).to_string();
@@ -59,7 +59,7 @@ fn an_answer_that_is_never_read_is_dropped_with_its_connection() {
 
 #[test]
 fn a_player_whose_receipts_take_much_room_is_throttled_alone() {
-    let stage = Stage::start("mischief", &[], &[]);
+    let stage = Stage::start_alone("mischief", &[], &[]);
     let owner = |request, body: &[u8]| ask(&stage, &stage.token, request, body).success().unwrap();
     owner("POST worlds/odd/publish", &giving_module(Type::U8));
     owner("PUT worlds/odd/quota?bytes=2000000", b"");

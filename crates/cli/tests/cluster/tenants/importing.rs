@@ -35,7 +35,7 @@ fn module() -> Vec<u8> {
 /// Each import passes its world's quota and is undone, so all that it takes should be free for the next.
 #[test]
 fn imports_in_many_worlds_take_no_more_memory_than_a_few() {
-    let stage = Stage::start("mischief", &[], &[]);
+    let stage = Stage::start_alone("mischief", &[], &[]);
     let limits = ["--worlds=w-*", "--max-worlds=10", "--quota-mb=1"];
     let studio = tenant(&stage, "studio", &limits);
     let post = |world: usize, step: &str, key: &str, body: &[u8]| {

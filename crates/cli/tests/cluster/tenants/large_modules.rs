@@ -12,7 +12,7 @@ use crate::rig::{Player, Stage, assert_says, output, wait_until};
 
 #[test]
 fn static_data_costs_a_call_nothing_and_declared_memory_is_within_a_tokens_quota() {
-    let stage = Stage::with("almanac");
+    let stage = Stage::alone("almanac");
 
     assert_eq!(stage.run("prime", json!({"place": 999_999})), 15_485_863);
     stage.run("borrow", json!({"mebibytes": 8}));
@@ -33,7 +33,7 @@ fn static_data_costs_a_call_nothing_and_declared_memory_is_within_a_tokens_quota
 
 #[test]
 fn no_world_is_placed_in_memory_that_modules_have_declared() {
-    let stage = Stage::start("almanac", &["almanac"], &["--memory-mb=400"]);
+    let stage = Stage::start_alone("almanac", &["almanac"], &["--memory-mb=400"]);
     let (module, mut made) = (bundled_module("almanac").unwrap(), 0);
 
     // Each declares 96 MiB, and has no rows.

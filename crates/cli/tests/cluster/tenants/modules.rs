@@ -282,7 +282,7 @@ fn copying_module(segments: usize) -> Vec<u8> {
 
 #[test]
 fn no_module_overflows_the_native_stack() {
-    let stage = Stage::start("mischief", &[], &[]);
+    let stage = Stage::start_alone("mischief", &[], &[]);
     let owner = |request, body: &[u8]| ask(&stage, &stage.token, request, body);
 
     let refusal = owner("POST worlds/deep/publish", &copying_module(1300));

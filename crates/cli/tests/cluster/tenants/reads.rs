@@ -21,8 +21,8 @@ fn score(ticket: u32, level: u8, points: i32) -> Score {
 }
 
 /// Tickets below `crowded` are on level 1, and the next alone is on level 2.
-pub(super) fn stage_with_scores(crowded: u32) -> Stage {
-    import_scores(Stage::with("mischief"), crowded)
+pub(super) fn node_with_scores(crowded: u32) -> Stage {
+    import_scores(Stage::alone("mischief"), crowded)
 }
 
 fn import_scores(stage: Stage, crowded: u32) -> Stage {
@@ -57,7 +57,7 @@ fn was_closed_as_costly(player: &Player) -> bool {
 #[test]
 fn a_player_who_changes_a_row_that_many_joins_reach_ends_nobodys_view() {
     const CROWD: u32 = 2000;
-    let stage = stage_with_scores(CROWD);
+    let stage = node_with_scores(CROWD);
     let watchers = [0, 1, 2, CROWD].map(|ticket| {
         let watcher = Player::bound_to(&stage, 0);
         watcher.watch(&[&rivals_of(ticket)]);
@@ -87,7 +87,7 @@ fn costly_join() -> String {
 #[test]
 fn a_join_that_is_too_costly_for_the_view_actor_is_followed_on_another_thread_on_every_copy() {
     const CROWD: u32 = 20_000;
-    let stage = stage_with_scores(CROWD);
+    let stage = import_scores(Stage::with("mischief"), CROWD);
     let pairs = NODES.map(|node| {
         let [costly, bystander] = [node; 2].map(|node| Player::bound_to(&stage, node));
         costly.watch(&[&costly_join()]);
@@ -110,7 +110,7 @@ fn a_join_that_is_too_costly_for_the_view_actor_is_followed_on_another_thread_on
 
 #[test]
 fn an_issued_token_reads_in_proportion_to_its_world_and_the_owner_reads_more() {
-    let stage = stage_with_scores(2000);
+    let stage = node_with_scores(2000);
     let studio = tenant(&stage, "studio", &["--worlds=mischief"]);
     let pairs = b"SELECT COUNT(*) FROM score a JOIN score b ON a.level = b.level";
 
@@ -122,7 +122,7 @@ fn an_issued_token_reads_in_proportion_to_its_world_and_the_owner_reads_more() {
 
 #[test]
 fn what_a_query_holds_on_its_way_is_bounded_like_its_result() {
-    let stage = stage_with_scores(5000);
+    let stage = node_with_scores(5000);
     let guests = [0; 16].map(|node| Player::bound_to(&stage, node));
     let before = peak_megabytes(&stage, 0);
 

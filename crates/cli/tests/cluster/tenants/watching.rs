@@ -113,7 +113,7 @@ fn await_refusals(stage: &Stage, holds: impl Fn() -> bool) {
 
 #[test]
 fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fits() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let among = |first: u32| {
         let ids = Vec::from_iter((0..1024).map(|it| (first * 1024 + it).to_string()));
         format!("SELECT * FROM account WHERE id IN ({})", ids.join(","))
@@ -141,7 +141,7 @@ fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fi
 
 #[test]
 fn those_who_have_a_tables_allowance_give_way_to_a_newcomer_even_in_a_quiet_world() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let other_than = |it: u32| format!("SELECT * FROM account WHERE balance <> {}", 1 + it);
     let tokens = [0; 4].map(|_| guest(&stage));
     let hoard = |it: u32| {
@@ -166,7 +166,7 @@ fn those_who_have_a_tables_allowance_give_way_to_a_newcomer_even_in_a_quiet_worl
 
 #[test]
 fn one_batch_does_not_fill_memory_with_updates() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let below = |limit: u32| format!("SELECT * FROM account WHERE id < {}", 20_000 + limit);
     let view =
         |view: u32| watch((&stage, &guest(&stage)), 1000, |id| below(view * 1000 + id)).unwrap();
@@ -189,7 +189,7 @@ const BELL: u32 = 9_000_000;
 
 #[test]
 fn guests_who_are_too_costly_for_the_view_actor_move_to_another_thread_and_no_one_is_closed() {
-    let stage = Stage::start("bank", &["bank"], &["--view-actors=1"]);
+    let stage = Stage::start_alone("bank", &["bank"], &["--view-actors=1"]);
     let sql = |guest: u32, id: u32| match id {
         0 => format!("SELECT * FROM account WHERE id = {BELL}"),
         _ => format!(
@@ -244,7 +244,7 @@ fn a_reader_who_is_behind_gets_merged_updates_however_often_it_pings() {
 
 #[test]
 fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     let set = |id, balance| set_balance(&stage, id, balance);
     stage.run("open", json!({"first": 1, "count": 1025, "balance": 1}));
     set(1025, 0);
@@ -281,7 +281,7 @@ fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
 
 #[test]
 fn a_query_that_one_row_has_spoilt_does_not_hold_up_the_rest_of_its_view() {
-    let stage = Stage::with("bank");
+    let stage = Stage::alone("bank");
     stage.run("open", json!({"first": 1, "count": 2, "balance": 1}));
     let watcher = Player::bound_to(&stage, 0);
     watcher.watch(&[
