@@ -341,11 +341,17 @@ build_tests() {
 # Every test has a process of its own, and would otherwise wait for its turn to ask Cargo for its module.
 test_modules=$(realpath -m "$target/test-modules")
 
-# A module is compiled on one core, and Cargo builds one at a time in a target folder, so several folders are used.
+# A module is compiled on one core, and Cargo builds one at a time in a target folder, so four folders are used.
+# The others begin as copies of the first, which has the SDK built.
 build_modules() {
+    local folder
     rm -rf "$test_modules"
+    for folder in "$target"/modules-{1,2,3}; do
+        mkdir -p "$folder"
+        [ -d "$folder/modules" ] || [ ! -d "$target/modules" ] || cp -a "$target/modules" "$folder"
+    done
     # shellcheck disable=SC2016
-    printf '%s\0' examples/*/ tests/modules/*/ | xargs -0 -n 10 -P 4 --process-slot-var=slot sh -ec '
+    printf '%s\0' examples/*/ tests/modules/*/ | xargs -0 -n 5 -P 4 --process-slot-var=slot sh -ec '
         target=$1 modules=$2 && shift 2
         [ "$slot" = 0 ] || export CARGO_TARGET_DIR="$target/modules-$slot"
         for folder; do
