@@ -9,7 +9,7 @@ use reprise_types::{Data, Field, Schema};
 pub(crate) const EDITIONS: [&str; 3] = ["witness", "witness-2", "witness-3"];
 const STAMPS: [(&str, u64); 2] = [("seal", 7), ("wax", 9)];
 
-/// Consent to every loss that a switch between two editions brings.
+/// Every loss that a switch between two editions brings. Each of these names comes back with a later switch.
 pub(crate) fn destroyed() -> String {
     let columns = ["deed", "purse", "charm", "letter"]
         .into_iter()

@@ -59,7 +59,7 @@ impl Attempts {
 
 pub(super) fn upgrade(mut seat: Seat, tools: &Tools) {
     let http = Http::new(&seat.target, &seat.world, PROGRESS);
-    let path = format!("publish?destroy={}", destroyed());
+    let path = format!("publish?destroy={0}&reuse={0}", destroyed());
     let mut attempts = Attempts::default();
     while !seat.is_stopping() {
         sleep_ms(seat.random.random_range(0..4000));

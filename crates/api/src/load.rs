@@ -128,6 +128,7 @@ impl Api<'_> {
             Restoration::Accounts(_) => features.sessions_keep_accounts,
             Restoration::Ancestors(_) => features.knows_ancestors,
             Restoration::Conversions(_) => features.restores_conversions,
+            Restoration::RetiredNames(_) => features.retires_names,
             _ => true,
         };
         if !is_readable(self.features_of(world))

@@ -7,7 +7,7 @@ use reprise_query::Catalog;
 use reprise_sandbox::{LoadError, METERING_VERSION, Module};
 use reprise_types::input::Action;
 use reprise_types::limits::MAX_MODULE_BYTES;
-use reprise_types::upgrade::{Plan, Stage, Standing, is_waiver, review};
+use reprise_types::upgrade::{NameChanges, Plan, Stage, Standing, is_destructive, review};
 use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Type, WorldId};
 use serde_json::json;
 
@@ -83,17 +83,17 @@ impl Api<'_> {
         if let Action::Publish { destroy, .. } = &mut publish
             && self.may_mean_a_namesake(pending)
         {
-            destroy.retain(|it| is_waiver(it));
+            destroy.retain(|it| !is_destructive(it));
         }
         // The world will check this too, but only once every copy has compiled the module.
-        let consent = pending
-            .plan(live, &publication.destroy, revision)
-            .and_then(|(plan, _)| {
+        let consent = pending.plan(live, &publication.destroy, revision).and_then(
+            |Planned { plan, .. }| {
                 let consent = plan.check_consent(&publication.destroy, revision);
                 consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
                 (plan.check_consent(&[], revision))
                     .or_else(|_| self.require_nonce(pending, "destroy its data"))
-            });
+            },
+        );
         if let Err(error) = consent {
             let (packing, returns) = self.pack_refusal(world, pending, error)?;
             let digest = Some(reprise_world::hash_of_action(&publish));
@@ -192,14 +192,21 @@ impl Api<'_> {
     }
 }
 
+/// What a publish would do to a world.
+struct Planned {
+    plan: Plan,
+    names: NameChanges,
+    /// A sentence for each of the module's declarations that the plan has no use for.
+    unused: Vec<String>,
+}
+
 impl PendingRequest {
-    /// The plan, and a sentence for each of the module's declarations that it has no use for.
     fn plan(
         &self,
         live: Option<&Catalog>,
         consents: &[String],
         revision: Revision,
-    ) -> Result<(Plan, Vec<String>), Error> {
+    ) -> Result<Planned, Error> {
         let module = self.compiled.as_ref().expect("a publish is compiled first");
         let refuse = |problem| ErrorCode::BadModule.because(problem);
         let reviewed = live
@@ -209,7 +216,17 @@ impl PendingRequest {
 
         let old = live.map(|it| it.schema().clone()).unwrap_or_default();
         let plan = Plan::at(revision, old, module.schema().clone(), module.heritage());
-        Ok((plan.map_err(refuse)?, unused))
+        let plan = plan.map_err(refuse)?;
+        let retired = live
+            .map(Catalog::retired_names)
+            .cloned()
+            .unwrap_or_default();
+        let names = retired.after(&plan, consents, revision).map_err(refuse)?;
+        Ok(Planned {
+            plan,
+            names,
+            unused,
+        })
     }
 
     pub(crate) fn show_plan(
@@ -219,11 +236,17 @@ impl PendingRequest {
         revision: Revision,
         nonce: Option<String>,
     ) -> Stepped {
-        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live, consents, revision)?);
+        let Planned {
+            plan,
+            names,
+            unused,
+        } = self.plan(live, consents, revision)?;
+        let is_new = live.is_none();
         let mut steps = if is_new {
             Vec::new()
         } else {
-            plan.steps(revision)
+            let told = names.retired.with_conversions(&plan.new);
+            [plan.steps_for(&told, revision), names.steps].concat()
         };
         // The module that is already live changes nothing, and its upgrade reducer does not run.
         let module = self.compiled.as_ref().map(|it| it.hash());

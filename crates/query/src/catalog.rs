@@ -5,7 +5,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::IndexPredicate;
 use reprise_types::input::Ancestor;
-use reprise_types::upgrade::{Declarations, Version};
+use reprise_types::upgrade::{Declarations, RetiredNames, Version};
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Visibility,
 };
@@ -22,6 +22,8 @@ use crate::{LiveQuery, Query, bad_query};
 pub struct Catalog {
     schema: Arc<Schema>,
     client_schema: Arc<Schema>,
+    /// The names that the world's columns have had, which the plan of a publish needs.
+    retired_names: RetiredNames,
     /// What the schema's module says about upgrades, which the plan of a publish needs.
     declarations: Option<Arc<Declarations>>,
     /// The worlds whose place this one has taken, which an import needs.
@@ -82,6 +84,7 @@ impl Catalog {
             seal: 0,
             declarations: None,
             client_schema: schema.clone(),
+            retired_names: RetiredNames::default(),
             ancestors: Vec::new(),
             world_revision: Revision::FIRST,
             rules,
@@ -140,6 +143,19 @@ impl Catalog {
     /// The schema as clients are told it.
     pub fn client_schema(&self) -> Arc<Schema> {
         self.client_schema.clone()
+    }
+
+    /// The same catalog, of a world whose columns have had these names.
+    pub fn with_retired_names(self, retired_names: RetiredNames) -> Self {
+        Self {
+            retired_names,
+            ..self
+        }
+    }
+
+    /// The names that the world's columns have had.
+    pub fn retired_names(&self) -> &RetiredNames {
+        &self.retired_names
     }
 
     /// The same catalog, of a world that has taken the place of these.

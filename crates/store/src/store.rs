@@ -40,6 +40,7 @@ pub struct Store {
     primary_key: Vec<u8>,
     hints: Hints,
     trail: Box<Trail>,
+    fired: Option<crate::FiredTimer>,
 }
 
 #[derive(Default)]
@@ -87,6 +88,7 @@ impl Store {
             changes: Vec::new(),
             old_counters: Vec::new(),
             reindexings: 0,
+            fired: None,
             index_growth: IndexGrowth::default(),
             scratch: Scratch::default(),
             primary_key: Vec::new(),
@@ -169,6 +171,12 @@ impl Store {
     /// See [`Tables::flip_bit_in_schema`].
     pub fn flip_bit_in_schema(&mut self, choice: u64) -> Option<()> {
         self.tables.flip_bit_in_schema(choice)
+    }
+
+    /// Names the repeating timer whose reducer makes the next writes, or says that it has ended.
+    #[inline]
+    pub fn set_fired_timer(&mut self, fired: Option<crate::FiredTimer>) {
+        self.fired = fired;
     }
 
     /// Adds a row. If its auto-increment column is 0, returns the number that it got instead.
@@ -299,6 +307,9 @@ impl Store {
             return Err(WriteError::NotStored);
         }
         stored.plan.check_row(row)?;
+        let fired = self.fired.as_ref().filter(|it| it.table == table);
+        let advanced = fired.and_then(|it| it.with_next_due(&stored.plan.definition, row));
+        let row = advanced.as_deref().unwrap_or(row);
         let Some(extent) = stored.plan.counter_extent(row) else {
             return self.put(table, row, expect).map(|()| None);
         };

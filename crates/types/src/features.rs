@@ -104,6 +104,8 @@ features! {
     ends_absent_sessions: 5,
     /// A session that the game has ended is remembered for as long as one that was left, and its client is told so.
     remembers_ended_sessions: 7,
+    /// An upgrade that adds `connect` has everyone who is present arrive again.
+    new_connect_sees_everyone: 8,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
     /// A module's `connect` may take the player's account.
@@ -149,6 +151,10 @@ features! {
     timers_pass_a_burst: 6,
     /// Only those pass that repeat at least once a second, and would skip periods by waiting.
     only_ticks_pass_a_burst: 7,
+    /// A repeating timer's reducer may write back the row that it was handed, and the due time stays advanced.
+    fired_rows_keep_their_advance: 8,
+    /// A burst of failed timers may use the quota that the game leaves free.
+    failed_timers_use_free_quota: 8,
 
     // Upgrades.
 
@@ -193,6 +199,10 @@ features! {
     distrusts_guessed_reads: 7,
     /// A timer's bytes are not taken for a cursor by their shape, if its module's SDK marks cursors.
     knows_cursors_by_mark: 7,
+    /// An upgrade fails if a column's new role would delete rows at once without consent, or give timers a period of zero.
+    guards_new_roles: 8,
+    /// A world records the names and types that its columns have had, and none changes its meaning without consent.
+    retires_names: 8,
 
     // Messages and deletions.
 

@@ -536,6 +536,8 @@ pub enum Restoration {
     Ancestors(Vec<Ancestor>),
     /// Carries over the migration functions that have left the module, and that clients must hear of. From revision 7.
     Conversions(Vec<crate::Reducer>),
+    /// Carries over the names that the old world's columns have had. From revision 8.
+    RetiredNames(crate::upgrade::RetiredNames),
 }
 
 /// A world from which another was made, by a restore or a rewind.

@@ -11,6 +11,10 @@ pub const MAX_TABLES: usize = 1024;
 pub const MAX_REDUCERS: usize = 4096;
 /// Columns in a table.
 pub const MAX_COLUMNS: usize = 256;
+/// What a world keeps of the names and types that its columns have had, encoded.
+pub const MAX_RETIRED_NAME_BYTES: usize = 256 << 10;
+/// What that may add to the schema that clients are told. A name whose old clients cannot then be closed needs consent.
+pub const MAX_TOLD_CONVERSION_BYTES: usize = 1 << 20;
 /// A patch names its columns in one 64-bit mask. A wider row is sent whole when it changes.
 pub const MAX_PATCHED_COLUMNS: usize = u64::BITS as usize;
 /// Indexes on a table, the primary key included.

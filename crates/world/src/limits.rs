@@ -101,6 +101,13 @@ pub const MAX_FAILED_TIMER_BYTES: u64 = 64 << 20;
 pub(crate) const QUOTA_PER_FAILED_TIMER_BYTE: u64 = 16;
 /// However small they are, since an upgrade converts them all in one step. The least room never held more.
 pub(crate) const MAX_FAILED_TIMERS: u64 = LEAST_FAILED_TIMER_BYTES / FAILED_TIMER_BYTES;
+/// A burst may go beyond that room, into the quota that the game leaves free, up to these bounds. Each snapshot writes
+/// the failed timers whole, and an upgrade converts them in one step.
+pub const MAX_BURST_TIMER_BYTES: u64 = 256 << 20;
+/// The most failed timers that a burst may leave.
+pub const MAX_BURST_TIMERS: u64 = 500_000;
+/// A failed timer is part of a burst for this long. A game that fails timers by habit thus keeps only a day's worth.
+pub const TIMER_BURST_DURATION: Duration = Duration::from_secs(24 * 3600);
 /// An upgrade pushes none out, and may take them this far past the largest room as it converts their rows.
 pub(crate) const CONVERTED_TIMER_LEEWAY_BYTES: u64 = 16 << 20;
 /// A restore may bring this much more than the largest room, which is more than any world can have kept.

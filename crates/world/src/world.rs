@@ -200,9 +200,12 @@ impl World {
 
     /// Its schema as clients are told it.
     pub fn client_schema(&self) -> Arc<reprise_types::Schema> {
-        self.game
-            .former
-            .with_conversions(&self.tables().schema().for_clients())
+        self.game.client_schema()
+    }
+
+    /// The names and types that its columns have had.
+    pub fn retired_names(&self) -> reprise_types::upgrade::RetiredNames {
+        self.game.retired_names()
     }
 
     /// The memory that its module declares for itself, beside the rows.
@@ -240,6 +243,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.game.trace.hash());
         let receipts = receipts.wrapping_add(self.game.former.hash());
+        let receipts = receipts.wrapping_add(self.game.retired.hash());
         let receipts = receipts.wrapping_add(self.game.outside.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);

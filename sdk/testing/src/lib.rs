@@ -81,7 +81,7 @@ impl TestWorld {
     }
 
     /// Upgrades the world to another module, or says why that failed. It may destroy the tables and
-    /// the `table.column`s that are named.
+    /// the `table.column`s that are named. An entry `reuse:table.column` does what `--reuse` does.
     pub fn upgrade(&mut self, module: impl AsRef<Path>, destroy: &[&str]) -> Result<(), String> {
         self.publish(module.as_ref(), destroy);
         let upgrade = self.world.position();

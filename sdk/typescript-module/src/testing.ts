@@ -143,7 +143,7 @@ export class TestWorld {
     await server?.ask({ do: "deliver", worlds: worlds.map((it) => it.id) });
   }
 
-  /** Upgrades the world to another module, or throws why that failed. It may destroy the tables and the `table.column`s that are named. */
+  /** Upgrades the world to another module, or throws why that failed. It may destroy the tables and the `table.column`s that are named. An entry `reuse:table.column` does what `--reuse` does. */
   async upgrade(exports: object, path = ".", destroy: string[] = []): Promise<void> {
     await this.ask("upgrade", { path: resolve(path), destroy });
     this.exports = exports;

@@ -329,7 +329,7 @@ def plain(columns, row):
 async def publisher(rig):
     while await rest(3):
         edition = random.choice([1, 2, 3])
-        code, _ = await ask(random.choice(rig.nodes), "POST", "worlds/w/publish" + "?destroy=annex,purse.extra" * (edition != 2), open(rig.module(edition), "rb").read(), rig.token, seconds=10)
+        code, _ = await ask(random.choice(rig.nodes), "POST", "worlds/w/publish?reuse=annex,purse.extra" + "&destroy=annex,purse.extra" * (edition != 2), open(rig.module(edition), "rb").read(), rig.token, seconds=10)
         RECORD["publishes"].append(code)
 
 

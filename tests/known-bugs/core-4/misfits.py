@@ -32,7 +32,7 @@ def publisher(rig):
     for edition in itertools.cycle([2, 1]):
         if OVER.wait(random.random() * 1.5):
             return
-        random.choice(rig.nodes).ask("POST", "/v1/worlds/w/publish" + "?destroy=annex,purse.extra" * (edition == 1), open(rig.module(edition), "rb").read(), 10)
+        random.choice(rig.nodes).ask("POST", "/v1/worlds/w/publish?reuse=annex,purse.extra" + "&destroy=annex,purse.extra" * (edition == 1), open(rig.module(edition), "rb").read(), 10)
 
 
 def issue(rig):

@@ -75,7 +75,7 @@ def player(rig, world):
 def publisher(rig, world):
     unused = "stock12,stock13,stock21,stock23,stock31,stock32,alarm,job,alarm21,job21"
     while rest(1):
-        path = f"/v1/worlds/{world}/publish?destroy={DROPPED.replace(' ', ',')}&allow_unused={unused}"
+        path = f"/v1/worlds/{world}/publish?destroy={DROPPED.replace(' ', ',')}&allow_unused={unused}&reuse=*"
         code, it = random.choice(rig.nodes).ask("POST", path, open(rig.module(edition := random.choice([1, 2, 3]), "./moult"), "rb").read(), random.choice([0.2, 15, 15]))
         RECORD["publishes"].append((world, edition, code, it.get("position"), it.get("error", {}).get("message")))
 

@@ -232,7 +232,7 @@ pub(super) fn send(
     let take = |step: Restoration| {
         let is_optional = matches!(
             step,
-            Restoration::Ancestors(_) | Restoration::Conversions(_)
+            Restoration::Ancestors(_) | Restoration::Conversions(_) | Restoration::RetiredNames(_)
         );
         match new.send_once(Request::post("restore", wire::encode(&step)).with_time_to_compile()) {
             // A node of an earlier release cannot read it, and the world opens without it.

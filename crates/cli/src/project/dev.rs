@@ -1,7 +1,8 @@
 //! `reprise dev`: a local cluster that follows a project's source.
 //!
 //! It publishes just as `reprise publish` does, so an upgrade that works here has been through the
-//! same plan, the same conversion and the same switch as it will in production.
+//! same plan, the same conversion and the same switch as it will in production. The one difference is that
+//! any name may be reused: each save writes the bindings again, so there are no earlier clients to mislead.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -144,6 +145,8 @@ impl Dev {
             module,
             ceiling_us: None,
             allow_unused: self.allow_unused.clone(),
+            reuse: vec![reprise_types::upgrade::ALL_NAMES.into()],
+            may_destroy: self.destroy,
         };
         let others = self
             .also

@@ -39,6 +39,9 @@ pub(crate) struct Publish {
     /// Go ahead although this migration function, or the `was` that gives this name, does nothing
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = path_step)]
     allow_unused: Vec<String>,
+    /// Go ahead although earlier clients would read other values under this name. A table stands for all its columns
+    #[arg(long, value_name = "TABLE.COLUMN", value_delimiter = ',', value_parser = column_name)]
+    reuse: Vec<String>,
     /// The most work that a reducer may declare, in microseconds
     #[arg(long)]
     ceiling_us: Option<u32>,
@@ -64,6 +67,8 @@ impl Publish {
             module: read_module(&self.path, output)?,
             ceiling_us: self.ceiling_us,
             allow_unused: self.allow_unused.clone(),
+            reuse: self.reuse.clone(),
+            may_destroy: self.destroy,
         };
         let targets = self.worlds.targets()?;
 
@@ -107,6 +112,14 @@ impl Publish {
         };
         rollout.run(&plans)
     }
+}
+
+/// Takes `table.column`, or `table` alone.
+fn column_name(name: &str) -> Result<String, &'static str> {
+    let parts: Result<Vec<_>, _> = name.splitn(2, '.').map(path_step).collect();
+    Ok(parts
+        .map_err(|_| "write it as TABLE.COLUMN, or as TABLE")?
+        .join("."))
 }
 
 /// Builds a module's folder with this release's SDK, or reads one that is built.

@@ -23,6 +23,7 @@ pub(crate) struct Plan {
 pub(super) struct Step {
     text: String,
     destroys: Option<String>,
+    may_destroy: Option<String>,
     breaks_clients: bool,
     #[serde(default)]
     pub(super) breaks_players: bool,
@@ -53,6 +54,13 @@ impl Plan {
         .collect()
     }
 
+    /// The new due times that would delete rows at once, if any row is past its own.
+    pub(super) fn possible_losses(&self) -> impl Iterator<Item = &str> {
+        self.steps
+            .iter()
+            .filter_map(|step| step.may_destroy.as_deref())
+    }
+
     pub(crate) fn check_consent(&self, may_destroy: bool) -> Result<()> {
         let (world, losses) = (&self.target.world, self.losses().join("`, `"));
         ensure!(
@@ -73,6 +81,10 @@ impl Plan {
                 step.text
             ),
             (None, true) => format!("  - {}  (clients that use it need rebuilding)", step.text),
+            (None, false) if step.may_destroy.is_some() => format!(
+                "  - {}  (a row is deleted as it fires; any that is overdue needs --destroy)",
+                step.text
+            ),
             (None, false) => format!("  - {}", step.text),
         };
         let steps = match (self.is_new, &self.steps[..]) {

@@ -20,14 +20,20 @@ pub(crate) struct Release {
     pub(crate) ceiling_us: Option<u32>,
     /// The migration functions and former names that may have no effect.
     pub(crate) allow_unused: Vec<String>,
+    /// The tables and columns whose names may change their meaning.
+    pub(crate) reuse: Vec<String>,
+    /// Whether rows may be deleted because they are past a new due time, which no plan can foresee.
+    pub(crate) may_destroy: bool,
 }
 
 impl Release {
     pub(super) fn request(&self, parameters: &str) -> Request {
         let ceiling = self.ceiling_us.map(|it| format!("&ceiling_us={it}"));
         let mut path = format!("publish?{parameters}{}", ceiling.unwrap_or_default());
-        if !self.allow_unused.is_empty() {
-            path += &format!("&allow_unused={}", self.allow_unused.join(","));
+        for (parameter, names) in [("allow_unused", &self.allow_unused), ("reuse", &self.reuse)] {
+            if !names.is_empty() {
+                path += &format!("&{parameter}={}", names.join(","));
+            }
         }
         Request::post(path, self.module.clone()).with_time_to_compile()
     }
@@ -35,7 +41,9 @@ impl Release {
     /// Returns the position from which the module is live. The world is told what this plan
     /// destroys, and so will refuse to destroy anything that has been added since.
     pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
-        let request = || self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
+        let mut losses = plan.losses();
+        losses.extend(plan.possible_losses().filter(|_| self.may_destroy));
+        let request = || self.request(&format!("until=begun&destroy={}", losses.join(",")));
         let target = plan.target.created()?;
         let (mut answer, key) = target.send_keyed(request())?;
         if let Some(position) = answer["position"].as_u64() {

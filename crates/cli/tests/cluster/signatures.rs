@@ -17,7 +17,13 @@ use crate::rig::{NODES, Socket, Stage, find, wait_until};
 
 pub(crate) fn upgrade(stage: &Stage, version: u8) {
     let module = bundled_module(&format!("payroll-{version}")).unwrap();
-    stage.publish(stage.world(), &module).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, module).unwrap();
+    // Each version converts the purses' ids back to the other's type.
+    let (path, world) = (file.path().display(), stage.world());
+    stage.order(&format!(
+        "publish {path} --world {world} --break-clients --reuse purse.id"
+    ));
 }
 
 pub(crate) fn count(stage: &Stage, rows: &str) -> u64 {

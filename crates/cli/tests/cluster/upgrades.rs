@@ -89,7 +89,7 @@ fn players_keep_their_connections_their_views_and_every_event_through_additions(
 #[test]
 fn an_upgrade_outlives_its_primary_and_a_replay_crosses_it() {
     let mut stage = orchard(2, 100);
-    let path = "publish?until=begun&destroy=scrap,tree.height";
+    let path = "publish?until=begun&destroy=scrap,tree.height&reuse=tree.years";
     stage
         .post(0, path, &stage.token, &module(4))
         .success()
@@ -125,7 +125,12 @@ fn a_view_of_converted_rows_is_reloaded_and_one_of_a_dropped_table_is_told_why_i
     grower.run::<()>("tend", &(5_u32, 1_u8));
     collector.watch(&["SELECT * FROM scrap"]);
 
-    publish(&stage, 4, &["--destroy", "--break-clients"]).unwrap();
+    publish(
+        &stage,
+        4,
+        &["--destroy", "--break-clients", "--reuse=tree.years"],
+    )
+    .unwrap();
 
     grower.run::<()>("tend", &(5_u32, 1_u8));
     assert_eq!(grower.sees::<FourthTree>("tree"), [(5, 1, 11, 5, 1)]);

@@ -28,6 +28,7 @@ impl Running {
         let catalog = Catalog::new(self.world.tables().schema().clone());
         let catalog = catalog.map_err(|error| self.fault(error))?;
         let catalog = catalog.telling(self.world.client_schema());
+        let catalog = catalog.with_retired_names(self.world.retired_names());
         let catalog = catalog.succeeding(self.world.ancestors());
         let catalog = catalog.made_at(self.world.revision());
         let catalog = Arc::new(catalog.declaring(self.world.declarations().cloned()));

@@ -108,7 +108,12 @@ const DIRECTED: &[(&str, &str)] = &[
 ];
 
 /// The bugs that the random game is the likeliest to bring out. Their storms play no other.
-const RANDOM: &[&str] = &["indexes-are-free", "join-misses-other-side"];
+const RANDOM: &[&str] = &[
+    "indexes-are-free",
+    "join-misses-other-side",
+    "new-connect-misses-players",
+    "write-back-rewinds-a-timer",
+];
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

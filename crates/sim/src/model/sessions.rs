@@ -17,6 +17,8 @@ pub(super) struct Session {
     connection: Option<Origin>,
     /// Whether the game has seen the player arrive, and not yet leave.
     is_present: bool,
+    /// Whether an upgrade has added `connect`, and that has yet to run for a player who is present.
+    is_unannounced: bool,
     /// Whether the game has ended it, and has yet to see the player leave.
     has_ended: bool,
     /// Whether the game has ended it, under a revision that then keeps it to turn its client away.
@@ -94,7 +96,8 @@ impl Model {
     }
 
     pub(super) fn call(&mut self, call: &Call, is_throttled: bool) {
-        let Some(session) = (self.sessions.get_mut(&call.session)).filter(|it| it.is_open()) else {
+        let session = self.sessions.get_mut(&call.session);
+        let Some(session) = session.filter(|it| it.is_open() && !it.is_unannounced) else {
             return;
         };
         session.acknowledged = session.acknowledged.max(call.acknowledged);
@@ -159,6 +162,7 @@ impl Model {
             attachment: attach.attachment,
             connection: Some(attach.origin),
             is_present: true,
+            is_unannounced: false,
             has_ended: false,
             is_revoked: false,
             deadline: self.time,
@@ -198,10 +202,11 @@ impl Model {
         session.attachment = attach.attachment;
         let (displaced, was_present) = (session.connection, session.is_present);
         (self.step.told).extend(displaced.map(|origin| (origin, Told::Detached)));
-        if !was_present {
+        if !was_present || session.is_unannounced {
             self.connect(attach.identity, id)?;
         }
         let session = self.session(id);
+        session.is_unannounced = false;
         (session.connection, session.is_present) = (Some(attach.origin), true);
         Ok(id)
     }
@@ -209,7 +214,13 @@ impl Model {
     pub(super) fn detach(&mut self, id: SessionId, attachment: u64, for_good: bool) {
         if (self.sessions.get(&id)).is_some_and(|it| it.attachment == attachment) {
             self.disconnect(id);
-            if for_good {
+            let (time, session) = (self.time, self.session(id));
+            if for_good && std::mem::take(&mut session.is_unannounced) {
+                (session.has_ended, session.is_revoked) = (true, false);
+                session.deadline = time;
+                let identity = session.identity;
+                self.hook(Trigger::Connect, identity, Source::Hook(id));
+            } else if for_good {
                 self.see_out(id);
                 self.sessions.remove(&id);
             }
@@ -229,6 +240,25 @@ impl Model {
         let lost = (self.sessions.iter()).filter(|(_, it)| it.connection.is_some_and(is_there));
         for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.disconnect(id);
+        }
+    }
+
+    /// An upgrade has added `connect`. A game that `owes_disconnect` still counts its players as present.
+    pub(super) fn have_everyone_arrive_again(&mut self, owes_disconnect: bool) {
+        let (departure, expiry) = (self.time + PRESENCE_GRACE, self.expiry());
+        self.sessions
+            .retain(|_, it| owes_disconnect || !it.has_ended);
+        let mut present = Vec::from_iter(self.sessions.values_mut().filter(|it| it.is_present));
+        present.sort_by_key(|it| (it.identity, it.nonce));
+        for session in present {
+            if let Some(origin) = session.connection.take() {
+                self.step.told.push((origin, Told::Detached));
+                session.deadline = departure;
+            }
+            session.is_unannounced = owes_disconnect;
+            if !owes_disconnect {
+                (session.is_present, session.deadline) = (false, expiry);
+            }
         }
     }
 
@@ -269,6 +299,9 @@ impl Model {
         let session = self.session(id);
         let identity = session.identity;
         if std::mem::take(&mut session.is_present) {
+            if std::mem::take(&mut session.is_unannounced) {
+                self.hook(Trigger::Connect, identity, Source::Hook(id));
+            }
             self.hook(Trigger::Disconnect, identity, Source::Hook(id));
         }
     }

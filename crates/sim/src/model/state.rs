@@ -16,6 +16,17 @@ use super::{Row, Rows};
 pub struct State {
     schema: Arc<Schema>,
     tables: Vec<Rc<Contents>>,
+    /// Set while the reducer of a repeating timer runs.
+    pub(super) fired: Option<Rc<FiredTimer>>,
+}
+
+/// A repeating timer that has fired. Its row is never stored with that due time again, but with the next.
+#[derive(Debug)]
+pub(super) struct FiredTimer {
+    pub(super) table: TableId,
+    pub(super) row: Row,
+    pub(super) due_column: usize,
+    pub(super) next_due: Value,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -80,6 +91,7 @@ impl State {
 
     /// Adds a row and returns it, numbered if its auto-increment column was 0.
     pub fn insert(&mut self, table: TableId, mut row: Vec<Value>) -> Result<Row, Conflict> {
+        self.keep_advance(table, &mut row);
         let declared = self.schema.table(table);
         if let Some(column) = declared.auto_increment.map(usize::from)
             && row[column] == Value::Integer(0)
@@ -100,7 +112,8 @@ impl State {
     }
 
     /// Replaces the row that has the same primary key.
-    pub fn update(&mut self, table: TableId, row: Vec<Value>) -> Result<(), Conflict> {
+    pub fn update(&mut self, table: TableId, mut row: Vec<Value>) -> Result<(), Conflict> {
+        self.keep_advance(table, &mut row);
         let place = self.find(table, &self.key(table, &row));
         let place = place.map_err(|_| Conflict::Missing)?;
         self.check_unique(table, &row, Some(place))?;
@@ -108,6 +121,15 @@ impl State {
         self.count_bytes(table, Some(place), Some(&row));
         self.change(table, &row).rows.replace(place, row.clone());
         Ok(())
+    }
+
+    fn keep_advance(&self, table: TableId, row: &mut [Value]) {
+        if let Some(fired) = self.fired.as_ref().filter(|it| it.table == table)
+            && self.key(table, row) == self.key(table, &fired.row)
+            && row[fired.due_column] == fired.row[fired.due_column]
+        {
+            row[fired.due_column] = fired.next_due.clone();
+        }
     }
 
     /// Removes the row with this primary key, and says whether there was one.
@@ -130,7 +152,11 @@ impl State {
             None => Rc::default(),
         };
         let tables = schema.tables.iter().map(carry).collect();
-        Self { schema, tables }
+        Self {
+            schema,
+            tables,
+            fired: None,
+        }
     }
 
     /// What real tables hold. Those that have not changed are taken from the state `before`.

@@ -1,5 +1,6 @@
 //! Timers coming due.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use reprise_types::{Features, Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
@@ -8,6 +9,7 @@ use reprise_world::limits::{
 };
 
 use super::failed_timers::FailedTimer;
+use super::state::FiredTimer;
 use super::{Model, Row, Source};
 
 struct Timer {
@@ -58,9 +60,18 @@ impl Model {
             match timer.period {
                 Some(period) => {
                     let mut advanced = timer.row.to_vec();
-                    advanced[timer.due_column] = Value::Timestamp(self.next_due(&timer, period));
+                    let next_due = Value::Timestamp(self.next_due(&timer, period));
+                    advanced[timer.due_column] = next_due.clone();
                     let updated = self.state.update(timer.table, advanced);
                     updated.expect("the timer was just read");
+                    let fired = FiredTimer {
+                        table: timer.table,
+                        row: timer.row.clone(),
+                        due_column: timer.due_column,
+                        next_due,
+                    };
+                    let keeps_advance = Features::at(self.revision).fired_rows_keep_their_advance;
+                    self.state.fired = keeps_advance.then(|| Rc::new(fired));
                 }
                 None => {
                     let key = self.state.key(timer.table, &timer.row);
@@ -81,7 +92,7 @@ impl Model {
                 let (table, row) = (schema.table(timer.table).name.clone(), timer.row);
                 (self.failed_timers).insert(self.position, FailedTimer { table, row, kind });
             }
-            self.step.freed_bytes = 0;
+            (self.step.freed_bytes, self.state.fired) = (0, None);
         }
     }
 

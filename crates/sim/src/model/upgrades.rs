@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use reprise_types::upgrade::{Stage, Standing};
-use reprise_types::{Bytes, ErrorCode, Identity, Position, Schema, Trigger};
+use reprise_types::{Bytes, ErrorCode, Features, Identity, Position, Schema, Trigger};
 
 use super::{Fate, Model};
 use crate::checks::{Checked, Promise, require};
@@ -82,6 +82,8 @@ impl Model {
         self.upgrades += u32::from(schema != *self.state.schema());
         self.former_reducers
             .extend(self.state.schema().reducers.clone());
+        let [had_connect, had_disconnect] = hooks(self.state.schema());
+        let [has_connect, has_disconnect] = hooks(&schema);
         let upgraded = self.game.upgrade(&self.state, schema);
         assert!(
             !self.has_no_room_for(self.used_bytes(&upgraded)),
@@ -90,6 +92,9 @@ impl Model {
         self.state = upgraded;
         self.paused_until.clear();
         self.hook(Trigger::Upgrade, Identity::OWNER, super::Source::World);
+        if has_connect && !had_connect && Features::at(self.revision).new_connect_sees_everyone {
+            self.have_everyone_arrive_again(had_disconnect && has_disconnect);
+        }
     }
 
     fn blame(&self, module: &Bytes) -> Option<Blame> {
@@ -133,6 +138,10 @@ impl Model {
         );
         Ok(())
     }
+}
+
+fn hooks(schema: &Schema) -> [bool; 2] {
+    [Trigger::Connect, Trigger::Disconnect].map(|it| schema.reducer_for(it).is_some())
 }
 
 fn rank(all: &[Bytes], module: Option<&Bytes>) -> Option<usize> {

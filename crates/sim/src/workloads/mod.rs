@@ -73,7 +73,7 @@ pub trait Game {
     /// Each must be accepted, unless the rows are unfit for it.
     fn modules(&self) -> Vec<Bytes>;
 
-    /// The tables and columns that those upgrades may destroy.
+    /// The tables and columns that those upgrades may destroy, and their other consents.
     fn losses(&self) -> Vec<String> {
         Vec::new()
     }

@@ -174,7 +174,9 @@ impl Game for OrchardGame {
     }
 
     fn losses(&self) -> Vec<String> {
-        vec!["scrap".into(), "tree.height".into()]
+        // The fourth version adds a year to each tree.
+        let years = reprise_types::upgrade::reuse("tree.years");
+        vec!["scrap".into(), "tree.height".into(), years]
     }
 
     fn is_unfit_for(&self, state: &State, module: &Bytes) -> bool {

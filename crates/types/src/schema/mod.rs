@@ -167,6 +167,22 @@ impl Reducer {
 }
 
 impl Table {
+    /// The place of its column of due times, if its rows are timers.
+    pub fn due_column(&self) -> Option<u16> {
+        match self.kind {
+            TableKind::Timers { due, .. } => Some(self.indexes[usize::from(due.0)].columns[0]),
+            TableKind::Rows | TableKind::Events => None,
+        }
+    }
+
+    /// The place of its column of periods, if its rows are timers that may repeat.
+    pub fn period_column(&self) -> Option<u16> {
+        match self.kind {
+            TableKind::Timers { every, .. } => every,
+            TableKind::Rows | TableKind::Events => None,
+        }
+    }
+
     /// Finds a column by name.
     pub fn column_place(&self, name: &str) -> Option<u16> {
         let place = self.columns.iter().position(|it| it.name == name)?;

@@ -1,15 +1,21 @@
 //! Going from one module to the next: what the new one says of its past, the [`Plan`] that follows
 //! from that, and how far a world has got with it. `docs/guide/upgrades.md` is the guide.
 
+mod consent;
+mod kept_values;
 mod plan;
+mod retired;
 mod review;
 mod steps;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::consent::{ALL_NAMES, is_destructive, reuse, waiver};
+pub use self::kept_values::KeptValues;
 pub use self::plan::{Descent, Plan, is_within};
-pub use self::review::{Version, is_waiver, review, waiver};
+pub use self::retired::{NameChanges, RetiredNames};
+pub use self::review::{Version, review};
 pub use self::steps::Step;
 use crate::{Field, NodeId, Position, Timestamp, row};
 

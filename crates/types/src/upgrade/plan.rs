@@ -1,8 +1,10 @@
 //! Working out which of a world's tables and columns become which of a new module's. Each refusal
 //! says what to change.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::consent::may_reuse;
 use super::{Heritage, Source};
 use crate::evolution::{can_widen, widen};
 use crate::{
@@ -96,6 +98,18 @@ impl Plan {
     pub fn heir_of(&self, old: TableId) -> Option<(TableId, &Descent)> {
         self.descents().find(|(_, descent)| descent.from == old)
     }
+
+    /// If a new table's rows get due times that they did not have, and are deleted as they fire, the consent that lets
+    /// those go which are already overdue.
+    pub fn expiry(&self, id: TableId) -> Option<String> {
+        let (table, descent) = (self.new.table(id), self.tables[usize::from(id.0)].as_ref()?);
+        let column = |place: u16| &table.columns[usize::from(place)];
+        let earlier = self.old.table(descent.from).due_column();
+        let due = (table.due_column())
+            .filter(|&it| earlier.and_then(|it| descent.place_of(it)) != Some(it))?;
+        let repeats = (table.period_column()).is_some_and(|it| column(it).ty == Type::Duration);
+        (!repeats).then(|| format!("{}.{}.due", table.name, column(due).name))
+    }
 }
 
 impl Descent {
@@ -172,6 +186,42 @@ impl Descent {
             .iter()
             .position(|it| *it == Source::Column(old));
         place.map(|place| place as u16)
+    }
+
+    /// The old and the new place of each column whose values mean what they did.
+    ///
+    /// A function is held to that only in the columns that keep their name and type, and that `consents` do not give
+    /// away. A float that is widened compares with constants in another way, so it counts as converted.
+    pub(super) fn unconverted(
+        &self,
+        old: &Table,
+        new: &Table,
+        consents: &BTreeSet<&str>,
+    ) -> Vec<(u16, u16)> {
+        let is_single = |ty: &Type| match ty {
+            Type::Option(inner) => **inner == Type::F32,
+            ty => *ty == Type::F32,
+        };
+        let places = (0..)
+            .zip(&self.columns)
+            .filter_map(|(to, source)| match *source {
+                Source::Column(from) => Some((from, to)),
+                Source::Value(_) => None,
+            });
+        let is_unconverted = |&(from, to): &(u16, u16)| {
+            let (before, after) = (
+                &old.columns[usize::from(from)],
+                &new.columns[usize::from(to)],
+            );
+            match self.function {
+                None => !is_single(&before.ty) || is_single(&after.ty),
+                Some(_) => {
+                    (&old.name, before) == (&new.name, after)
+                        && !may_reuse(consents, &new.name, &after.name)
+                }
+            }
+        };
+        places.filter(is_unconverted).collect()
     }
 
     /// The indexes whose entries must be made from the rows.

@@ -18,6 +18,9 @@ pub struct Step {
     /// The `table` or `table.column` whose data is lost, if any is. A counter is `table.column.auto`, and the
     /// repeats of timers are `table.column.every`.
     pub destroys: Option<String>,
+    /// The `table.column.due` whose rows are lost if they are overdue at the switch. A plan reads no rows, so only the
+    /// switch can tell whether this needs consent.
+    pub may_destroy: Option<String>,
     /// Whether a client that was built for the old schema may stop working.
     pub breaks_clients: bool,
     /// Whether that goes for a player's client, which can use no private table and none of the owner's reducers.
@@ -30,10 +33,11 @@ pub struct Step {
 }
 
 impl Step {
-    fn harmless(text: String) -> Self {
+    pub(super) fn harmless(text: String) -> Self {
         Self {
             text,
             destroys: None,
+            may_destroy: None,
             breaks_clients: false,
             breaks_players: false,
             is_growth: false,
@@ -124,6 +128,11 @@ impl Role {
 impl Plan {
     /// Everything that changes but the code, in a world that is at `revision`.
     pub fn steps(&self, revision: Revision) -> Vec<Step> {
+        self.steps_for(&self.new, revision)
+    }
+
+    /// The same, if clients will be `told` the new schema with [more conversions](super::RetiredNames::with_conversions).
+    pub fn steps_for(&self, told: &Schema, revision: Revision) -> Vec<Step> {
         let mut steps = Vec::new();
         for (id, table) in (0..).map(TableId).zip(&self.old.tables) {
             if self.heir_of(id).is_none() {
@@ -132,11 +141,12 @@ impl Plan {
                 );
             }
         }
-        for (table, descent) in self.new.tables.iter().zip(&self.tables) {
+        for (id, descent) in (0..).map(TableId).zip(&self.tables) {
+            let table = self.new.table(id);
             match descent {
                 Some(descent) => {
                     let mut own = Vec::new();
-                    self.tell_of_table(table, descent, revision, &mut own);
+                    self.tell_of_table(id, descent, told, revision, &mut own);
                     steps.extend(
                         own.into_iter()
                             .map(|it| it.about(self.old.table(descent.from))),
@@ -145,7 +155,7 @@ impl Plan {
                 None => steps.push(Step::harmless(format!("add table `{}`", table.name))),
             }
         }
-        self.tell_of_reducers(&mut steps);
+        self.tell_of_reducers(revision, &mut steps);
         steps
     }
 
@@ -167,11 +177,13 @@ impl Plan {
 
     fn tell_of_table(
         &self,
-        new: &Table,
+        id: TableId,
         descent: &Descent,
+        told: &Schema,
         revision: Revision,
         steps: &mut Vec<Step>,
     ) {
+        let new = self.new.table(id);
         // Every field is named, so that a new one cannot be left out of plans.
         let Table {
             name,
@@ -199,29 +211,23 @@ impl Plan {
         }
         let consumer = function.filter(|_| Features::at(revision).migrations_consume_columns);
         tell_of_dropped_columns(old, descent, consumer, steps);
-        tell_of_columns(old, new, descent, &self.new, steps);
+        tell_of_columns(old, new, descent, told, steps);
         tell_of_indexes(old, new, descent, steps);
 
-        let [before, after] = [(&old.kind, old), (kind, new)].map(|(kind, table)| match *kind {
-            TableKind::Timers {
-                reducer,
-                due,
-                every,
-            } => {
-                let due = table.indexes[usize::from(due.0)].columns[0];
-                (Some(reducer), Some(due), every)
-            }
-            TableKind::Rows | TableKind::Events => (None, None, None),
-        });
-        let ((old_reducer, old_due, old_every), (reducer, due, every)) = (before, after);
-        for (role, places) in [
-            (Role::AUTO, [old.auto_increment, *auto_increment]),
-            (Role::DUE, [old_due, due]),
-            (Role::EVERY, [due.and(old_every), old_due.and(every)]),
-        ] {
-            steps.extend(role.step(places, [old, new], descent, revision));
-        }
-        if let (Some(before), Some(after)) = (old_reducer, reducer)
+        let step = |role: Role, places| role.step(places, [old, new], descent, revision);
+        let [old_due, due] = [old, new].map(Table::due_column);
+        let periods = [
+            due.and(old.period_column()),
+            old_due.and(new.period_column()),
+        ];
+        let may_destroy = (self.expiry(id)).filter(|_| Features::at(revision).guards_new_roles);
+        steps.extend(step(Role::AUTO, [old.auto_increment, *auto_increment]));
+        steps.extend(step(Role::DUE, [old_due, due]).map(|it| Step { may_destroy, ..it }));
+        steps.extend(step(Role::EVERY, periods));
+        if let TableKind::Timers {
+            reducer: before, ..
+        } = old.kind
+            && let TableKind::Timers { reducer: after, .. } = *kind
             && let after = &self.new.reducer(after).name
             && self.old.reducer(before).name != *after
         {
@@ -231,7 +237,7 @@ impl Plan {
         }
     }
 
-    fn tell_of_reducers(&self, steps: &mut Vec<Step>) {
+    fn tell_of_reducers(&self, revision: Revision, steps: &mut Vec<Step>) {
         let is_called = |it: &Reducer| matches!(it.trigger, Trigger::Anyone | Trigger::Owner);
         for old in self
             .old
@@ -276,6 +282,17 @@ impl Plan {
             match trigger {
                 Trigger::Migration => {}
                 Trigger::Upgrade => steps.push(Step::harmless(format!("run `{name}`"))),
+                Trigger::Connect
+                    if self.old.reducer_for(Trigger::Connect).is_none()
+                        && Features::at(revision).new_connect_sees_everyone =>
+                {
+                    steps.push(Step {
+                        breaks_players: true,
+                        ..Step::harmless(format!(
+                            "add reducer `{name}`, for which every client must connect again"
+                        ))
+                    })
+                }
                 _ if self.old.reducer_id(name).is_some() => {}
                 _ => steps.push(Step::harmless(format!("add reducer `{name}`"))),
             }
@@ -333,8 +350,8 @@ fn tell_of_columns(
                 converted_column(std::slice::from_ref(before), new, schema).is_some();
             let is_growth = !is_converted && can_read(&before.ty, ty);
             if is_growth && may_overflow(&before.ty, ty) && old.visibility != Visibility::Private {
-                text +=
-                    ", which closes an earlier client once it is sent a number that it cannot hold";
+                text += ", which closes an earlier client once it is sent a number that it cannot hold, and \
+                         may close one that selects the column by name";
             }
             steps.push(Step {
                 breaks_players: !is_growth,

@@ -145,6 +145,7 @@ impl World {
                 failed_timers: Arc::default(),
                 outside: Arc::default(),
                 former: self.game.former.clone(),
+                retired: self.game.retired.clone(),
                 allowance_bytes: self.game.limits.allowance_bytes,
                 trace: self.game.trace,
             },
@@ -188,6 +189,7 @@ impl World {
             .filter(|it| it.is_sound())
             .ok_or_else(|| inconsistent("its failed timers contradict their hashes"))?;
         world.game.former = header.sections.former;
+        world.game.retired = header.sections.retired;
         world.game.outside = header.sections.outside;
         world.game.limits.allowance_bytes = header.sections.allowance_bytes;
         world.game.trace = header.sections.trace;

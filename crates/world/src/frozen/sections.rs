@@ -10,7 +10,7 @@ use std::sync::Arc;
 use reprise_types::{Bytes, Malformed, SessionId, wire};
 use serde::Serialize;
 
-use crate::game::{DraftRoom, FailedTimers, FormerReducers, Relapses, Trace};
+use crate::game::{DraftRoom, FailedTimers, FormerReducers, Relapses, Retired, Trace};
 use crate::service::Service;
 
 /// Declares [`Sections`] from rows that each give a tag, a field and its type.
@@ -74,6 +74,8 @@ sections! {
     "upgrade-room" => upgrade_room: Option<DraftRoom>,
     /// The signatures that upgrades have taken from reducers.
     "former-reducers" => former: Arc<FormerReducers>,
+    /// The names and types that upgrades have taken from columns.
+    "retired-names" => retired: Arc<Retired>,
     /// The tables whose overdue timers may be going round in a circle.
     "relapses" => relapses: Relapses,
     /// The timers whose reducers have failed.

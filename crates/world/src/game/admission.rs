@@ -135,6 +135,25 @@ impl Game {
         })
     }
 
+    /// Runs `connect` for a player who is about to leave, whatever it makes of them, and returns its work. Their
+    /// session is from before the game took accounts, so it has a blank one, as in `disconnect`.
+    pub(crate) fn connect_leaver(
+        &mut self,
+        (caller, session): (Identity, SessionId),
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<u32, HostFault> {
+        let Some(reducer) = self.tables().schema().reducer_for(Trigger::Connect) else {
+            return Ok(0);
+        };
+        self.account = account_of(caller, None, true);
+        let arguments = self.arguments(reducer, caller, self.account.clone());
+        let arguments = arguments.expect("every caller has an account, if only a blank one");
+        let finished = self.run(reducer, &arguments, (caller, Some(session)), clock, out);
+        self.account = None;
+        Ok(finished?.work_us)
+    }
+
     /// Tells the game that a player has left.
     pub(crate) fn disconnect(
         &mut self,

@@ -101,6 +101,11 @@ impl Game {
             .descents()
             .filter(|_| features.conversions_follow_tables);
         let names = descents.map(|(id, it)| (&*old.table(it.from).name, &*new.table(id).name));
+        if features.retires_names {
+            // The record of retired names has just adopted them.
+            let forms = &mut Arc::make_mut(&mut self.former).forms;
+            forms.retain(|it| old_row(it).is_none());
+        }
         if features.records_former_reducers {
             self.former = Arc::new(self.former.after(old, new, &Vec::from_iter(names)));
         }
@@ -177,6 +182,14 @@ impl FormerReducers {
         Some((form, id, arguments))
     }
 
+    /// The migration functions that have left the module, if they retyped a column that is still there.
+    pub(super) fn conversions(&self, schema: &Schema) -> Vec<Reducer> {
+        let forms = self.forms.iter();
+        forms
+            .filter_map(|it| conversion_for_today(it, schema))
+            .collect()
+    }
+
     /// The schema with the migration functions that have left its module, if they retyped a column that is still
     /// there. A client knows by those that it must not read the column.
     pub(crate) fn with_conversions(&self, schema: &Arc<Schema>) -> Arc<Schema> {
@@ -242,8 +255,7 @@ fn conversion_for_today(form: &Reducer, schema: &Schema) -> Option<Reducer> {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::evolution::converted_column;
-    use reprise_types::{Table, TableKind, Trigger, Visibility};
+    use reprise_types::Trigger;
 
     use super::*;
 
@@ -284,33 +296,6 @@ mod tests {
         };
         assert!(dropped(&["b"]).could_take(&pay(1)));
         assert!(!dropped(&["a"]).could_take(&pay(1)));
-    }
-
-    /// See `journal/bugs/clients/B3610-growth-after-a-narrowing.md`.
-    #[test]
-    #[should_panic(expected = "its clients are closed")]
-    fn a_column_that_a_function_once_narrowed_may_grow_past_what_it_was() {
-        let row = |ty| vec![Field::new("ore", ty)];
-        let mut live = schema("narrow", &[]);
-        live.tables.push(Table {
-            name: "vein".into(),
-            kind: TableKind::Rows,
-            visibility: Visibility::Public,
-            columns: row(Type::U64),
-            indexes: Vec::new(),
-            auto_increment: None,
-        });
-        let function = Reducer {
-            trigger: Trigger::Migration,
-            parameters: vec![Field::new("vein", Type::Struct(row(Type::U32)))],
-            returns: Type::Struct(row(Type::U16)),
-            ..live.reducers.remove(0)
-        };
-        live.reducers.extend(conversion_for_today(&function, &live));
-
-        let known = row(Type::U16);
-        let converted = converted_column(&known, &live.tables[0], &live);
-        assert_eq!(converted, None, "its clients are closed");
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod publish;
 mod quota;
 mod relapses;
 mod restoring;
+mod retired;
 #[cfg(debug_assertions)]
 mod sabotage;
 mod signatures;
@@ -46,6 +47,7 @@ pub(crate) use self::limits::Limits;
 pub use self::quota::QuotaUsage;
 pub(crate) use self::relapses::Relapses;
 pub(crate) use self::restoring::in_steps;
+pub(crate) use self::retired::Retired;
 use self::signatures::Signed;
 use self::timers::{Firing, TimerTable};
 pub(crate) use self::trace::Trace;
@@ -85,6 +87,7 @@ pub(crate) struct Game {
     pub(crate) upgrades: Upgrades,
     pub(crate) trace: Trace,
     pub(crate) former: Arc<FormerReducers>,
+    pub(crate) retired: Arc<Retired>,
     pub(crate) outside: Arc<crate::outside::Outside>,
     /// What the present input's transactions have ordered, each with a session that it spares.
     pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
@@ -166,6 +169,7 @@ impl Game {
             upgrades: Upgrades::default(),
             trace: Trace::default(),
             former: Arc::default(),
+            retired: Arc::default(),
             outside: Arc::default(),
             endings: Vec::new(),
         }

@@ -77,17 +77,19 @@ impl Game {
         let (live, module) = load(&self.runtime, wasm, terms)?;
         let store = Store::new(module.schema().clone());
         let game = Self::new(Arc::clone(&self.runtime), store, Rules::Module(live));
-        self.hand_over(game, Some(Trigger::Init), clock, out)?;
+        self.hand_over(game, Some(Trigger::Init), |_, _| Ok(()), clock, out)?;
         // A restore that never opened may have brought some.
         self.failed_timers = Arc::default();
         Ok(clock.position)
     }
 
-    /// Takes the rules and tables of `next`, if its reducer for `trigger` succeeds.
+    /// Takes the rules and tables of `next`, if its reducer for `trigger` succeeds, and the old tables and the new then
+    /// pass `check`.
     pub(super) fn hand_over(
         &mut self,
         mut next: Self,
         trigger: Option<Trigger>,
+        check: impl FnOnce(&Tables, &Tables) -> Result<(), String>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
@@ -111,9 +113,18 @@ impl Game {
         self.trace = next.trace;
         out.logs.append(&mut first.logs);
         out.transcript = first.transcript.take();
+
+        let hook = if trigger == Some(Trigger::Init) {
+            "init"
+        } else {
+            "upgrade"
+        };
+        let explain = |it: Failure| format!("the {hook} reducer failed: {}", it.message);
+        let result = (result.map_err(explain)).and_then(|_| check(self.tables(), next.tables()));
         if result.is_ok() {
             if matches!(self.rules, Rules::Restoring(_)) {
                 self.set_conversions(&[]);
+                self.retired = Arc::default();
             }
             std::mem::swap(&mut self.store, &mut next.store);
             std::mem::swap(&mut self.rules, &mut next.rules);
@@ -122,14 +133,7 @@ impl Game {
             out.begin_schema(first);
         }
         out.spent.push(Box::new(next));
-
-        let hook = if trigger == Some(Trigger::Init) {
-            "init"
-        } else {
-            "upgrade"
-        };
-        let explain = |it: Failure| format!("the {hook} reducer failed: {}", it.message).into();
-        result.map(drop).map_err(explain)
+        Ok(result?)
     }
 
     /// The rules and their WebAssembly, which is empty if there is no module.

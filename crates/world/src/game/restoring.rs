@@ -62,6 +62,7 @@ impl Game {
         (self.rules, *self.store) = (rules, Store::new(schema));
         self.failed_timers = Arc::default();
         self.set_conversions(&[]);
+        self.retired = Arc::default();
         Ok(())
     }
 

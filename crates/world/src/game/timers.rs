@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use reprise_sandbox::{Finished, HostFault};
-use reprise_store::{Change, Direction, KeyRange, Row, Store, Tables};
+use reprise_store::{Change, Direction, FiredTimer, KeyRange, Row, Store, Tables};
 use reprise_types::{
     Data, Features, Identity, IndexId, Reader, ReducerId, Schema, Table, TableId, TableKind,
     Timestamp, Trigger, Type, probe, row,
@@ -154,7 +154,7 @@ impl Game {
 
     /// Fires the first timer of these kinds, if it is due. A game's tick passes those of the tables in `bursts`.
     /// Its reducer gets the row as it was, and finds it
-    /// already deleted or advanced. That step stands even if the reducer fails, or a failing timer
+    /// already deleted or advanced. Writing it back does not undo an advance. That step stands even if the reducer fails, or a failing timer
     /// would fire for ever. A row that is deleted is then kept among the failed timers.
     pub(crate) fn fire_timer(
         &mut self,
@@ -174,7 +174,8 @@ impl Game {
         let row = Row::from(timer.row(table, &self.store));
         let mut scratch = self.scratch.take();
 
-        let repeats = timer.advance(table, &row, clock.time, &mut scratch);
+        let next_due = timer.advance(table, &row, clock.time, &mut scratch);
+        let (repeats, due_column) = (next_due.is_some(), timer.table.due_column(table));
         let overdue = is_overdue.then_some((id, timer.due));
         if repeats {
             let updated = self.store.update(id, &scratch);
@@ -197,7 +198,19 @@ impl Game {
             self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         }
         self.firing = (Features::at(clock.revision).tracks_firing_timer).then_some(firing);
+        let keeps_advance = Features::at(clock.revision).fired_rows_keep_their_advance
+            && !probe::planted("write-back-rewinds-a-timer");
+        let fired = next_due
+            .filter(|_| keeps_advance)
+            .map(|next_due| FiredTimer {
+                table: id,
+                row: row.clone(),
+                due_column,
+                next_due,
+            });
+        self.store.set_fired_timer(fired);
         let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
+        self.store.set_fired_timer(None);
         if let Err(failure) = &finished.result
             && !repeats
             && Features::at(clock.revision).keeps_failed_timers
@@ -301,17 +314,21 @@ impl<'a> Timer<'a> {
         row.expect("an index names only rows that exist")
     }
 
-    /// Writes the row with its next due time, if it repeats, and says whether it does.
-    fn advance(&self, table: &Table, row: &[u8], now: Timestamp, out: &mut Vec<u8>) -> bool {
-        let Some(period) = self.table.period(table, row) else {
-            return false;
-        };
+    /// Writes the row with its next due time, if it repeats, and returns that time.
+    fn advance(
+        &self,
+        table: &Table,
+        row: &[u8],
+        now: Timestamp,
+        out: &mut Vec<u8>,
+    ) -> Option<Timestamp> {
+        let next = next_due(self.due, self.table.period(table, row)?, now);
         let due = row::column(&table.columns, row, self.table.due_column(table));
         let start = due.as_ptr().addr() - row.as_ptr().addr();
         out.extend_from_slice(&row[..start]);
-        next_due(self.due, period, now).pack(out);
+        next.pack(out);
         out.extend_from_slice(&row[start + due.len()..]);
-        true
+        Some(next)
     }
 }
 

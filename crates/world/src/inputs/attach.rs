@@ -127,7 +127,7 @@ impl World {
         }
 
         let mut session = self.sessions.take(id);
-        let was_present = session.presence.is_present();
+        let was_present = session.presence.is_open();
         let admitted = match session.presence {
             Presence::Attached(displaced) => {
                 probe::reached("world: a connection was displaced");
@@ -138,6 +138,7 @@ impl World {
             Presence::Ended { .. } | Presence::Revoking { .. } | Presence::Revoked { .. } => {
                 unreachable!("it was taken for gone")
             }
+            Presence::Unannounced { .. } => self.connect(id, attach, out)?,
             Presence::Absent { .. } => {
                 probe::reached("world: a player came back after leaving");
                 self.connect(id, attach, out)?
@@ -231,8 +232,18 @@ impl World {
 
         self.break_connection(id, CLOSED, out);
         if for_good {
+            let has_just_arrived = self.announce_leaver(id, out)?.is_some();
             let session = self.sessions.take(id);
-            if session.presence.is_present() {
+            if has_just_arrived {
+                // Only a tick may run several reducers, so the next one sees the player out.
+                let presence = Presence::Ended {
+                    at: self.clock.time,
+                };
+                self.sessions.insert(Session {
+                    presence,
+                    ..session
+                });
+            } else if session.presence.is_present() {
                 let caller = (session.identity, id);
                 self.game
                     .disconnect(caller, session.account(), &mut self.clock, out)?;
@@ -287,7 +298,7 @@ impl World {
                 }
                 let at = self.clock.time;
                 session.presence = match remembers {
-                    true => Presence::Revoking { at },
+                    true => session.presence.then(Presence::Revoking { at }),
                     false => Presence::Ended { at },
                 };
                 self.sessions.insert(session);
@@ -303,7 +314,7 @@ impl World {
     }
 
     /// Starts the wait for a session's client, if it is attached.
-    fn break_connection(&mut self, id: SessionId, reason: &str, out: &mut Output) {
+    pub(super) fn break_connection(&mut self, id: SessionId, reason: &str, out: &mut Output) {
         let mut session = self.sessions.take(id);
         if let Presence::Attached(origin) = session.presence {
             let until = self.clock.time + PRESENCE_GRACE;

@@ -62,8 +62,10 @@ impl World {
             }
             if session.presence.is_present() {
                 let at = self.clock.time;
-                (session.presence, session.receipts) =
-                    (Presence::Ended { at }, Receipts::default());
+                (session.presence, session.receipts) = (
+                    session.presence.then(Presence::Ended { at }),
+                    Receipts::default(),
+                );
                 self.sessions.insert(session);
             }
         }

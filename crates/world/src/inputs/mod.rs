@@ -14,6 +14,7 @@ mod staging;
 mod throttled;
 mod tick;
 mod unkeyed;
+mod upgrade;
 
 pub use self::keyed::{attempt_of, hash as hash_of_action};
 
@@ -129,16 +130,14 @@ impl World {
                 self.game.upgrades.note_compiled(upgrade, node);
                 Ok(())
             }
-            Input::Upgrade { upgrade, budget_us } => {
-                (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
-            }
+            Input::Upgrade { upgrade, budget_us } => self.step_upgrade(upgrade, budget_us, out),
             Input::UpgradeWithin {
                 upgrade,
                 budget_us,
                 room_bytes,
             } => {
                 self.game.upgrades.confine(upgrade, room_bytes);
-                (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
+                self.step_upgrade(upgrade, budget_us, out)
             }
             Input::Revise(ref pledges) => self.revise(pledges),
             Input::Begin(beginning) => self.begin(beginning, out),

@@ -68,6 +68,7 @@ impl World {
             rows.chain(failed)
                 .chain(ancestors.map(Restoration::Ancestors))
                 .chain(self.game.conversions_step())
+                .chain(self.game.retired_names_step())
                 .chain(outside)
                 .chain(self.account_steps(step_bytes))
                 .chain(carried)
@@ -117,6 +118,7 @@ impl World {
         Some(
             rows.chain(failed)
                 .chain(self.game.conversions_step().filter(|_| is_readable))
+                .chain(self.game.retired_names_step())
                 .chain(outside)
                 .chain(accounts)
                 .chain([open]),
@@ -200,6 +202,7 @@ impl World {
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
+            Restoration::RetiredNames(names) => self.game.put_back_retired_names(names),
             Restoration::Outside(pieces) => {
                 self.game
                     .put_back_outside(pieces, caller, self.clock.revision)

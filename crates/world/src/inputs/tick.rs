@@ -116,7 +116,10 @@ impl World {
         let expired = self.sessions.next_expiry().filter(|(at, _)| *at <= cutoff);
         match leaving.into_iter().chain(expired).min() {
             Some((_, id)) if self.clock.has_halted() && self.would_disconnect(id) => Ok(None),
-            Some((_, id)) => self.move_on(id, out).map(Some),
+            Some((_, id)) => match self.announce_leaver(id, out)? {
+                Some(work_us) if self.clock.has_halted() => Ok(Some(work_us)),
+                arrival_us => Ok(Some(arrival_us.unwrap_or(0) + self.move_on(id, out)?)),
+            },
             None => Ok(None),
         }
     }

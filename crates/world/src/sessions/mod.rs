@@ -95,11 +95,13 @@ impl Sessions {
         self.by_process.get(&(node, boot))?.first().copied()
     }
 
-    /// The sessions in which a player's calls run.
+    /// The sessions in which a player's calls run, or will once `connect` has seen them.
     pub(crate) fn open_to(&self, player: Identity) -> impl Iterator<Item = SessionId> {
         let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
         let sessions = theirs.filter_map(|(_, id)| self.get(*id));
-        sessions.filter(|it| it.presence.is_open()).map(|it| it.id)
+        sessions
+            .filter(|it| it.presence.announced().is_open())
+            .map(|it| it.id)
     }
 
     /// The sessions that a player has been seen to leave, and may yet resume.
@@ -140,6 +142,7 @@ impl Sessions {
                 process.or_default().insert(id)
             }
             Presence::Awaited { until }
+            | Presence::Unannounced { until, .. }
             | Presence::Ended { at: until }
             | Presence::Revoking { at: until } => self.by_departure.insert((until, id)),
             Presence::Absent { until } | Presence::Revoked { until } => {
@@ -173,6 +176,7 @@ impl Sessions {
         match session.presence {
             Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
             Presence::Awaited { until }
+            | Presence::Unannounced { until, .. }
             | Presence::Ended { at: until }
             | Presence::Revoking { at: until } => _ = self.by_departure.remove(&(until, id)),
             Presence::Absent { until } | Presence::Revoked { until } => {

@@ -58,6 +58,17 @@ pub(crate) enum Presence {
     Revoking { at: Timestamp },
     /// The game has ended it. It is kept so that a client which was offline is told not to open another.
     Revoked { until: Timestamp },
+    /// An upgrade has added `connect` while the player was present, and that has yet to run for them. They are owed
+    /// `disconnect`, so if their client is not back in time, the game sees them arrive and leave.
+    Unannounced { until: Timestamp, stage: Leaving },
+}
+
+/// The stages of a session that is present and has no connection. Each is the [`Presence`] of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Leaving {
+    Awaited,
+    Ended,
+    Revoking,
 }
 
 impl Presence {
@@ -66,12 +77,50 @@ impl Presence {
         !matches!(self, Self::Absent { .. } | Self::Revoked { .. })
     }
 
+    pub(crate) fn is_unannounced(self) -> bool {
+        matches!(self, Self::Unannounced { .. })
+    }
+
+    /// The same stage, for a session that `connect` has seen.
+    pub(crate) fn announced(self) -> Self {
+        let Self::Unannounced { until, stage } = self else {
+            return self;
+        };
+        match stage {
+            Leaving::Awaited => Self::Awaited { until },
+            Leaving::Ended => Self::Ended { at: until },
+            Leaving::Revoking => Self::Revoking { at: until },
+        }
+    }
+
+    /// The same stage, for a session without a connection that `connect` has yet to see.
+    pub(crate) fn unannounced(self) -> Self {
+        let (until, stage) = match self {
+            Self::Awaited { until } => (until, Leaving::Awaited),
+            Self::Ended { at } => (at, Leaving::Ended),
+            Self::Revoking { at } => (at, Leaving::Revoking),
+            other => return other,
+        };
+        Self::Unannounced { until, stage }
+    }
+
+    /// Goes on to another stage, without forgetting that `connect` has yet to see the session.
+    pub(crate) fn then(self, next: Self) -> Self {
+        match self.is_unannounced() {
+            true => next.unannounced(),
+            false => next,
+        }
+    }
+
     pub(crate) fn has_ended(self) -> bool {
-        matches!(self, Self::Ended { .. })
+        matches!(self.announced(), Self::Ended { .. })
     }
 
     pub(crate) fn is_revoked(self) -> bool {
-        matches!(self, Self::Revoking { .. } | Self::Revoked { .. })
+        matches!(
+            self.announced(),
+            Self::Revoking { .. } | Self::Revoked { .. }
+        )
     }
 
     /// Whether its calls run.
@@ -83,6 +132,7 @@ impl Presence {
         match self {
             Self::Attached(origin) => Some(origin),
             Self::Awaited { .. }
+            | Self::Unannounced { .. }
             | Self::Absent { .. }
             | Self::Ended { .. }
             | Self::Revoking { .. }
@@ -114,6 +164,7 @@ impl Session {
             Presence::Ended { at } => (3, [at.0 as u64, 0, 0]),
             Presence::Revoking { at } => (4, [at.0 as u64, 0, 0]),
             Presence::Revoked { until } => (5, [until.0 as u64, 0, 0]),
+            Presence::Unannounced { until, stage } => (6, [until.0 as u64, stage as u64, 0]),
         };
         let print = (Fingerprint::new().word(self.id.0).wide(self.identity.0))
             .word(self.nonce ^ self.account.as_ref().map_or(0, |it| it.hash))

@@ -3,7 +3,9 @@
 use reprise_types::failed_timers::{Disposal, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Restoration};
 use reprise_types::*;
-use reprise_world::limits::{LEAST_FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES};
+use reprise_world::limits::{
+    LEAST_FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES, TIMER_BURST_DURATION,
+};
 use reprise_world::{Header, KeptTimer, Part, World};
 
 use crate::recorder::{self, ENDLESS, TimerRow, UNLUCKY};
@@ -318,6 +320,14 @@ fn flood(stage: &mut Stage, alarms: u64) -> Position {
     rare
 }
 
+fn restored(stage: &Stage) -> World {
+    let mut restored = Stage::over(World::new(runtime()).at_newest_revision());
+    for step in stage.world.restoration(1 << 20).unwrap() {
+        value(restored.ask(Action::Restore(step)));
+    }
+    restored.world
+}
+
 #[test]
 fn a_large_quota_has_room_for_a_burst_through_an_upgrade_and_a_restore() {
     let mut stage = running(with_notes(|_| {}));
@@ -326,34 +336,69 @@ fn a_large_quota_has_room_for_a_burst_through_an_upgrade_and_a_restore() {
 
     let wider = with_notes(|it| it.push(Field::new("tag", Option::<u8>::ty())));
     stage.upgrade(wider, None).unwrap();
-    let mut restored = Stage::over(World::new(runtime()).at_newest_revision());
-    for step in stage.world.restoration(1 << 20).unwrap() {
-        value(restored.ask(Action::Restore(step)));
-    }
 
-    let failed = restored.world.failed_timers();
+    let failed = restored(&stage).failed_timers().clone();
     assert_eq!((failed.count(), failed.discarded()), (1101, 0));
     assert!(failed.groups().all(|it| it.0.obstacle.is_none()));
     let mut for_a_match = stage.world.template(1 << 20).unwrap();
     assert!(!for_a_match.any(|it| matches!(it, Restoration::FailedTimers { .. })));
 }
 
-/// KN-17. The room is bounded, and timers go on firing.
 #[test]
-#[should_panic = "failed timers are discarded"]
-fn every_failed_timer_of_a_flood_is_kept() {
+fn a_burst_uses_the_free_quota_before_any_is_discarded_and_outlasts_an_upgrade_and_a_restore() {
     let mut stage = running(with_notes(|_| {}));
+    value(stage.ask(Action::SetQuota(Some(96 << 20))));
 
-    flood(&mut stage, 3 * FLOOD);
+    flood(&mut stage, 4 * FLOOD);
+
+    assert_eq!(stage.world.failed_timers().discarded(), 0);
+    let wider = with_notes(|it| it.push(Field::new("tag", Option::<u8>::ty())));
+    stage.upgrade(wider, None).unwrap();
+    let failed = restored(&stage).failed_timers().clone();
+    assert!(failed.count() == 4 * FLOOD + 1 && failed.bytes() > MAX_FAILED_TIMER_BYTES);
+    assert!(failed.groups().all(|it| it.0.obstacle.is_none()));
+}
+
+#[test]
+fn a_burst_is_bounded_by_the_quota_and_by_the_cap() {
+    for limit in [
+        input::Input::DefaultQuota(4 << 20),
+        input::Input::Cap(Some(4 << 20)),
+    ] {
+        let mut stage = running(with_notes(|_| {}));
+        stage.apply([limit]);
+
+        flood(&mut stage, FLOOD);
+
+        let failed = stage.world.failed_timers();
+        let beyond = failed.bytes() - LEAST_FAILED_TIMER_BYTES;
+        assert!(failed.discarded() > 0 && (3 << 20..=4 << 20).contains(&beyond));
+    }
+}
+
+#[test]
+fn failures_of_earlier_days_take_no_more_of_the_free_quota() {
+    let mut stage = running(with_notes(|_| {}));
+    value(stage.ask(Action::SetQuota(Some(96 << 20))));
+    flood(&mut stage, FLOOD);
+    stage.wait(TIMER_BURST_DURATION + SECOND);
+
+    flood(&mut stage, FLOOD / 2);
 
     let failed = stage.world.failed_timers();
-    assert!(failed.bytes() <= MAX_FAILED_TIMER_BYTES);
-    assert_eq!(failed.discarded(), 0, "failed timers are discarded");
+    assert_eq!(
+        (failed.count(), failed.discarded()),
+        (FLOOD + 1, FLOOD / 2 + 1)
+    );
 }
 
 #[test]
 fn a_flood_pushes_out_only_its_own_tables_oldest_and_each_loss_is_counted_and_logged() {
-    for (revision, quota) in [(Revision::NEWEST, 256 << 20), (Revision(6), 32 << 30)] {
+    for (revision, quota) in [
+        (Revision::NEWEST, 1 << 20),
+        (Revision(7), 256 << 20),
+        (Revision(6), 32 << 30),
+    ] {
         let (mut stage, node) = (Stage::over(World::new(runtime())), NodeId(1));
         stage.apply([input::Input::Revise(vec![Pledge { node, revision }])]);
         value(stage.ask(publish(with_notes(|_| {}), None)));
@@ -362,7 +407,12 @@ fn a_flood_pushes_out_only_its_own_tables_oldest_and_each_loss_is_counted_and_lo
         let rare = flood(&mut stage, FLOOD);
 
         let failed = stage.world.failed_timers();
-        assert!(failed.discarded() > 0 && failed.bytes() <= LEAST_FAILED_TIMER_BYTES);
+        let free_bytes = if revision == Revision::NEWEST {
+            quota
+        } else {
+            0
+        };
+        assert!(failed.discarded() > 0 && failed.bytes() <= LEAST_FAILED_TIMER_BYTES + free_bytes);
         assert_eq!(failed.count() + failed.discarded(), FLOOD + 1);
         assert_eq!(kept(&stage)[0].1.id, rare);
         assert!(stage.out.logs.last().unwrap().message.contains("DISCARDED"));

@@ -240,7 +240,12 @@ pub(crate) fn publish(module: Bytes, ceiling_us: Option<u32>) -> Action {
         module,
         metering: METERING_VERSION,
         ceiling_us,
-        destroy: vec!["scrap".into(), "tree.height".into()],
+        destroy: vec![
+            "scrap".into(),
+            "tree.height".into(),
+            upgrade::reuse("tree.years"),
+            upgrade::reuse("purse.id"),
+        ],
     }
 }
 

@@ -321,11 +321,13 @@ pub(super) fn unknown_path(http: &HttpRequest) -> Error {
     ))
 }
 
-/// What a publish may destroy, and which of its declarations it may leave unused.
+/// What a publish may destroy, which of its declarations it may leave unused, and which names it may reuse.
 fn consents(http: &HttpRequest) -> Result<Vec<String>, Error> {
     let mut consents = list(http, "destroy")?.unwrap_or_default();
     let unused = list::<String>(http, "allow_unused")?.unwrap_or_default();
     consents.extend(unused.iter().map(|it| reprise_types::upgrade::waiver(it)));
+    let reused = list::<String>(http, "reuse")?.unwrap_or_default();
+    consents.extend(reused.iter().map(|it| reprise_types::upgrade::reuse(it)));
     Ok(consents)
 }
 

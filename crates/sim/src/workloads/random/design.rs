@@ -69,6 +69,12 @@ impl Design {
         add_index(table, columns, false);
 
         let hooks = hooks(&first, dice);
+        // Some games get `connect` only with their first upgrade, and some of those get `disconnect` with it.
+        if dice.one_in(3) {
+            for late in &mut first.reducers[1..=dice.within(1..=2)] {
+                late.trigger = Trigger::Owner;
+            }
+        }
         let modules = [first, indexed, last].map(|schema| module::build(&schema, &hooks));
         Self {
             modules: modules.into(),

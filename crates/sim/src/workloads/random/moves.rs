@@ -118,19 +118,27 @@ impl<'a> Author<'a> {
         let program = self.sometimes_failing(program);
         let every = (self.dice.one_in(3)).then(|| Value::Duration(self.dice.millis(100..=3000)));
 
-        let mut row = Vec::from(module::arguments(self.state.schema(), &program));
-        row.extend([
-            Value::Integer(self.dice.within(1..=MAX_ALARMS)),
-            Value::Option(every.map(Box::new)),
-            Value::Timestamp(Timestamp(0)),
-            Value::Integer(0),
-        ]);
-        let row = self.state.pack(ALARMS, &row);
+        let id = self.dice.within(1..=MAX_ALARMS);
+        let alarm = |program: &[Step]| {
+            let mut row = Vec::from(module::arguments(self.state.schema(), program));
+            row.extend([
+                Value::Integer(id),
+                Value::Option(every.clone().map(Box::new)),
+                Value::Timestamp(Timestamp(0)),
+                Value::Integer(0),
+            ]);
+            self.state.pack(ALARMS, &row)
+        };
+        let row = alarm(&program);
 
         let delay_us = self.dice.magnitude(1000..=3_000_000) as i64;
         let operation = match self.dice.within(0..6) {
             0 => Operation::Delete(row),
             1 => Operation::Schedule(row, -delay_us),
+            // It is overdue, and stores its row again with the due time that has just fired.
+            2 if every.is_some() => {
+                Operation::Upsert(alarm(&[Step::new(ALARMS, Operation::Upsert(row))]))
+            }
             _ => Operation::Schedule(row, delay_us),
         };
         Step::new(ALARMS, operation)

@@ -155,7 +155,9 @@ impl Pair {
             attachment: 1,
         })));
         (self.sessions).insert(identity, SessionId(self.world.position().0));
-        self.predict(Trigger::Connect, identity, &[]).unwrap();
+        if self.state.schema().reducer_for(Trigger::Connect).is_some() {
+            self.predict(Trigger::Connect, identity, &[]).unwrap();
+        }
     }
 
     fn play_with_new_views(&mut self) {

@@ -16,12 +16,11 @@ use self::inner::is_inner;
 use super::plan::{
     column_ancestors, find_function, has_function, is_stored, is_within, table_ancestors,
 };
-use super::{Declarations, Heritage};
-use crate::{Features, Field, Reducer, Revision, Schema, Table, TableKind, Trigger, Type};
+use super::{Declarations, Heritage, waiver};
+use crate::{Features, Field, Reducer, Revision, Schema, Table, Trigger, Type};
 
 /// How many of the differences between a function's argument and a table are put into words.
 const DIFFERENCES_SHOWN: usize = 8;
-const WAIVER_PREFIX: &str = "unused:";
 
 /// A module's schema, with the rest of what it says about upgrades.
 #[derive(Clone, Copy)]
@@ -30,17 +29,6 @@ pub struct Version<'a> {
     pub schema: &'a Schema,
     /// Its hash, former names and defaults.
     pub declarations: &'a Declarations,
-}
-
-/// The entry in a publish's list of consents that lets a migration function or a former name go unused. No
-/// table or column can have such a name.
-pub fn waiver(name: &str) -> String {
-    format!("{WAIVER_PREFIX}{name}")
-}
-
-/// Whether a consent is a [`waiver`], and so allows nothing to be destroyed.
-pub fn is_waiver(consent: &str) -> bool {
-    consent.starts_with(WAIVER_PREFIX)
 }
 
 /// Returns a sentence for each declaration of `next` that does nothing to a world that has `live`. It
@@ -73,21 +61,35 @@ pub fn review(
     Ok(review.unused)
 }
 
-/// Zero will not do for a period: the timers that are waiting would repeat as fast as they can.
-fn check_added_period(old: &Table, new: &Table, heritage: &Heritage) -> Result<(), String> {
-    let TableKind::Timers {
-        every: Some(place), ..
-    } = new.kind
-    else {
-        return Ok(());
+/// Zero will not do for a due time or a period: the rows that are there would all fire at once, or repeat as fast as
+/// they can.
+fn check_added_roles(
+    old: &Table,
+    new: &Table,
+    heritage: &Heritage,
+    features: Features,
+) -> Result<(), String> {
+    let starts_as_zero = |place: u16| {
+        let column = &new.columns[usize::from(place)];
+        let is_added = column_ancestors(old, new, heritage)[usize::from(place)].is_none();
+        let has_default = heritage.defaults.iter().any(|it| it.0 == column.name);
+        (is_added && !has_default).then_some(column)
     };
-    let Field { name, ty } = &new.columns[usize::from(place)];
-    let is_added = column_ancestors(old, new, heritage)[usize::from(place)].is_none();
-    let has_default = heritage.defaults.iter().any(|(column, _)| column == name);
-    if is_added && *ty == Type::Duration && !has_default {
+    if let Some(Field { name, ty }) = new.period_column().and_then(starts_as_zero)
+        && *ty == Type::Duration
+        && features.added_periods_need_defaults
+    {
         return Err(format!(
             "the timers that are waiting would get 0 for `{name}`, and fire every millisecond; give it a \
              default, or make it optional so that they fire once"
+        ));
+    }
+    if let Some(Field { name, .. }) = new.due_column().and_then(starts_as_zero)
+        && features.guards_new_roles
+    {
+        return Err(format!(
+            "the rows that are there would get 0 for `{name}`, and all fire at once; give it a default, or \
+             set it in a migration function"
         ));
     }
     Ok(())
@@ -119,10 +121,9 @@ impl Review<'_> {
             }
         }
         let function = self.unless_repeated(function, new)?;
-        if let (Some(old), None) = (old, function)
-            && self.features.added_periods_need_defaults
-        {
-            check_added_period(old, new, heritage.unwrap_or(&Heritage::default()))?;
+        if let (Some(old), None) = (old, function) {
+            let silent = Heritage::default();
+            check_added_roles(old, new, heritage.unwrap_or(&silent), self.features)?;
         }
         let Some(heritage) = heritage else {
             return Ok(());

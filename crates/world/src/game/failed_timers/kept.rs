@@ -1,7 +1,8 @@
 //! The bounded collection of a world's failed timers.
 //!
 //! When it is full, the table whose timers take the most room loses its oldest, so that a table which
-//! fails all day cannot push out another's rare failure. Each such loss is counted.
+//! fails all day cannot push out another's rare failure. Each such loss is counted. A recent failure is pushed out only
+//! from a larger room, which includes the quota that the game leaves free.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -14,8 +15,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::fingerprint::Fingerprint;
 use crate::limits::{
-    FAILED_TIMER_BYTES, LEAST_FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES, MAX_FAILED_TIMERS,
-    QUOTA_PER_FAILED_TIMER_BYTE, TIMER_FORM_BYTES,
+    FAILED_TIMER_BYTES, LEAST_FAILED_TIMER_BYTES, MAX_BURST_TIMER_BYTES, MAX_BURST_TIMERS,
+    MAX_FAILED_TIMER_BYTES, MAX_FAILED_TIMERS, QUOTA_PER_FAILED_TIMER_BYTE, TIMER_BURST_DURATION,
+    TIMER_FORM_BYTES,
 };
 
 /// A failed timer, with the form of its row.
@@ -58,9 +60,23 @@ impl Room {
         }
     }
 
+    /// The room for a burst, in a world that has this room and leaves `free_bytes` of its quota unused.
+    pub(super) fn for_burst(self, free_bytes: u64, revision: Revision) -> Self {
+        match Features::at(revision).failed_timers_use_free_quota {
+            true => Self {
+                bytes: self
+                    .bytes
+                    .saturating_add(free_bytes)
+                    .min(MAX_BURST_TIMER_BYTES),
+                timers: MAX_BURST_TIMERS,
+            },
+            false => self,
+        }
+    }
+
     /// An upgrade or a restore goes by this, since the quota may have been larger when the timers failed.
     pub(super) fn largest(revision: Revision) -> Self {
-        Self::of(u64::MAX, revision)
+        Self::of(u64::MAX, revision).for_burst(u64::MAX, revision)
     }
 }
 
@@ -226,20 +242,33 @@ impl FailedTimers {
         form: &HashedForm,
         timer: FailedTimer,
         room: Room,
+        burst_room: Room,
     ) -> Vec<Position> {
-        let (most_bytes, most_timers) = (self.bytes.max(room.bytes), self.count.max(room.timers));
-        let mut ids = Vec::new();
+        let [room, burst_room] = [room, burst_room].map(|it| Room {
+            bytes: self.bytes.max(it.bytes),
+            timers: self.count.max(it.timers),
+        });
+        let (now, mut ids) = (timer.time, Vec::new());
         self.insert(form, Arc::new(timer));
-        while self.bytes > most_bytes || self.count > most_timers {
-            let (oldest, form) = match self.bytes > most_bytes {
-                true => self.oldest_of_largest_table(|it| TIMER_FORM_BYTES + it.bytes),
-                false => self.oldest_of_largest_table(|it| it.timers.len() as u64),
-            };
+        // Beyond the usual room, it takes the place of one timer that is too old to be part of a burst.
+        let mut stale = self.next_to_go(room).filter(|(id, form)| {
+            now.since(self.groups[form].timers[id].time) > TIMER_BURST_DURATION
+        });
+        while let Some((oldest, form)) = stale.take().or_else(|| self.next_to_go(burst_room)) {
             self.remove_from(form, oldest);
             ids.push(oldest);
         }
         self.discarded = self.discarded.saturating_add(ids.len() as u64);
         ids
+    }
+
+    /// If they do not fit in `room`, the id of the timer to push out, and the hash of its form.
+    fn next_to_go(&self, room: Room) -> Option<(Position, u128)> {
+        match (self.bytes > room.bytes, self.count > room.timers) {
+            (true, _) => Some(self.oldest_of_largest_table(|it| TIMER_FORM_BYTES + it.bytes)),
+            (_, true) => Some(self.oldest_of_largest_table(|it| it.timers.len() as u64)),
+            _ => None,
+        }
     }
 
     /// Its id and the hash of its form. All the forms of a table count together.
@@ -374,7 +403,7 @@ mod tests {
             message: String::new(),
             row: vec![0; row_bytes].into(),
         };
-        Vec::from_iter(ids.flat_map(|id| kept.keep(&form, timer(id), room)))
+        Vec::from_iter(ids.flat_map(|id| kept.keep(&form, timer(id), room, room)))
     }
 
     #[test]
@@ -393,7 +422,7 @@ mod tests {
     fn too_many_small_timers_push_out_no_large_one() {
         let (kept, room) = (
             &mut FailedTimers::default(),
-            Room::largest(Revision::NEWEST),
+            Room::of(u64::MAX, Revision::NEWEST),
         );
         fail(kept, ("craft", "order"), 0..300, 100_000, room);
 

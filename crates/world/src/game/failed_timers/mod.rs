@@ -62,7 +62,9 @@ impl Game {
         };
         let form = form_of(self.tables().schema().table(table));
         let room = Room::of(self.limit_bytes(), clock.revision);
-        let discarded = Arc::make_mut(&mut self.failed_timers).keep(&form, timer, room);
+        let free_bytes = (self.limit_bytes()).saturating_sub(self.room(clock.revision).used_bytes);
+        let burst_room = room.for_burst(free_bytes, clock.revision);
+        let discarded = Arc::make_mut(&mut self.failed_timers).keep(&form, timer, room, burst_room);
 
         let mut message =
             format!("its row is kept as failed timer {id}; see `reprise timers list`");

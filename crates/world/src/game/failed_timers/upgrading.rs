@@ -11,12 +11,12 @@ use reprise_store::Functions;
 use reprise_types::failed_timers::{FailedTimer, TimerForm};
 use reprise_types::limits::MAX_ROW_BYTES;
 use reprise_types::upgrade::{Descent, Plan};
-use reprise_types::{Bytes, Revision};
+use reprise_types::{Bytes, Features, Revision};
 
 use super::kept::{Room, TimerBatch, weigh};
 use super::{FailedTimers, HashedForm, form_of, is_timers};
 use crate::game::upgrade::Rekeying;
-use crate::limits::{CONVERTED_TIMER_LEEWAY_BYTES, FOLLOW_US};
+use crate::limits::{CONVERTED_TIMER_LEEWAY_BYTES, FOLLOW_US, MAX_FAILED_TIMERS};
 
 const NO_TABLE: &str = "an upgrade left no table of timers for its row";
 const STALE_CURSOR: &str =
@@ -47,11 +47,16 @@ impl FailedTimers {
         revision: Revision,
         functions: &mut Functions<'_, LoadError>,
     ) -> Result<Self, LoadError> {
+        // A burst gets as much time for each timer as a full room does.
+        let rooms = match Features::at(revision).failed_timers_use_free_quota {
+            true => self.count().div_ceil(MAX_FAILED_TIMERS).max(1),
+            false => 1,
+        };
         let mut converter = Converter {
             plan,
             rekeying,
             functions,
-            left_us: FOLLOW_US,
+            left_us: FOLLOW_US * rooms,
             most_bytes: Room::largest(revision).bytes + CONVERTED_TIMER_LEEWAY_BYTES,
             converted: self.clone(),
             batches: Vec::new(),

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use reprise_sandbox::{CallContext, Emitted, LoadError, Runtime};
+use reprise_sandbox::{CallContext, Emitted, LoadError};
 use reprise_store::{Change, Frontier, Functions, Migration, Store, Tables};
-use reprise_types::upgrade::{Declarations, Plan, Version, review};
-use reprise_types::{Bytes, Features, Identity, Position, Revision, Timestamp};
+use reprise_types::upgrade::{KeptValues, Plan, Version, review};
+use reprise_types::{Features, Identity, Position, Revision, Timestamp};
 
-use super::Rekeying;
+use super::{Candidate, Rekeying};
 use crate::game::FailedTimers;
 use crate::game::publish::load;
-use crate::game::{Live, Terms};
+use crate::game::{Game, Live};
 use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE, FUNCTION_US_PER_KIB};
 
 pub(super) struct Conversion {
@@ -27,47 +27,43 @@ struct Converter {
     live: Box<Live>,
     void: Box<Store>,
     revision: Revision,
+    /// The values that its functions must leave alone.
+    kept: Option<KeptValues>,
 }
 
 impl Conversion {
-    /// Loads the module and makes the plan. It reads no rows yet. If `before` is given, the module's
-    /// declarations are first [reviewed](review) against it, under the consents that come with it.
+    /// Loads the module and makes the plan. It reads no rows yet. If `is_reviewed`, the module's
+    /// declarations are first [reviewed](review) against the live module's.
     pub(super) fn new(
-        wasm: &Bytes,
-        terms: Terms,
-        runtime: &Runtime,
-        tables: &Tables,
-        before: Option<(&Declarations, &[String])>,
+        candidate: &Candidate,
+        game: &Game,
+        is_reviewed: bool,
         revision: Revision,
     ) -> Result<Self, LoadError> {
-        let (live, module) = load(runtime, wasm, terms)?;
-        if let Some((declarations, consents)) = before {
-            let schema = tables.schema();
-            review(
-                Version {
-                    schema,
-                    declarations,
-                },
-                module.version(),
-                consents,
-                revision,
-            )?;
+        let (live, module) = load(&game.runtime, &candidate.wasm, candidate.terms)?;
+        let (schema, consents) = (game.tables().schema(), &candidate.destroy);
+        if let Some(declarations) = game.declarations().filter(|_| is_reviewed) {
+            let version = Version {
+                schema,
+                declarations,
+            };
+            review(version, module.version(), consents, revision)?;
         }
-        let schema = module.schema().clone();
-        let plan = Plan::at(
+        let new = module.schema().clone();
+        let plan = Arc::new(Plan::at(
             revision,
-            tables.schema().clone(),
             schema.clone(),
+            new.clone(),
             module.heritage(),
-        )?;
-        let void = Box::new(Store::new(schema));
+        )?);
         Ok(Self {
             converter: Converter {
                 live,
-                void,
+                void: Box::new(Store::new(new)),
                 revision: for_functions(revision),
+                kept: Some(KeptValues::new(plan.clone(), consents, revision)),
             },
-            migration: Migration::new(Arc::new(plan), revision),
+            migration: Migration::new(plan, revision),
             is_partial: false,
             unfollowed: Vec::new(),
         })
@@ -80,8 +76,12 @@ impl Conversion {
         rekeying: &Rekeying,
         revision: Revision,
     ) -> Result<FailedTimers, LoadError> {
-        let plan = self.migration.plan();
-        (self.converter).lend(|functions| timers.upgraded(plan, rekeying, revision, functions))
+        // No client reads them, so a function may change any of their values.
+        let (plan, kept) = (self.migration.plan(), self.converter.kept.take());
+        let converted =
+            (self.converter).lend(|functions| timers.upgraded(plan, rekeying, revision, functions));
+        self.converter.kept = kept;
+        converted
     }
 
     /// Whether its functions run as those of one that began at `revision` would.
@@ -174,7 +174,12 @@ impl Converter {
 
             let name = &schema.reducer(reducer).name;
             match finished.result {
-                Ok(row) => Ok((row, finished.work_us)),
+                Ok(row) => {
+                    if let Some(kept) = &self.kept {
+                        kept.check(reducer, arguments, &row)?;
+                    }
+                    Ok((row, finished.work_us))
+                }
                 Err(failure) => {
                     Err(format!("`{name}` failed on a row: {}", failure.message).into())
                 }
@@ -198,6 +203,7 @@ fn for_functions(revision: Revision) -> Revision {
         Features::SINCE.large_migration_rows,
         Features::SINCE.migrations_see_only_rows,
         Features::SINCE.migrations_run_once,
+        Features::SINCE.retires_names,
     ];
     let reached = changes.into_iter().filter(|&it| it <= revision);
     reached.max().unwrap_or(Revision::FIRST)

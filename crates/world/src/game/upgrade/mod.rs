@@ -7,12 +7,13 @@
 
 mod conversion;
 mod jobs;
+mod roles;
 
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
 use reprise_store::{Change, Frontier, IndexPredicate, Tables};
-use reprise_types::upgrade::{Plan, Stage, Standing};
+use reprise_types::upgrade::{ALL_NAMES, Plan, Stage, Standing, reuse};
 use reprise_types::{
     Bytes, Features, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire,
 };
@@ -21,7 +22,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
 pub(super) use self::jobs::Rekeying;
-use super::{Game, Relapses, Rules, Terms};
+use self::roles::check_new_roles;
+use super::{Game, Relapses, Retired, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
 use crate::limits::{DRAFT_LEEWAY_BYTES, MAX_REFUSAL_BYTES, MAX_SLICE_US};
@@ -91,31 +93,20 @@ impl Candidate {
         xxh3_128(&wire::encode(self))
     }
 
-    /// Begins its conversion, unless that would pass over a declaration or destroy data without consent.
+    /// Begins its conversion, unless that would pass over a declaration, or destroy data or reuse a name without consent.
     fn begin_converting(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
-        let (runtime, tables) = (&game.runtime, game.tables());
         let is_reviewed = Features::at(revision).reviews_upgrade_declarations;
-        let live = game.declarations().filter(|_| is_reviewed);
-        let live = live.map(|it| (&**it, &self.destroy[..]));
-        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables, live, revision)?;
-        conversion
-            .migration
-            .plan()
-            .check_consent(&self.destroy, revision)?;
+        let conversion = Conversion::new(self, game, is_reviewed, revision)?;
+        let plan = conversion.migration.plan();
+        plan.check_consent(&self.destroy, revision)?;
+        game.retired_names().after(plan, &self.destroy, revision)?;
         Ok(conversion)
     }
 
     /// Makes its conversion anew, from a snapshot. That was let in under the rules of an earlier time, so it
     /// is not judged again.
     fn resume_converting(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
-        Conversion::new(
-            &self.wasm,
-            self.terms,
-            &game.runtime,
-            game.tables(),
-            None,
-            revision,
-        )
+        Conversion::new(self, game, false, revision)
     }
 }
 
@@ -345,6 +336,7 @@ impl Game {
         }
         self.switch(
             pending.conversion.take().expect("it has just finished"),
+            &pending.candidate.destroy,
             clock,
             out,
         )?;
@@ -354,19 +346,31 @@ impl Game {
     fn switch(
         &mut self,
         mut conversion: Conversion,
+        consents: &[String],
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
+        let (features, now) = (Features::at(clock.revision), clock.time);
+        let names = self
+            .retired_names()
+            .after(&plan, consents, clock.revision)?;
         let rekeying = self.rekeying(&conversion.migration, clock.revision);
         let failed_timers =
             conversion.convert_failed_timers(&self.failed_timers, &rekeying, clock.revision)?;
         let (live, store) = conversion.finish(self.tables())?;
-        let is_only_new_terms = Features::at(clock.revision).same_module_skips_upgrade_reducer
+        let is_only_new_terms = features.same_module_skips_upgrade_reducer
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
-        self.hand_over(next, trigger, clock, out)?;
+        let check = |old: &Tables, new: &Tables| match features.guards_new_roles {
+            true => check_new_roles(&plan, [old, new], consents, now),
+            false => Ok(()),
+        };
+        self.hand_over(next, trigger, check, clock, out)?;
+        if features.retires_names {
+            self.retired = Retired::new(names.retired);
+        }
         let spent = std::mem::replace(&mut self.failed_timers, Arc::new(failed_timers));
         out.spent.push(Box::new(spent));
         self.record_forms(&plan, clock.revision);
@@ -432,18 +436,14 @@ impl Game {
         if !self.is_published() {
             return self.found(wasm, terms, clock, out).map(|_| None);
         }
-        let live = self.declarations().map(|it| (&**it, &[][..]));
-        let mut conversion = Conversion::new(
-            wasm,
-            terms,
-            &self.runtime,
-            self.tables(),
-            live,
-            clock.revision,
-        )?;
+        // A replay has no clients to mislead, and nothing that it deletes is lost.
+        let mut candidate = Candidate::new(wasm.clone(), terms, vec![reuse(ALL_NAMES)]);
+        let mut conversion = Conversion::new(&candidate, self, true, clock.revision)?;
+        let plan = conversion.migration.plan();
+        (candidate.destroy).extend(plan.descents().filter_map(|(id, _)| plan.expiry(id)));
         while !conversion.advance(u32::MAX, self.tables())? {}
         self.upgrades.cancel(out);
-        self.switch(conversion, clock, out)?;
+        self.switch(conversion, &candidate.destroy, clock, out)?;
         Ok(out.plan.take())
     }
 
