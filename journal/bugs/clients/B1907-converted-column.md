@@ -10,11 +10,13 @@
 
 At first that lasted only while the module had the function. A world already records the reducers that upgrades take away, so it now adds such a function to the schema that it tells clients, under a name of its own.
 
-**Left.** **Open** for a column that keeps its name and its type, and no fix exists without a new declaration. Take two games with the same function, which multiplies `ore` by 1,000 and fills a new column.
+**Left at revision 7.** It was open for a column that keeps its name and its type, and no fix exists without a new declaration. Take two games with the same function, which multiplies `ore` by 1,000 and fills a new column.
 One has changed its units, and the other has made its veins richer. Their modules, rows and clients are the same byte for byte, so the database must treat them alike, even if it watches which values change.
 The second game's clients read the truth, and are promised to outlast a new column. The first must say what it means, and renaming the column does that. An upgrade reducer or an `UPDATE` can change units just as silently.
 
-**Test.** `a_client_does_not_read_a_column_that_a_migration_function_has_widened` in the conformance suite, and the plan in `crates/types/src/upgrade/review/tests.rs`. `cluster/conversions.rs` has the function that has left, and what is open, which is expected to fail.
+**The second fix.** So the world asks. From revision 8, an upgrade fails if a function changes a value of such a column, unless `--reuse` names it. See [the record of retired names](../../decisions/retired-names.md).
+
+**Test.** `a_client_does_not_read_a_column_that_a_migration_function_has_widened` in the conformance suite, and the plan in `crates/types/src/upgrade/review/tests.rs`. `cluster/conversions.rs` has the function that has left, and the command. `names::a_function_changes_a_column_that_keeps_its_name_and_type_only_with_consent` was seen to fail with the feature off.
 
 **Cost.** A client also closes if the function only widened the column.
 

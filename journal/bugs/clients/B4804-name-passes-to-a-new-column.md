@@ -1,6 +1,6 @@
 # B4804. An old client reads 0 gold when a renamed column's name goes to a new column
 
-**Open.** **Found by** the last outside check of clients, beside [B4010](B4010-conversion-is-lost-on-the-way-back.md). 495c5681 has it too.
+**Found by** the last outside check of clients, beside [B4010](B4010-conversion-is-lost-on-the-way-back.md). 495c5681 has it too.
 
 **How it showed.** One publish renamed `gold` to `coins` and added a new `gold` of the same type. An old client stayed open and read 0 for 9, against RUN-14. So it is with a table's name, and with a column that is dropped and later added again.
 
@@ -9,6 +9,8 @@
 **Why no small fix does.** No code was tried. Take two games. One has `gold`, renames it and adds another. The other has `gold` and adds `coins`. Their old bindings are the same, and so are the schemas that their clients are sent. The first must close, and the second is promised to go on. So no rule in a client can tell them apart when it connects.
 `Upgraded.kept` does, but only for a client that is connected at the switch, and the game would misread again at its next start.
 
-**What would do.** The world could record the names that have passed on and tell clients, as it does former functions. That is logged state, and a rule in three clients. It would still not cover a column that is dropped and comes back, where the oldest bindings and the newest are the same, as in B4010. Bindings that name their release would cover all.
+**Fix.** From revision 8, [the record of retired names](../../decisions/retired-names.md) refuses such a publish without `--reuse`. If the new column has a wider type, the old clients are closed instead.
 
-**Test.** `operator-1/b4804_name_passes_to_a_new_column.py` is expected to show it.
+**Tests.** The first four in `world/tests/scenarios/names.rs`, seen to fail with the feature off, and the command in `cluster/conversions.rs`.
+
+**Cost.** A column that a rollback has dropped needs `--reuse` to come back.
