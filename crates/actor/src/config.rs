@@ -44,7 +44,7 @@ pub struct Config {
     pub archiving: Option<Archiving>,
     /// Where its worlds may send HTTP calls. It should be the same on every node.
     pub allowed_http: Vec<crate::AllowedOrigin>,
-    /// Intervals and sizes. None but the receipts' lifetime and the tokens' lease bears on safety.
+    /// Intervals and sizes. None but the receipts' lifetime, the tokens' lease and the longest outage bears on safety.
     pub tuning: Tuning,
 }
 
@@ -93,6 +93,8 @@ pub struct Tuning {
     /// How long an issued token is served without word from the directory, and so about how long a
     /// revocation takes. It must be the same on every node, so only the simulator changes it.
     pub token_lease: Duration,
+    /// After a reboot, a calendar that tells of a longer outage than this waits for a peer or an operator to confirm it.
+    pub max_outage: Option<Duration>,
     /// How long an HTTP request, a query or a sign-in may wait for the world.
     pub request_timeout: Duration,
     /// How often a gateway checks that a client is still there. It gives up after four to five.
@@ -229,6 +231,7 @@ impl Default for Tuning {
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,
             token_lease: Duration::from_secs(7),
+            max_outage: Some(Duration::from_secs(86_400)),
             request_timeout: Duration::from_secs(5),
             heartbeat_interval: Duration::from_secs(3),
             read_timeout: Duration::from_secs(1),

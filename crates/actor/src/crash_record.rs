@@ -1,6 +1,7 @@
 //! What a process knows of how the ones before it fared.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use reprise_types::probe::planted;
 use reprise_types::whereabouts::Place;
@@ -24,6 +25,12 @@ pub trait CrashRecord: Send + Sync {
 
     /// Keeps them for the next process.
     fn note_leads(&self, leads: Leads);
+
+    /// About the last time that an earlier process noted. It outlasts a reboot.
+    fn last_time(&self) -> Option<Timestamp>;
+
+    /// Says what time it is, by a calendar that has settled.
+    fn note_time(&self, time: Timestamp);
 }
 
 /// How far a node has let its calendar lead the steady clock. Each is the time at which that clock read zero.
@@ -33,6 +40,8 @@ pub struct Leads {
     pub baseline: Timestamp,
     /// The lead by which the node goes while it withholds one.
     pub accepted: Timestamp,
+    /// For how long the node has seen calendars disagree.
+    pub disagreement: Duration,
 }
 
 impl Leads {
@@ -41,6 +50,7 @@ impl Leads {
         Self {
             baseline: Timestamp(self.baseline.0.saturating_add(micros)),
             accepted: Timestamp(self.accepted.0.saturating_add(micros)),
+            ..self
         }
     }
 }

@@ -33,6 +33,8 @@ pub(crate) const LOG_REWRITE_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const LEADS_INTERVAL: Duration = Duration::from_millis(500);
 /// A smaller change than this is not written.
 pub(crate) const LEADS_TOLERANCE: Duration = Duration::from_millis(100);
+/// How far the folder's note of when the node last ran may be from the present.
+pub(crate) const LAST_TIME_TOLERANCE: Duration = Duration::from_secs(60);
 /// How often a node looks whether another folder has taken the place of its own.
 pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Between the steps of a scrub of the log, which so reads about 1 MiB a second.

@@ -95,6 +95,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         }
     });
     tokio.spawn(ballast.keep_filled());
+    tokio.spawn(disk::keep_last_time(crash_record.clone(), data.clone()));
     tokio.spawn(disk::keep_leads(crash_record, data.clone()));
     tokio.spawn(disk::report_replacement(data, settings.data.clone()));
     tokio.block_on(async {

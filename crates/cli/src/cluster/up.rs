@@ -17,6 +17,7 @@ use serde_json::json;
 use super::manifest::{Manifest, Node};
 use super::{certificates, init};
 use crate::api::{self, Cluster};
+use crate::node::MAX_OUTAGE_VARIABLE;
 use crate::output::Output;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -282,6 +283,8 @@ fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]
 fn spawn(node: &Node) -> std::io::Result<Child> {
     let log = (OpenOptions::new().create(true).append(true)).open(&node.log)?;
     let mut command = Command::new(&node.command[0]);
+    // Someone who runs this command is at the machine, and sees its clock.
+    command.env(MAX_OUTAGE_VARIABLE, "0");
     detach(command.args(&node.command[1..]));
     command.stdin(Stdio::null()).stdout(log.try_clone()?);
     command.stderr(log).spawn()

@@ -43,6 +43,8 @@ const CORES_PER_GATEWAY: usize = 2;
 /// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
 const MANY_GATEWAYS: usize = 8;
 
+pub(crate) const MAX_OUTAGE_VARIABLE: &str = "REPRISE_MAX_OUTAGE_HOURS";
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 #[command(after_help = "Examples:
@@ -161,6 +163,10 @@ struct Node {
     /// along with the data folder [default: in /dev/shm]
     #[arg(long, value_name = "DIR")]
     mark_dir: Option<PathBuf>,
+    /// If the clocks say after a reboot that every node has been off for longer than this, worlds wait for
+    /// `reprise node accept-clocks`. With 0 they never do, and wrong clocks can fire timers early [default: 24]
+    #[arg(long, value_name = "HOURS", env = MAX_OUTAGE_VARIABLE)]
+    max_outage_hours: Option<u32>,
     /// Keep no mark, so that the node checks with both peers after every start
     #[arg(long, conflicts_with = "mark_dir")]
     no_mark: bool,
@@ -392,6 +398,9 @@ impl Node {
                 .map_or(usual.snapshot_scrub, Duration::from_millis),
             receipt_lifetime: (self.receipt_lifetime_ms)
                 .map_or(usual.receipt_lifetime, Duration::from_millis),
+            max_outage: (self.max_outage_hours).map_or(usual.max_outage, |it| {
+                (it > 0).then(|| Duration::from_secs(3600) * it)
+            }),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
             drop_absent_after: self
                 .drop_absent_after_ms

@@ -29,8 +29,14 @@ pub(crate) fn write_skew(ahead: &Path, seconds: i64) {
     }
 }
 
-/// An ended node forgets what time it was, as in a reboot, and so believes its calendar when it starts.
+/// An ended node forgets what time it was, and when it last ran, and so believes its calendar when it starts.
 fn forget_the_time(stage: &Stage, node: usize) {
+    forget_the_leads(stage, node);
+    _ = std::fs::remove_file(stage.data(node).join("last-time"));
+}
+
+/// An ended node loses what a reboot would take.
+fn forget_the_leads(stage: &Stage, node: usize) {
     std::fs::remove_file(reprise_server::reach_path(stage.mark(node).unwrap())).unwrap();
     _ = std::fs::remove_file(stage.data(node).join("leads"));
 }
@@ -212,6 +218,55 @@ fn a_correction_of_every_calendar_rings_an_alarm_and_is_followed_on_an_operators
     assert_says(accept().unwrap(), "is accepted");
     await_leap(&stage, 0);
     wait_until("the timer to fire", || has_rung(&stage, &distant));
+}
+
+/// A lone node with a timer for twelve hours. It has stopped, and its machine reboots with a clock two days ahead.
+fn rebooted_after_two_days() -> (Stage, Json) {
+    let mut stage = Stage::alone("mischief");
+    let distant = set_twelve_hour_alarm(&stage);
+    wait_until("the node to note the time in its folder", || {
+        std::fs::metadata(stage.data(0).join("last-time")).is_ok_and(|it| it.len() > 0)
+    });
+    stage.terminate(0).unwrap();
+    forget_the_leads(&stage, 0);
+    skew(&stage, 0, 2 * DAY);
+    let file = skew_file(&stage, 0);
+    stage.set_variable(0, "REPRISE_SKEW_FILE", file.to_str().unwrap());
+    (stage, distant)
+}
+
+#[test]
+fn after_a_reboot_a_clock_that_is_days_ahead_fires_no_timer_and_the_refusal_names_the_remedy() {
+    let (mut stage, distant) = rebooted_after_two_days();
+
+    stage.launch(0, &[]).unwrap();
+
+    wait_until("the refusal", || {
+        let answer = stage.call(0, stage.world(), "context", &json!({}), None);
+        answer.is_ok_and(|it| it.body.to_string().contains("`reprise node accept-clocks`"))
+    });
+    skew(&stage, 0, 0);
+    stage.run("context", json!({}));
+    assert!(!has_rung(&stage, &distant));
+}
+
+#[test]
+fn cluster_up_takes_an_outage_of_days_on_trust() {
+    let (stage, distant) = rebooted_after_two_days();
+    let mut up = stage.command();
+    up.env("REPRISE_SKEW_FILE", skew_file(&stage, 0));
+    let folder = stage.data(0).parent().unwrap();
+
+    output(up.args(["cluster", "up", "--data"]).arg(folder)).unwrap();
+
+    wait_until("the timer to fire", || has_rung(&stage, &distant));
+    output(
+        stage
+            .command()
+            .args(["cluster", "down", "--data"])
+            .arg(folder),
+    )
+    .unwrap();
 }
 
 #[test]

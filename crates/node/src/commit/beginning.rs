@@ -47,7 +47,11 @@ impl Beginner {
         self.has_begun = self.has_begun || has_time && self.begin(group, delivery, context);
         let may_log = has_time && self.has_begun;
         if !may_log {
-            context.wake_after(context.tuning().peer_retry);
+            context.wake_after(match context.awaits_clocks() {
+                // Every copy is woken once the operator has come.
+                true => context.tuning().node_lost,
+                false => context.tuning().peer_retry,
+            });
         }
         may_log
     }

@@ -228,7 +228,7 @@ impl WorldCopy {
             .fence
             .has_ended()
             .then(|| self.matches.due_at.unwrap_or(context.now()));
-        if self.group.is_primary() && self.service.takes_clients() {
+        if self.group.is_primary() && self.service.takes_clients() && !context.awaits_clocks() {
             if self.is_serving()
                 && !self.delivery.progress().is_published
                 && self.beginner.has_begun()

@@ -29,6 +29,7 @@ use crate::state::{StateManager, poison};
 
 const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
 const UNFOUNDED: &str = "this node is empty, and has heard from no node that has a cluster; if the cluster is new, run `reprise cluster init`";
+const UNCONFIRMED_OUTAGE: &str = "the world's time is in doubt, since its nodes' clocks tell of a long outage; if they are right, run `reprise node accept-clocks`, and otherwise set them";
 
 /// How long a node that is about to stop takes to send its players away.
 const LEAVING_NOTICE: Duration = Duration::from_secs(1);
@@ -54,6 +55,8 @@ pub(crate) struct Service {
     is_sound: bool,
     /// Whether the whole world waits, for an absent voter or for room, and not only this copy.
     is_world_waiting: bool,
+    /// Whether clients are refused only because the world's time is in doubt. For all else the copy serves.
+    awaits_clocks: bool,
     /// The stamp of a directory that has the world closed, until this node's own has come as far.
     pub(super) closed_as_of: Option<(u64, Position)>,
     meter: Option<Arc<CopyMeter>>,
@@ -155,6 +158,8 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
+        self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
+        let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
         let status = Status {
             role,
             epoch: group.epoch(),
@@ -204,7 +209,7 @@ impl Service {
     }
 
     pub(crate) fn is_serving(&self) -> bool {
-        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none() && !status.is_asleep)
+        self.takes_clients() && (self.status.as_ref()).is_some_and(|status| !status.is_asleep)
     }
 
     pub(super) fn serves_local_reads(&self) -> bool {
@@ -213,7 +218,7 @@ impl Service {
 
     /// Whether it serves, or would as soon as a client had woken it.
     pub(crate) fn takes_clients(&self) -> bool {
-        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
+        self.awaits_clocks || (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 
     /// Whether it takes no clients, though its world has had a primary within `patience`.

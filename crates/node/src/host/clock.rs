@@ -4,13 +4,17 @@
 //! never stands still, whatever they say. It also steps forward, as it must after an outage, but a
 //! step can never be taken back, and so needs the word of every calendar within reach. Those readings
 //! have been [vetted](crate::peers::calendar), so they hold no leap that a steady clock has shown to be one.
+//!
+//! After a restart the clock is *stale*: it starts from the world's last entry, and has missed the time since. A stale
+//! clock must not run on while a step is pending, since the step would fire early whatever timers had been set.
+//! So it steps at once if it can, and otherwise its world logs nothing.
 
 use std::time::Duration;
 
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Guarded, Moment, Timestamp};
 
-use crate::peers::calendar::{MAX_STEP, Reading};
+use crate::peers::calendar::{MAX_STEP, Reading, STEP_TIMEOUT};
 
 /// The clock runs fast or slow by one part in this many.
 const SLEW_DIVISOR: u32 = 20;
@@ -19,8 +23,6 @@ const SLEW_DIVISOR: u32 = 20;
 const LONGEST_SLEW: Duration = Duration::from_secs(20);
 /// So small an error may be only the delay of a peer's ping.
 const TOLERANCE: Duration = Duration::from_millis(10);
-/// One slow calendar holds a step back for this long at most.
-const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A lesser error is left to the slew.
 const LEAST_STEP: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,8 @@ pub(crate) struct Calendars {
     pub earliest: Timestamp,
     /// Of an even number, the earlier of the middle two.
     pub median: Timestamp,
+    /// Of an even number, the later of the middle two. Otherwise it is the median.
+    pub upper_median: Timestamp,
     /// Whether any of them is settled, and is not left alone by new ones that are far ahead of it. Otherwise
     /// they may be wrong for only a moment.
     pub is_settled: bool,
@@ -37,6 +41,9 @@ pub(crate) struct Calendars {
     pub is_alone: bool,
     /// Whether they are those of a majority of the voters. A primary that is cut off reads only its own.
     pub is_majority: bool,
+    /// Whether this node has seen calendars [disagree](crate::peers::calendar::Disagreement) for so long that a slow
+    /// one holds no stale clock back.
+    pub has_waited: bool,
 }
 
 #[derive(Default)]
@@ -47,6 +54,8 @@ pub(crate) struct WorldClock {
     executed: Timestamp,
     /// Since when most calendars have been well ahead.
     behind_since: Option<Moment>,
+    /// Whether it has come level with the calendars in this process. Until then it is stale.
+    has_caught_up: bool,
 }
 
 impl Calendars {
@@ -60,15 +69,22 @@ impl Calendars {
             readings.retain(|it| it.time.since(latest) <= MAX_STEP);
         }
         // Calendars that have not settled cannot carry the median beyond all that have.
-        let middle = ((readings.len() - 1) / 2).min(latest_settled.unwrap_or(usize::MAX));
+        let time_at = |place: usize| readings[place.min(latest_settled.unwrap_or(place))].time;
         let is_alone = readings.len() < within_reach.min(2);
         Self {
             is_alone,
             earliest: readings[0].time,
-            median: readings[middle].time,
+            median: time_at((readings.len() - 1) / 2),
+            upper_median: time_at(readings.len() / 2),
             is_settled: latest_settled.is_some() && !is_alone,
             is_majority: true,
+            has_waited: false,
         }
+    }
+
+    /// Whether there is no majority for any time, as of two calendars that differ.
+    pub(crate) fn is_tied(&self) -> bool {
+        self.upper_median.since(self.median) > LEAST_STEP
     }
 
     /// The time at which a new world begins. That is a step like any other, so it needs a majority.
@@ -91,6 +107,7 @@ impl WorldClock {
                 last: Guarded::new(Some((executed.max(self.slewed(executed, now)), now))),
                 executed,
                 behind_since: None,
+                has_caught_up: self.has_caught_up,
             };
         }
     }
@@ -113,7 +130,10 @@ impl WorldClock {
         let may_step =
             is_vouched || !calendars.is_alone && calendars.median.since(time) <= MAX_STEP;
         if may_step {
-            time = time.max(calendars.earliest);
+            time = time.max(match self.is_stale() && self.is_outvoted(calendars) {
+                true => calendars.median,
+                false => calendars.earliest,
+            });
         }
 
         let is_behind = may_step && calendars.median.since(time) > LEAST_STEP;
@@ -127,7 +147,37 @@ impl WorldClock {
             time = calendars.median;
         }
         self.last = Guarded::new(Some((time, now)));
+        self.compare(calendars, now);
         time
+    }
+
+    /// Whether the earliest calendar gives a stale clock no reason to wait. One that reads less than the world's last
+    /// entry is wrong itself, and any calendar may step by [`MAX_STEP`] on its own word.
+    fn is_outvoted(&self, calendars: Calendars) -> bool {
+        calendars.has_waited
+            || self.executed.since(calendars.earliest) > LEAST_STEP
+            || calendars.median.since(calendars.earliest) <= MAX_STEP
+    }
+
+    /// Notes whether the clock has come level with these calendars.
+    pub(crate) fn compare(&mut self, calendars: Calendars, now: Moment) {
+        let (time, goal) = (self.unsteered(now), calendars.upper_median);
+        // Calendars that have not settled may be behind for only a moment.
+        let is_borne_out = calendars.is_settled || time.since(goal) <= LEAST_STEP;
+        self.has_caught_up |=
+            calendars.is_majority && is_borne_out && goal.since(time) <= LEAST_STEP;
+    }
+
+    pub(crate) fn is_stale(&self) -> bool {
+        !self.has_caught_up && !planted("run-on-a-stale-clock")
+    }
+
+    /// Whether a clock that has just been read is stale, and may yet have to step past a slow calendar.
+    pub(crate) fn awaits_step(&self, calendars: Calendars, now: Moment) -> bool {
+        self.is_stale()
+            && !calendars.has_waited
+            && calendars.upper_median.since(calendars.earliest) > MAX_STEP
+            && calendars.upper_median.since(self.unsteered(now)) > LEAST_STEP
     }
 
     /// Whether this process has learned the world's time. Until then the clock counts from zero.
@@ -164,17 +214,34 @@ mod tests {
         now: Moment,
         is_settled: bool,
         is_majority: bool,
+        has_waited: bool,
+        /// Whether it could log nothing at its last reading.
+        is_waiting: bool,
     }
 
     impl Primary {
+        /// One whose process has just started, so many seconds after the world's last entry.
+        fn restarted(idle_s: u32) -> Self {
+            let (mut clock, now) = (WorldClock::default(), Moment(0) + SECOND * idle_s);
+            clock.raise(START, now);
+            Self {
+                clock,
+                now,
+                ..Self::new()
+            }
+        }
+
         fn new() -> Self {
             let (mut clock, now) = (WorldClock::default(), Moment(0));
             clock.raise(START, now);
+            clock.has_caught_up = true;
             Self {
                 clock,
                 now,
                 is_settled: true,
                 is_majority: true,
+                has_waited: false,
+                is_waiting: false,
             }
         }
 
@@ -191,7 +258,9 @@ mod tests {
                 });
                 let mut calendars = Calendars::of(readings.next().unwrap(), readings);
                 calendars.is_majority = self.is_majority;
+                calendars.has_waited = self.has_waited;
                 let time = self.clock.read(calendars, self.now);
+                self.is_waiting = self.clock.awaits_step(calendars, self.now);
                 assert!(time.since(before) >= SECOND * 95 / 100, "time stood still");
                 ahead = (time.0 - truth.0) / 1000;
             }
@@ -258,14 +327,71 @@ mod tests {
     }
 
     #[test]
-    fn one_slow_calendar_holds_back_the_step_after_an_outage_for_only_a_minute() {
-        let mut primary = Primary::new();
-        primary.now = primary.now + SECOND * 3600;
-        primary.clock = WorldClock::default();
-        primary.clock.raise(START, primary.now);
+    fn a_calendar_from_before_the_last_entry_holds_back_no_step_after_an_outage() {
+        let mut primary = Primary::restarted(3600);
+        assert_eq!(
+            (primary.run(1, &[0, 0, -DAY]), primary.is_waiting),
+            (0, false)
+        );
+    }
 
-        assert!(primary.run(60, &[0, 0, -DAY]) < -3_000_000);
-        assert_eq!(primary.run(1, &[0, 0, -DAY]), 0);
+    #[test]
+    fn nor_does_one_that_is_slow_by_under_a_minute() {
+        let mut primary = Primary::restarted(3600);
+        assert_eq!(
+            (primary.run(1, &[0, 0, -30]), primary.is_waiting),
+            (0, false)
+        );
+    }
+
+    #[test]
+    fn a_stale_clock_waits_out_the_nodes_minute_for_a_calendar_that_may_be_the_right_one() {
+        let mut primary = Primary::restarted(3600);
+        assert_eq!(
+            (primary.run(30, &[0, 0, -600]) / 1000, primary.is_waiting),
+            (-598, true)
+        );
+
+        primary.has_waited = true;
+        assert_eq!(
+            (primary.run(1, &[0, 0, -600]), primary.is_waiting),
+            (0, false)
+        );
+    }
+
+    #[test]
+    fn two_calendars_that_start_ahead_and_are_put_right_in_that_minute_leave_no_mark() {
+        let mut primary = Primary::restarted(3600);
+        assert_eq!(
+            (primary.run(10, &[DAY, DAY, 0]), primary.is_waiting),
+            (450, true)
+        );
+        assert_eq!(
+            (primary.run(10, &[0, 0, 0]), primary.is_waiting),
+            (10, false)
+        );
+    }
+
+    #[test]
+    fn a_tie_of_two_calendars_leaves_a_clock_stale_until_the_third_breaks_it() {
+        let mut primary = Primary::restarted(40);
+        primary.run(1, &[0, -3600]);
+        assert!(primary.is_waiting);
+        assert_eq!(
+            (primary.run(1, &[0, -3600, 0]), primary.is_waiting),
+            (0, false)
+        );
+    }
+
+    #[test]
+    fn a_clock_that_has_caught_up_never_waits_and_gives_two_calendars_their_minute() {
+        let mut primary = Primary::restarted(3600);
+        primary.run(1, &[0, 0, 0]);
+        assert_eq!(
+            (primary.run(60, &[DAY, DAY, 0]), primary.is_waiting),
+            (3000, false)
+        );
+        assert_eq!(primary.run(1, &[DAY, DAY, 0]), DAY * 1000);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use crate::host::Host;
 use crate::host::clock::{Calendars, WorldClock};
 use crate::limits::{MAX_FULL_DISK_BACKLOG_BYTES, MAX_REST, MAX_UNFLUSHED_BYTES};
 use crate::peers::InFlightKey;
+use crate::peers::calendar::Reading;
 use crate::peers::message::{Body, Message};
 
 pub(crate) struct Context<'a> {
@@ -47,11 +48,36 @@ impl Context<'_> {
     /// This node's calendar, and those of the other voters that are within reach.
     pub(crate) fn calendars(&self) -> Calendars {
         let read = |peer| self.host.peers.vetted_calendar(peer, self.now());
+        self.calendars_by(read)
+    }
+
+    /// The calendars that the world's clock goes by. For a stale clock, a voter that has just gone breaks a tie.
+    pub(crate) fn calendars_for_the_clock(&mut self) -> Calendars {
+        let calendars = self.calendars();
+        if !calendars.is_tied() || !self.world_clock().is_stale() {
+            return calendars;
+        }
+        let (peers, now) = (&self.host.peers, self.now());
+        self.calendars_by(|peer| {
+            let reading = peers.last_heard_calendar(peer, now);
+            reading.filter(|it| it.is_settled || peers.is_up(peer))
+        })
+    }
+
+    fn calendars_by(&self, read: impl Fn(NodeId) -> Option<Reading>) -> Calendars {
         let own = self.host.calendar.read(self.clocks);
         Calendars {
             is_majority: self.reaches_majority(),
+            has_waited: self.host.calendar.disagreement.has_lasted(),
             ..Calendars::of(own, self.other_voters().filter_map(read))
         }
+    }
+
+    /// Whether the world can log nothing until an operator has confirmed an outage, or set the clocks.
+    pub(crate) fn awaits_clocks(&self) -> bool {
+        self.host.calendar.unconfirmed_outage(self.clocks).is_some()
+            && self.world != WorldId::DIRECTORY
+            && !self.calendars().is_settled
     }
 
     pub(crate) fn world_clock(&mut self) -> &mut WorldClock {
@@ -60,7 +86,7 @@ impl Context<'_> {
 
     /// The time that an entry would be given now.
     pub(crate) fn world_time(&mut self) -> Timestamp {
-        let (calendars, now) = (self.calendars(), self.now());
+        let (calendars, now) = (self.calendars_for_the_clock(), self.now());
         self.world_clock().read(calendars, now)
     }
 

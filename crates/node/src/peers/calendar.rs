@@ -6,11 +6,12 @@
 //! when the calendar comes back, when most peers already read the new time, or when an operator accepts it.
 //!
 //! A process takes over the old lead from the one before it, but after a reboot there is none. So a calendar is
-//! *settled*, and may step a world over an outage, only once the process has run for [`SETTLING_TIME`].
+//! *settled*, and may step a world over an outage, only once the process has run for [`SETTLING_TIME`]. If it
+//! tells of a longer outage than a node takes on trust, it settles only once a peer or an operator has confirmed it.
 
 use std::time::Duration;
 
-use reprise_actor::{Leads, Now};
+use reprise_actor::{CrashRecord, Leads, Now};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ const STEP_WINDOW: Duration = Duration::from_secs(3600);
 /// A calendar that is wrong as its process starts does no harm if it is put right within this time.
 /// It is less than a request waits, so a write that comes as a cluster starts is late, and does not fail.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
+
+/// One slow calendar holds a step back for this long at most.
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How far a node trusts its own calendar. Its pings carry this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +64,43 @@ pub(crate) struct VettedCalendar {
     /// The greatest lead that this calendar and every peer's in reach had come to at one time.
     /// It is `None` until a settled peer has been heard, since a node that is alone has only its own word.
     undisputed: Option<Timestamp>,
+    /// After a reboot, the outage that it must not exceed in order to settle by itself.
+    outage_limit: Option<OutageLimit>,
+    pub disagreement: Disagreement,
+}
+
+#[derive(Clone, Copy)]
+struct OutageLimit {
+    /// The lead that the calendar would have if the node had not been off at all.
+    unbroken: Timestamp,
+    longest: Duration,
+}
+
+/// For how long some calendars within reach have been over [`MAX_STEP`] apart. The count runs back while they agree, so
+/// it outlasts a peer's restart. It is the node's and not a world's, and a process takes it over with the leads.
+#[derive(Clone, Copy)]
+pub(crate) struct Disagreement {
+    count: Duration,
+    counted_at: Moment,
+}
+
+impl Disagreement {
+    /// Whether calendars that are wrong have had their time to be put right.
+    pub(crate) fn has_lasted(&self) -> bool {
+        self.count >= STEP_TIMEOUT
+    }
+
+    pub(crate) fn observe(&mut self, readings: impl Iterator<Item = Reading>, now: Moment) {
+        let extremes = readings.map(|it| (it.time, it.time));
+        let extremes = extremes.reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)));
+        // A process that was frozen has seen nothing meanwhile.
+        let passed = now.since(std::mem::replace(&mut self.counted_at, now));
+        let passed = passed.min(SETTLING_TIME);
+        self.count = match extremes.is_some_and(|it| it.1.since(it.0) > MAX_STEP) {
+            true => (self.count + passed).min(STEP_TIMEOUT * 2),
+            false => self.count.saturating_sub(passed),
+        };
+    }
 }
 
 impl VettedCalendar {
@@ -73,7 +114,35 @@ impl VettedCalendar {
             window_ends_at: now.steady + SETTLING_TIME,
             is_settled: false,
             undisputed: None,
+            outage_limit: None,
+            disagreement: Disagreement {
+                count: inherited.map_or(Duration::ZERO, |it| it.disagreement),
+                counted_at: now.steady,
+            },
         }
+    }
+
+    /// The calendar of a process that is starting. With no leads to inherit, it goes by when the node last ran.
+    pub(crate) fn resume(now: Now, record: &dyn CrashRecord, max_outage: Option<Duration>) -> Self {
+        let inherited = record.leads();
+        let is_reboot = inherited.is_none() && !planted("trust-any-outage");
+        let last_time = record.last_time().filter(|_| is_reboot);
+        let limit = |(wall, longest)| OutageLimit {
+            unbroken: lead(Now { wall, ..now }),
+            longest,
+        };
+        Self {
+            outage_limit: last_time.zip(max_outage).map(limit),
+            ..Self::new(now, inherited)
+        }
+    }
+
+    /// The outage that the calendar tells of, if that is all that keeps it from settling.
+    pub(crate) fn unconfirmed_outage(&self, now: Now) -> Option<Duration> {
+        let limit = self
+            .outage_limit
+            .filter(|_| now.steady >= self.window_ends_at)?;
+        Some(lead(now).since(limit.unbroken)).filter(|it| *it > limit.longest)
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -85,6 +154,7 @@ impl VettedCalendar {
         self.is_settled.then_some(Leads {
             baseline: self.baseline,
             accepted: self.accepted,
+            disagreement: self.disagreement.count,
         })
     }
 
@@ -99,12 +169,23 @@ impl VettedCalendar {
         }
     }
 
+    /// How much of the calendar's reading waits for an operator's word, be it a leap or an outage.
+    pub(crate) fn doubted(&self, now: Now) -> Duration {
+        (self.unconfirmed_outage(now)).unwrap_or(self.trust(now).withheld)
+    }
+
     pub(crate) fn read(&self, now: Now) -> Reading {
         self.trust(now).reading(now.wall)
     }
 
     /// Takes the calendar's present reading.
-    pub(crate) fn observe(&mut self, now: Now, peers: impl Iterator<Item = Reading>) {
+    pub(crate) fn observe(&mut self, now: Now, mut peers: impl Iterator<Item = Reading>) {
+        let agrees = |it: Reading| now.wall.since(it.time).max(it.time.since(now.wall)) <= MAX_STEP;
+        if self.unconfirmed_outage(now).is_some() && !peers.any(|it| it.is_settled && agrees(it)) {
+            reached("node: a long outage waits to be confirmed");
+            // The calendar has no evidence, so whatever it is set to meanwhile is no leap.
+            return (self.baseline, self.accepted) = (lead(now), lead(now));
+        }
         if self.trust(now).withheld.is_zero() {
             self.accepted = lead(now);
             self.greatest = self.greatest.max(self.accepted);
@@ -120,7 +201,7 @@ impl VettedCalendar {
                 true => self.greatest,
                 false => self.accepted,
             };
-            (self.greatest, self.is_settled) = (self.accepted, true);
+            (self.greatest, self.is_settled, self.outage_limit) = (self.accepted, true, None);
             self.window_ends_at = now.steady + STEP_WINDOW;
         }
     }
@@ -151,6 +232,7 @@ impl VettedCalendar {
             window_ends_at: now.steady + STEP_WINDOW,
             is_settled: true,
             undisputed: Some(lead(now)),
+            disagreement: self.disagreement,
             ..Self::new(now, None)
         };
     }
@@ -222,6 +304,16 @@ mod tests {
             (self.calendar.read(self.now).time.0 - time(self.now.steady, 0).0) / 1_000_000
         }
 
+        /// One that last ran at the start, and boots with this error.
+        fn rebooted(error_s: i64) -> Self {
+            let mut node = Self::start(error_s);
+            node.calendar.outage_limit = Some(OutageLimit {
+                unbroken: START,
+                longest: Duration::from_secs(DAY.cast_unsigned()),
+            });
+            node
+        }
+
         fn restart(&mut self, error_s: i64) {
             self.now.wall = time(self.now.steady, error_s);
             self.calendar = VettedCalendar::new(self.now, self.calendar.settled_leads());
@@ -230,6 +322,65 @@ mod tests {
         fn withheld_s(&self) -> i64 {
             self.calendar.trust(self.now).withheld.as_secs() as i64
         }
+    }
+
+    #[test]
+    fn an_outage_of_under_a_day_is_taken_on_trust() {
+        let mut node = Node::rebooted(DAY - 1);
+        node.run(4, DAY - 1);
+        assert!(node.calendar.is_settled());
+    }
+
+    #[test]
+    fn a_longer_one_waits_for_an_operator_a_settled_peer_or_the_clock_to_be_set() {
+        let remedies: [fn(&mut Node) -> i64; 3] = [
+            |node| {
+                node.calendar.accept(node.now);
+                2 * DAY
+            },
+            |node| {
+                node.peers.push((2 * DAY, true));
+                2 * DAY
+            },
+            |_| 0,
+        ];
+        for remedy in remedies {
+            let mut node = Node::rebooted(2 * DAY);
+            node.peers = vec![(2 * DAY, false), (0, true)];
+            node.run(10_000, 2 * DAY);
+            assert_eq!(node.calendar.settled_leads(), None);
+            assert!(node.calendar.unconfirmed_outage(node.now).is_some());
+
+            let error_s = remedy(&mut node);
+
+            assert_eq!(node.run(1, error_s), error_s);
+            assert!(node.calendar.is_settled());
+            assert_eq!(node.calendar.unconfirmed_outage(node.now), None);
+        }
+    }
+
+    #[test]
+    fn the_minute_of_a_slow_calendar_outlasts_restarts_and_ends_once_all_agree() {
+        let mut node = Node::settled(0);
+        let run = |node: &mut Node, seconds, errors_s: &[i64]| {
+            for _ in 0..seconds {
+                node.run(1, 0);
+                let readings = errors_s.iter().map(|&it| Reading {
+                    time: time(node.now.steady, it),
+                    is_settled: true,
+                });
+                node.calendar
+                    .disagreement
+                    .observe(readings, node.now.steady);
+            }
+            node.calendar.disagreement.has_lasted()
+        };
+
+        assert!(!run(&mut node, 50, &[0, 0, -3600]));
+        assert!(run(&mut node, 50, &[0, 0, -3600]));
+        node.restart(0);
+        assert!(run(&mut node, 10, &[0, 0]));
+        assert!(!run(&mut node, 60, &[0, 0, 0]));
     }
 
     #[test]

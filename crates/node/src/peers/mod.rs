@@ -454,8 +454,15 @@ impl Peers {
 
     /// The same, without any leap that the peer is withholding.
     pub(crate) fn vetted_calendar(&self, peer: NodeId, now: Moment) -> Option<Reading> {
-        let trust = self.links.get(&peer)?.health.calendar;
-        Some(trust.reading(self.calendar(peer, now)?))
+        self.is_up(peer)
+            .then(|| self.last_heard_calendar(peer, now))?
+    }
+
+    /// The same for a peer that may have gone since, by this node's steady clock.
+    pub(crate) fn last_heard_calendar(&self, peer: NodeId, now: Moment) -> Option<Reading> {
+        let link = self.links.get(&peer)?;
+        let (reading, at) = link.clock?;
+        Some(link.health.calendar.reading(reading + now.since(at)))
     }
 }
 

@@ -20,9 +20,10 @@ impl Replicator {
         host.calendar.observe(now, readings);
         if let Some(leads) = host.calendar.settled_leads() {
             host.process.crash_record.note_leads(leads);
+            (host.process.crash_record).note_time(host.calendar.read(now).time);
         }
 
-        let withheld_s = host.calendar.trust(now).withheld.as_secs();
+        let withheld_s = host.calendar.doubted(now).as_secs();
         let gauge = &host.process.metrics.calendar_withheld_s;
         let before_s = gauge.get();
         if before_s != withheld_s {
@@ -33,19 +34,31 @@ impl Replicator {
             (1.., 0) => effects.push(Effect::Report(Report::ClockTrusted)),
             _ => {}
         }
+        self.review_outage(now);
+    }
+
+    /// Copies refuse their clients while an outage is unconfirmed, unless the other voters' calendars have settled.
+    fn review_outage(&mut self, now: Now) {
+        let peers = &self.host.peers;
+        let settled_peers = self.host.calendar.unconfirmed_outage(now).map(|_| {
+            let readings = (peers.linked()).filter_map(|it| peers.vetted_calendar(it, now.steady));
+            readings.filter(|it| it.is_settled).count()
+        });
+        if std::mem::replace(&mut self.settled_peers, settled_peers) != settled_peers {
+            self.wake_all();
+        }
     }
 
     /// Tells the gateways and the public port what the calendars within reach come to.
-    pub(super) fn share_calendars(&self, now: Now) {
+    pub(super) fn share_calendars(&mut self, now: Now) {
         let (peers, agreed) = (&self.host.peers, &self.host.process.calendar);
         let read = |peer| peers.calendar(peer, now.steady);
         agreed.set_date(believed_peers(peers, &self.readers).filter_map(read), now);
         let read = |peer| peers.vetted_calendar(peer, now.steady);
-        let vetted = Calendars::of(
-            self.host.calendar.read(now),
-            believed_peers(peers, &self.readers).filter_map(read),
-        );
-        agreed.set_worlds_time(vetted.median, now.steady);
+        let own = self.host.calendar.read(now);
+        let others = || believed_peers(peers, &self.readers).filter_map(read);
+        agreed.set_worlds_time(Calendars::of(own, others()).median, now.steady);
+        (self.host.calendar.disagreement).observe(others().chain([own]), now.steady);
     }
 
     /// An operator says that it is about `time`. Returns the leap that was withheld until now.
@@ -60,7 +73,7 @@ impl Replicator {
                 ahead.max(behind).as_secs()
             )));
         }
-        let withheld = self.host.calendar.trust(now).withheld;
+        let withheld = self.host.calendar.doubted(now);
         self.host.calendar.accept(now);
         Ok(withheld)
     }

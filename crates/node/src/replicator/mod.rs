@@ -84,6 +84,8 @@ pub struct Replicator {
     notes: Notes,
     disk_room: disk_room::DiskRoom,
     heartbeat: heartbeat::HeartbeatSender,
+    /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
+    settled_peers: Option<usize>,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -225,12 +227,17 @@ impl Replicator {
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
             heartbeat: Default::default(),
+            settled_peers: None,
             readers: BTreeMap::new(),
             host: Host {
                 heartbeats: Default::default(),
                 directory: process.empty_directory(),
                 agreed_directory: process.empty_directory(),
-                calendar: VettedCalendar::new(now, process.crash_record.leads()),
+                calendar: VettedCalendar::resume(
+                    now,
+                    &*process.crash_record,
+                    process.config.tuning.max_outage,
+                ),
                 process,
                 peers,
                 writes: Writes::default(),

@@ -67,6 +67,12 @@ impl CrashRecord for Diskless {
     }
 
     fn note_leads(&self, _: Leads) {}
+
+    fn last_time(&self) -> Option<reprise_types::Timestamp> {
+        None
+    }
+
+    fn note_time(&self, _: reprise_types::Timestamp) {}
 }
 
 impl Folder for Diskless {

@@ -43,6 +43,8 @@ const DIRECTED: &[(&str, &str)] = &[
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
     ("time-by-calendar", "calendars_fall_behind"),
     ("restart-accepts-a-leap", "calendars_leap_during_a_restart"),
+    ("run-on-a-stale-clock", "outage_with_a_slow_calendar"),
+    ("trust-any-outage", "outage_of_two_days"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     (
         "start-a-clock-again",

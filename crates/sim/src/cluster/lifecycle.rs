@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reprise_node::Node;
 use reprise_types::{Moment, NodeId, probe};
-use reprise_wal::{Log, LogOptions, Mark, OpenError, Owner, Recovered};
+use reprise_wal::{Log, LogOptions, Mark, OpenError, Owner, Recovered, RecoveryReason};
 
 use super::{Internal, Process};
 use crate::backups::Backups;
@@ -72,6 +72,9 @@ impl Simulation {
         machine.reaches.clear();
         machine.link_down_since.clear();
         machine.silent_peers.clear();
+        if recovered.recovery_reason == Some(RecoveryReason::Empty) {
+            machine.crumbs.time = Arc::default();
+        }
         machine.crumbs.shift_leads(machine.clock.steady(time).0);
         machine.clock.restart(time);
         let now = machine.now(time);

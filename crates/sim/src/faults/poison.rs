@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use reprise_node::{CrashRecord, ExecutorEvent, Leads, Reach, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, Position, WorldId, probe};
+use reprise_types::{LogIndex, NodeId, Position, Timestamp, WorldId, probe};
 use reprise_wal::Entry;
 
 use super::Blow;
@@ -20,6 +20,8 @@ pub(crate) struct Crumbs {
     pub(super) aborts: Vec<(WorldId, Place)>,
     reach: Arc<[Reach; 32]>,
     leads: Arc<Mutex<Option<Leads>>>,
+    /// When the node last ran. It is on the disk.
+    pub(crate) time: Arc<Mutex<Option<Timestamp>>>,
 }
 
 impl Crumbs {
@@ -51,6 +53,14 @@ impl CrashRecord for Crumbs {
 
     fn note_leads(&self, leads: Leads) {
         *self.leads.lock().expect("no holder panics") = Some(leads);
+    }
+
+    fn last_time(&self) -> Option<Timestamp> {
+        *self.time.lock().expect("no holder panics")
+    }
+
+    fn note_time(&self, time: Timestamp) {
+        *self.time.lock().expect("no holder panics") = Some(time);
     }
 }
 

@@ -8,7 +8,8 @@ use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::{Ancestor, Restoration, Succession};
 use reprise_types::limits::{MAX_ACCOUNT_BYTES, MAX_NAME_BYTES};
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, Timestamp, probe,
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Position, SessionId, Timestamp,
+    probe,
 };
 
 use crate::game::in_steps;
@@ -102,10 +103,20 @@ impl World {
             true => (self.sessions.present(), self.account_steps(step_bytes)),
             false => Default::default(),
         };
+        let counters = self.game.counters();
+        let state = self.game.outside.template_hash(self.game.hash());
+        // Its rows hold this world's time, which may be ahead of the calendars. No client has seen it at any position.
+        let carry = Restoration::Carry {
+            counters: counters.clone(),
+            state,
+            position: Position(0),
+            time: self.time(),
+            receipts: Vec::new(),
+        };
         let open = Restoration::Open {
-            counters: self.game.counters(),
+            counters,
             present,
-            state: self.game.outside.template_hash(self.game.hash()),
+            state,
         };
         let failed = match self.failed_timers().bytes() <= MAX_TEMPLATE_TIMER_BYTES {
             true => self.game.failed_timer_steps(step_bytes),
@@ -119,7 +130,7 @@ impl World {
                 .chain(self.game.conversions_step().filter(|_| is_readable))
                 .chain(outside)
                 .chain(accounts)
-                .chain([open]),
+                .chain([carry, open]),
         )
     }
 

@@ -150,6 +150,17 @@ fn disconnect_runs_for_a_signed_in_player_whose_account_was_never_logged() {
 }
 
 #[test]
+fn a_match_begins_no_earlier_than_its_templates_time() {
+    let mut template = lobby();
+    template.wait(std::time::Duration::from_secs(3600));
+    template.attached(signed_in(arrival(Identity::account(1), 1), "a"));
+
+    let copy = after_departures(template.world.template(100).unwrap());
+
+    assert!(copy.world.time() >= template.world.time());
+}
+
+#[test]
 fn a_match_sees_its_templates_players_leave() {
     let mut template = lobby();
     template.attached(signed_in(arrival(Identity::account(1), 1), "a"));

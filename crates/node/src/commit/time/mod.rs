@@ -34,6 +34,10 @@ impl Ticker {
         let is_new_world = progress.position == Position(0) && progress.index >= group.commit();
         if !group.is_primary() {
             context.world_clock().follow(progress.time.get(), now);
+            if context.world_clock().is_stale() {
+                let calendars = context.calendars_for_the_clock();
+                context.world_clock().compare(calendars, now);
+            }
         } else if is_new_world {
             match time_of_first_input(group, progress.index) {
                 Some(time) if !planted("start-a-clock-again") => {
@@ -94,10 +98,32 @@ pub(crate) fn start_clock(context: &mut Context<'_>) {
     }
 }
 
-/// Whether a primary must log nothing as yet, because its voters have only just started and their calendars
-/// tell of an outage. Its entries could have only the time from before that, or one that may be wrong for good.
-/// A new world also waits for a majority of them.
+/// Whether a primary must log nothing as yet, because the world's time is in doubt. Its entries could have only the
+/// time from before a restart, or one that may be wrong for good.
 pub(crate) fn awaits_calendars(delivery: &Delivery, context: &mut Context<'_>) -> bool {
+    awaits_settled_calendars(delivery, context) || awaits_slow_calendar(delivery, context)
+}
+
+/// Whether a calendar that may be the only right one holds back the step of a stale clock.
+fn awaits_slow_calendar(delivery: &Delivery, context: &mut Context<'_>) -> bool {
+    let (progress, now) = (delivery.progress(), context.now());
+    // A new world begins at the median.
+    if !context.world_clock().is_stale() || progress.position == Position(0) {
+        return false;
+    }
+    let calendars = context.calendars_for_the_clock();
+    let clock = context.world_clock();
+    clock.raise(progress.time.get(), now);
+    clock.read(calendars, now);
+    let must_wait = clock.awaits_step(calendars, now);
+    if must_wait {
+        reached("node: a world waits for a slow calendar");
+    }
+    must_wait
+}
+
+/// Whether the calendars tell of an outage, and none has settled. A new world also waits for a majority of them.
+fn awaits_settled_calendars(delivery: &Delivery, context: &mut Context<'_>) -> bool {
     let (progress, now) = (delivery.progress(), context.now());
     if progress.position == Position(0) && context.calendars().start().is_none() {
         return true;

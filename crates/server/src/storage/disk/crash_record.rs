@@ -32,6 +32,10 @@ pub(crate) struct CrumbFiles {
     /// A [`Shared`] in shared memory, where a store never waits for a disk.
     shared: MmapMut,
     steady_clock_id: Option<u64>,
+    /// As the data folder had it when this process started.
+    last_time: Option<Timestamp>,
+    /// The time that this process last noted, or 0.
+    time: AtomicI64,
 }
 
 /// The file beside the mark. Earlier releases map only `reach`, so that comes first.
@@ -43,6 +47,7 @@ struct Shared {
     accepted: AtomicI64,
     /// Which clock that was. It is stored last, so it never vouches for the leads of an earlier boot.
     steady_clock_id: AtomicU64,
+    disagreement_ms: AtomicU64,
 }
 
 /// All that the signal handler needs.
@@ -114,6 +119,8 @@ impl CrumbFiles {
             aborts,
             shared: map_shared(mark)?,
             steady_clock_id,
+            last_time: super::last_time::read(data),
+            time: AtomicI64::new(0),
         };
         let lacking = steady_clock_id.filter(|_| files.machine_leads().is_none());
         if let Some(leads) = lacking.and_then(|id| super::leads::read(data, id)) {
@@ -129,6 +136,9 @@ impl CrumbFiles {
         let leads = Leads {
             baseline: Timestamp(shared.baseline.load(Ordering::Acquire)),
             accepted: Timestamp(shared.accepted.load(Ordering::Acquire)),
+            disagreement: std::time::Duration::from_millis(
+                shared.disagreement_ms.load(Ordering::Acquire),
+            ),
         };
         is_same_clock.then_some((id, leads))
     }
@@ -140,7 +150,13 @@ impl CrumbFiles {
         let shared = self.shared();
         shared.baseline.store(leads.baseline.0, Ordering::Release);
         shared.accepted.store(leads.accepted.0, Ordering::Release);
+        (shared.disagreement_ms).store(leads.disagreement.as_millis() as u64, Ordering::Release);
         shared.steady_clock_id.store(id, Ordering::Release);
+    }
+
+    /// The time that this process last noted, if it has.
+    pub(super) fn time(&self) -> Option<Timestamp> {
+        Some(Timestamp(self.time.load(Ordering::Relaxed))).filter(|it| it.0 != 0)
     }
 
     fn shared(&self) -> &Shared {
@@ -165,6 +181,14 @@ impl CrashRecord for CrumbFiles {
 
     fn note_leads(&self, leads: Leads) {
         self.note_machine_leads(leads.shifted(-clock::start_us()));
+    }
+
+    fn last_time(&self) -> Option<Timestamp> {
+        self.last_time
+    }
+
+    fn note_time(&self, time: Timestamp) {
+        self.time.store(time.0, Ordering::Relaxed);
     }
 }
 

@@ -7,6 +7,7 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_node::Leads;
 use reprise_os::fs::{FileExt, HeldFolder, OpenOptionsExt};
@@ -34,7 +35,12 @@ pub(super) fn read(data: &Path, clock_id: u64) -> Option<Leads> {
         return None;
     };
     let [baseline, accepted] = [baseline, accepted].map(|it| Timestamp(i64::from_le_bytes(*it)));
-    let leads = Leads { baseline, accepted };
+    // Counting a disagreement afresh only makes worlds wait for it again.
+    let leads = Leads {
+        baseline,
+        accepted,
+        disagreement: Duration::ZERO,
+    };
     (seal(leads, clock_id) == bytes).then_some(leads)
 }
 
@@ -85,7 +91,14 @@ mod tests {
     fn only_a_whole_file_of_the_same_steady_clock_is_believed() {
         let (folder, baseline, accepted) =
             (tempfile::tempdir().unwrap(), Timestamp(7), Timestamp(-5));
-        let (data, leads) = (folder.path(), Leads { baseline, accepted });
+        let (data, leads) = (
+            folder.path(),
+            Leads {
+                baseline,
+                accepted,
+                disagreement: Duration::ZERO,
+            },
+        );
         for damaged in [&[][..], &[0; 24], &[1; 100]] {
             fs::write(data.join(NAME), damaged).unwrap();
             assert_eq!(read(data, 1), None);

@@ -96,16 +96,64 @@ impl Simulation {
         self.finish()
     }
 
-    /// Every machine is off for a day. The world takes that in by itself, before it runs anything.
+    /// Every machine is off for almost a day. The world takes that in by itself, before it runs anything.
     pub(super) fn outage_of_a_day(&mut self) -> Checked {
         let world = self.play()?;
+        self.run_for(SETTLED)?;
+        self.outage(world, DAY - ms(60_000))
+    }
+
+    /// The same for ten minutes, and one calendar comes back an hour slow.
+    pub(super) fn outage_with_a_slow_calendar(&mut self) -> Checked {
+        let world = self.play()?;
+        let [.., slow] = self.cast(world);
+        self.machine(slow).clock.set_calendar_error(-3_600_000_000);
+        self.outage(world, ms(600_000))
+    }
+
+    /// It is only five minutes slow, and so might be the one that is right. The world waits for it, and then steps.
+    pub(super) fn outage_with_a_calendar_that_may_be_right(&mut self) -> Checked {
+        let world = self.play()?;
+        let ([.., slow], before) = (self.cast(world), self.time_of(world));
+        self.machine(slow).clock.set_calendar_error(-300_000_000);
+        self.leap(ms(600_000), false, self.now() + ms(100));
+        self.logs_nothing_for(ms(50_000), world, before)?;
+        self.steps_over(ms(600_000), world, before)
+    }
+
+    /// Every machine is off for two days, or comes back with a calendar that is so far ahead. An operator says which.
+    pub(super) fn outage_of_two_days(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(SETTLED)?;
         let before = self.time_of(world);
-        self.leap(DAY, false, self.now() + ms(100));
+        self.leap(DAY * 2, false, self.now() + ms(100));
+        self.logs_nothing_for(ms(70_000), world, before)?;
+        self.accept_leaps();
+        self.steps_over(DAY * 2, world, before)
+    }
+
+    fn outage(&mut self, world: WorldId, span: Duration) -> Checked {
+        let before = self.time_of(world);
+        self.leap(span, false, self.now() + ms(100));
+        self.steps_over(span, world, before)
+    }
+
+    fn logs_nothing_for(&mut self, span: Duration, world: WorldId, before: Timestamp) -> Checked {
+        self.run_for(span)?;
+        require!(
+            Promise::SoundTime,
+            self.time_of(world) <= before + ms(500),
+            "the world has logged an entry while its time was in doubt"
+        );
+        Ok(())
+    }
+
+    fn steps_over(&mut self, outage: Duration, world: WorldId, before: Timestamp) -> Checked {
         // The entries that were on their way at the power cut are little newer.
         self.until("a new entry", |it| it.time_of(world) > before + ms(500))?;
         require!(
             Promise::SoundTime,
-            self.time_of(world) + ms(1000) > before + DAY,
+            self.time_of(world) + ms(1000) > before + outage,
             "the world has run on at its time from before the outage"
         );
         self.finish()
