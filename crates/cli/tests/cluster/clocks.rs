@@ -253,20 +253,20 @@ fn after_a_reboot_a_clock_that_is_days_ahead_fires_no_timer_and_the_refusal_name
 #[test]
 fn cluster_up_takes_an_outage_of_days_on_trust() {
     let (stage, distant) = rebooted_after_two_days();
-    let mut up = stage.command();
-    up.env("REPRISE_SKEW_FILE", skew_file(&stage, 0));
-    let folder = stage.data(0).parent().unwrap();
+    let cluster = |verb| {
+        let mut command = stage.command();
+        command.env("REPRISE_SKEW_FILE", skew_file(&stage, 0));
+        command.args(["cluster", verb, "--data"]);
+        output(command.arg(stage.data(0).parent().unwrap())).unwrap()
+    };
 
-    output(up.args(["cluster", "up", "--data"]).arg(folder)).unwrap();
+    cluster("up");
 
-    wait_until("the timer to fire", || has_rung(&stage, &distant));
-    output(
-        stage
-            .command()
-            .args(["cluster", "down", "--data"])
-            .arg(folder),
-    )
-    .unwrap();
+    let rings = format!("SELECT id FROM ring WHERE alarm = {distant}");
+    wait_until("the timer to fire", || {
+        stage.rows_from([0], stage.world(), &rings) != json!([])
+    });
+    cluster("down");
 }
 
 #[test]

@@ -166,7 +166,7 @@ impl Service {
             primary: group.primary(),
             refusal: refusal.map(as_error),
             notice,
-            is_cut_off,
+            is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
             is_asleep: sleep.is_resting() && !is_current,
