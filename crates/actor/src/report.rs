@@ -107,6 +107,8 @@ pub enum Report {
     ClockLeap(u64),
     /// The calendar has come back, or its leap has been accepted.
     ClockTrusted,
+    /// A world logs nothing for up to a minute, since it has restarted and its voters' calendars are far apart.
+    ClocksDisagree { world: WorldId },
     /// This node's log belongs to this founding.
     Founding(FoundingId),
     /// Every founder is empty, and waits for an operator. This one may remember an earlier cluster.
@@ -189,6 +191,7 @@ impl Report {
             | Self::Outgrown
             | Self::Restored
             | Self::ClockLeap(_)
+            | Self::ClocksDisagree { .. }
             | Self::Unfounded { remembers: true }
             | Self::OtherFounding { .. }
             | Self::TwoHistories { .. }
@@ -230,6 +233,8 @@ pub const WORLD_HAS_TWO_HISTORIES: &str = "this world has two histories, since i
     you move any folder";
 const OUTGROWN: &str =
     "this disk is from when the cluster had one node; setting it aside, and starting again";
+const CLOCKS_DISAGREE: &str = "its voters' clocks are over a minute apart, so it takes no write for up to a \
+    minute; set the clock that is wrong";
 const LEAP: &str = "The worlds' time does not follow it. If the clock is wrong, set it; if it is \
     right, run `reprise node accept-clocks`";
 const RESTORED: &str = "this machine has been restored; starting again as after a reboot";
@@ -308,6 +313,7 @@ impl fmt::Display for Report {
             }
             Self::Outgrown => out.write_str(OUTGROWN),
             Self::ClockLeap(leap_s) => write!(out, "the clock has leapt by {leap_s} s. {LEAP}"),
+            Self::ClocksDisagree { world } => write!(out, "world {world}: {CLOCKS_DISAGREE}"),
             Self::ClockTrusted => write!(out, "the clock is trusted again"),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),

@@ -32,7 +32,7 @@ pub(crate) struct Calendars {
     pub earliest: Timestamp,
     /// Of an even number, the earlier of the middle two.
     pub median: Timestamp,
-    /// Of an even number, the later of the middle two. Otherwise it is the median.
+    /// What the median may become once a missing voter has broken a tie: the later of the middle two.
     pub upper_median: Timestamp,
     /// Whether any of them is settled, and is not left alone by new ones that are far ahead of it. Otherwise
     /// they may be wrong for only a moment.
@@ -56,6 +56,8 @@ pub(crate) struct WorldClock {
     behind_since: Option<Moment>,
     /// Whether it has come level with the calendars in this process. Until then it is stale.
     has_caught_up: bool,
+    /// Whether it has been reported that the world waits for a slow calendar.
+    pub has_reported_wait: bool,
 }
 
 impl Calendars {
@@ -108,6 +110,7 @@ impl WorldClock {
                 executed,
                 behind_since: None,
                 has_caught_up: self.has_caught_up,
+                has_reported_wait: false,
             };
         }
     }

@@ -66,10 +66,14 @@ impl Context<'_> {
 
     fn calendars_by(&self, read: impl Fn(NodeId) -> Option<Reading>) -> Calendars {
         let own = self.host.calendar.read(self.clocks);
+        let calendars = Calendars::of(own, self.other_voters().filter_map(&read));
+        // A world that has only two voters has no third to wait for.
+        let is_final = !calendars.is_tied() || self.other_voters().all(|it| read(it).is_some());
         Calendars {
             is_majority: self.reaches_majority(),
             has_waited: self.host.calendar.disagreement.has_lasted(),
-            ..Calendars::of(own, self.other_voters().filter_map(read))
+            upper_median: if is_final { calendars.median } else { calendars.upper_median },
+            ..calendars
         }
     }
 

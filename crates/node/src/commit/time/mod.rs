@@ -8,7 +8,7 @@ mod receipts;
 
 use std::time::Duration;
 
-use reprise_actor::Progress;
+use reprise_actor::{Progress, Report};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Input};
 use reprise_types::probe::{planted, reached};
@@ -116,8 +116,10 @@ fn awaits_slow_calendar(delivery: &Delivery, context: &mut Context<'_>) -> bool 
     clock.raise(progress.time.get(), now);
     clock.read(calendars, now);
     let must_wait = clock.awaits_step(calendars, now);
-    if must_wait {
+    if !std::mem::replace(&mut clock.has_reported_wait, must_wait) && must_wait {
         reached("node: a world waits for a slow calendar");
+        let world = context.world;
+        context.report(Report::ClocksDisagree { world });
     }
     must_wait
 }
