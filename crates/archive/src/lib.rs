@@ -26,6 +26,8 @@ mod upload;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use reprise_types::FoundingId;
+
 pub use bucket::{Bucket, MemoryBucket};
 pub use error::ArchiveError;
 pub use facts::{Birth, Deletion, Facts};
@@ -42,6 +44,9 @@ use self::error::at;
 use self::names::Name;
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+
+/// Stands for a world's name in the archive of a cluster's directory. No world can have this name.
+const DIRECTORY: &str = ".directory";
 
 /// The part of a bucket that belongs to one life of one world.
 #[derive(Clone)]
@@ -66,8 +71,23 @@ impl Archive {
         }
     }
 
-    /// The names of the worlds in a bucket, in order. A folder that no world could be named for, such as
-    /// `lost+found`, is none of them.
+    /// The first life of a cluster's directory, whose nonce is the cluster's founding. Touches no file.
+    pub fn directory(bucket: Arc<dyn Bucket>, cluster: FoundingId) -> Self {
+        Self::new(bucket, DIRECTORY, Timeline::first(cluster.0))
+    }
+
+    /// Every life of the directory of every cluster that has written to a bucket, in the order of [`Timeline`].
+    pub fn directories(bucket: &Arc<dyn Bucket>) -> Result<Vec<Self>> {
+        Self::lives(bucket, DIRECTORY)
+    }
+
+    /// Whether this is the archive of a cluster's directory, and not of a game's world.
+    pub fn is_directory(&self) -> bool {
+        self.place().0 == DIRECTORY
+    }
+
+    /// The names of the games' worlds in a bucket, in order. The directory is none of them, and nor is a folder that no
+    /// world could be named for, such as `lost+found`.
     pub fn worlds(bucket: &dyn Bucket) -> Result<Vec<String>> {
         let mut worlds = bucket.folders("").map_err(at("the archive"))?;
         let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);

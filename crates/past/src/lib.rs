@@ -141,7 +141,10 @@ impl Past {
     /// The world at an origin, with nothing replayed.
     pub fn load(&self, origin: &Origin) -> Result<World> {
         let Some((folder, snapshot)) = self.recording.open(origin)? else {
-            return Ok(World::new(self.runtime.clone()));
+            return Ok(match self.recording.is_directory() {
+                true => World::directory(self.runtime.clone()),
+                false => World::new(self.runtime.clone()),
+            });
         };
         let (load, jobs) = Load::new(folder, snapshot);
         let (frozen, _) = load.finish(run_all(jobs, self.threads)?)?;

@@ -36,6 +36,10 @@ pub trait Recording: Send + Sync {
     fn nonce(&self) -> Option<WorldNonce> {
         None
     }
+    /// Whether it is of a cluster's directory, which begins with tables and rules of its own.
+    fn is_directory(&self) -> bool {
+        false
+    }
     /// Its life, if it is in an archive.
     fn timeline(&self) -> Option<Timeline> {
         None
@@ -61,6 +65,10 @@ pub(crate) fn batch_of(entry: &Entry) -> Result<Option<Batch>> {
 }
 
 impl Recording for Archive {
+    fn is_directory(&self) -> bool {
+        Archive::is_directory(self)
+    }
+
     fn timeline(&self) -> Option<Timeline> {
         Some(self.life())
     }
@@ -128,6 +136,10 @@ impl KeptLog {
 }
 
 impl Recording for KeptLog {
+    fn is_directory(&self) -> bool {
+        self.world == WorldId::DIRECTORY
+    }
+
     fn lead(&self, _: Timestamp, now: Timestamp) -> Result<Duration> {
         let stamp = crate::reach::last_stamp_among(&self.log.entries)?;
         Ok(stamp.map_or(Duration::ZERO, |it| it.since(now)))

@@ -7,6 +7,7 @@ mod accepted_losses;
 mod analysts;
 mod archive_loans;
 mod archive_losses;
+mod archived_directory;
 mod archiving;
 mod backups;
 mod bad_input;

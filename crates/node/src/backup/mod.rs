@@ -138,7 +138,7 @@ impl Archiver {
 
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
-        let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
+        let is_wanted = context.config().archiving.is_some() && self.is_archived(copy, context);
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
         if !is_wanted || !(context.votes() || self.is_in_debt(copy)) {
             if self.is_on_duty {
@@ -205,6 +205,17 @@ impl Archiver {
         }
     }
 
+    /// The directory is archived once this copy has reached the revision for that. The cluster's agreed revision would
+    /// not do: a node that has restarted does not know it at first, and would drop entries meanwhile.
+    fn is_archived(&self, copy: &Holdings<'_>, context: &Context<'_>) -> bool {
+        let shown = copy.shown.map(|it| it.revision);
+        let revision = shown.max(copy.proven.map(Snapshot::revision));
+        context.world != WorldId::DIRECTORY
+            || self.is_on_duty
+            || self.known.is_some()
+            || revision.is_some_and(|it| Features::at(it).archives_directory)
+    }
+
     /// Whether it has entries that it has yet to see archived.
     fn is_in_debt(&self, copy: &Holdings<'_>) -> bool {
         match self.inherited_debt {
@@ -256,7 +267,10 @@ impl Archiver {
     }
 
     fn find_life(&mut self, settings: &Archiving, copy: &Holdings<'_>, context: &Context<'_>) {
-        if self.archive.is_none() {
+        if self.archive.is_none() && context.world == WorldId::DIRECTORY {
+            let cluster = context.host.peers.founding();
+            self.archive = cluster.map(|it| Archive::directory(settings.bucket.clone(), it));
+        } else if self.archive.is_none() {
             // A directory that has gone astray could name another world's archive.
             let known = context.host.agreed_directory.name_and_life(context.world);
             // It may never be confirmed while it is down, but the world's own state can bear it out.

@@ -75,6 +75,7 @@ impl Replicator {
         let (mut lulls, mut silent) = (Vec::new(), BTreeSet::new());
         for (&world, copy) in &mut self.copies {
             match copy.lulls(now.wall) {
+                [None, None] if world == WorldId::DIRECTORY => _ = silent.insert(cluster.0),
                 [None, None] => silent.extend(
                     self.host
                         .directory
