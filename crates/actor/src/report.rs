@@ -146,7 +146,7 @@ pub enum ArchiveNews {
     Forsaken(LogIndex),
     /// The disk is full and has dropped the entries up to here, so a restart would lose any that are unsent.
     OnlyInMemory(LogIndex),
-    /// It has failed across an accepted loss. The old life ends at this entry, and the new one must begin later.
+    /// It has failed across an accepted loss, and there was no room to keep the snapshot at this entry for the new life.
     Disjoined(LogIndex),
 }
 

@@ -8,6 +8,7 @@
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
 mod bucket;
+mod dispatch;
 mod ends;
 mod envelope;
 mod error;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use reprise_types::FoundingId;
 
 pub use bucket::{Bucket, MemoryBucket};
+pub use dispatch::{Destination, Dispatch};
 pub use error::ArchiveError;
 pub use facts::{Birth, Deletion, Facts};
 pub use heartbeat::{Heartbeat, HeartbeatCache, Heartbeats, Lull};
@@ -36,7 +38,7 @@ pub use lending::Origin;
 pub use log::{Coverage, Stretch};
 pub use names::{SegmentName, SnapshotName, Timeline};
 pub use retention::Policy;
-pub use spool::Spool;
+pub use spool::{Sent, Spool, Spooled};
 pub use survey::{Survey, Tail};
 pub use upload::Upload;
 

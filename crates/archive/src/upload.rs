@@ -37,13 +37,7 @@ impl Upload {
         snapshot: Snapshot,
         is_sequel: bool,
     ) -> Result<Option<Self>> {
-        let time = snapshot.read_header(&*folder)?.time;
-        let name = SnapshotName {
-            index: snapshot.label().index,
-            position: snapshot.position(),
-            time,
-            period: policy.period_of(time),
-        };
+        let name = SnapshotName::of(&snapshot, &*folder, policy)?;
         let newest = archive.snapshots()?.pop();
         let earlier = newest.filter(|it| it.index <= name.index);
         let is_mending = earlier.map_or(Ok(false), |it| archive.is_broken(it))?;
@@ -114,14 +108,34 @@ impl Upload {
 
     fn send(&self, number: u32) -> Result<()> {
         let bytes = self.snapshot.read_piece(&*self.folder, number)?;
-        let (pack, extent) = self.snapshot.piece_extent(number)?;
-        let name = PieceName {
-            period: self.name.period,
+        let name = PieceName::of(&self.snapshot, number, self.name)?;
+        self.archive.put(&name, &bytes)
+    }
+}
+
+impl SnapshotName {
+    /// What an archive calls one of a data folder's snapshots.
+    pub(crate) fn of(snapshot: &Snapshot, folder: &dyn Folder, policy: Policy) -> Result<Self> {
+        let time = snapshot.read_header(folder)?.time;
+        Ok(Self {
+            index: snapshot.label().index,
+            position: snapshot.position(),
+            time,
+            period: policy.period_of(time),
+        })
+    }
+}
+
+impl PieceName {
+    /// What it calls a piece of the snapshot that has this name.
+    pub(crate) fn of(snapshot: &Snapshot, number: u32, name: SnapshotName) -> Result<Self> {
+        let (pack, extent) = snapshot.piece_extent(number)?;
+        Ok(Self {
+            period: name.period,
             pack,
             start: extent.start,
             end: extent.end,
-        };
-        self.archive.put(&name, &bytes)
+        })
     }
 }
 

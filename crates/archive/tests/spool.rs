@@ -6,9 +6,13 @@ mod disk;
 
 use std::sync::Arc;
 
-use reprise_archive::{Archive, MemoryBucket, Spool, Stretch, Timeline};
+use reprise_archive::{
+    Archive, Destination, Dispatch, MemoryBucket, Spool, Spooled, Stretch, Timeline,
+};
 use reprise_types::{Epoch, LogIndex, WorldId};
 use reprise_wal::{Entry, Folder};
+
+const WORLD: WorldId = WorldId(1);
 
 fn two_entries(after: u64, data: &[u8]) -> Stretch {
     Stretch {
@@ -17,62 +21,168 @@ fn two_entries(after: u64, data: &[u8]) -> Stretch {
     }
 }
 
-/// Spools six entries, and sends those up to `through` once `meanwhile` has run. Returns where each of the archive's
-/// segments then ends, and where the spool does.
-fn sent(through: u64, meanwhile: impl FnOnce(&Archive, &dyn Folder)) -> (Vec<u64>, Option<u64>) {
-    let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(7));
-    let folder = Arc::new(disk::Disk::default());
-    let spool = Spool::new(folder.clone(), WorldId(1));
-    for after in [0, 2, 4] {
-        spool
-            .keep(archive.life(), &two_entries(after, b"own"))
-            .unwrap();
+/// A world with an empty archive, and a node that has six of its entries in a spool.
+struct Scene {
+    archive: Archive,
+    folder: Arc<disk::Disk>,
+    spool: Spool,
+    dispatch: Dispatch,
+}
+
+impl Scene {
+    fn new() -> Self {
+        Self::addressed_to(Some("a_b-c"))
     }
-    meanwhile(&archive, &*folder);
 
-    spool.send(&archive, LogIndex(through)).unwrap();
+    fn addressed_to(world: Option<&str>) -> Self {
+        let (bucket, folder) = (
+            Arc::new(MemoryBucket::default()),
+            Arc::new(disk::Disk::default()),
+        );
+        let (world, life) = (world.map(str::to_owned), Timeline::first(7));
+        let (spool, to) = (
+            Spool::new(folder.clone(), WORLD),
+            Destination { world, life },
+        );
+        for (after, kind) in [
+            (0, Spooled::Overflow),
+            (2, Spooled::Overflow),
+            (4, Spooled::HandedOver),
+        ] {
+            spool.keep(&to, kind, &two_entries(after, b"own")).unwrap();
+        }
+        Self {
+            archive: Archive::new(bucket.clone(), "a_b-c", life),
+            dispatch: Dispatch {
+                bucket,
+                listed: None,
+                is_deleted: false,
+            },
+            folder,
+            spool,
+        }
+    }
 
-    let segments = archive.segments(LogIndex(0)).unwrap();
-    (
-        segments.iter().map(|it| it.last.0).collect(),
-        spool.clear().unwrap().map(|it| it.0),
-    )
+    /// Empties the spool a file at a time, and returns where each of the archive's segments then ends.
+    fn sent(&self) -> Vec<u64> {
+        while !self.spool.send(&self.dispatch, 1).unwrap().is_empty {}
+        assert_eq!(Spool::worlds(&*self.folder).unwrap(), []);
+        let segments = self.archive.segments(LogIndex(0)).unwrap();
+        segments.iter().map(|it| it.last.0).collect()
+    }
+
+    fn add_life(&self, era: u64, branch: u32) {
+        let next = self.archive.in_life(Timeline {
+            era,
+            branch,
+            ..self.archive.life()
+        });
+        next.append(&two_entries(0, b"own")).unwrap();
+    }
 }
 
 #[test]
-fn a_segment_that_may_be_half_written_is_left_for_later() {
-    assert_eq!(sent(4, |_, _| ()), (vec![2, 4], Some(6)));
+fn a_spool_needs_neither_its_copy_nor_the_directory_to_find_its_archive() {
+    assert_eq!(Scene::new().sent(), [2, 4, 6]);
 }
 
 #[test]
-fn a_damaged_segment_holds_up_no_other() {
-    let spoil = |_: &Archive, folder: &dyn Folder| {
-        let first = folder.list().unwrap().into_iter().min().unwrap();
-        folder.open(&first).unwrap().write_at(20, b"?").unwrap();
+fn one_without_a_name_goes_only_to_the_listed_world_that_has_its_nonce() {
+    let sent = |nonce| {
+        let mut scene = Scene::addressed_to(None);
+        scene.dispatch.listed = Some(("a_b-c".to_owned(), Timeline::first(nonce)));
+        scene.sent()
     };
-    assert_eq!(sent(6, spoil), (vec![4, 6], None));
+    assert_eq!([sent(7), sent(8)], [vec![2, 4, 6], vec![]]);
+}
+
+#[test]
+fn a_segment_that_is_half_written_is_not_sent_and_goes_at_the_next_start() {
+    let scene = Scene::new();
+    scene.folder.create("unsent-1-draft_handed").unwrap();
+    Spool::remove_drafts(&*scene.folder).unwrap();
+
+    assert_eq!(scene.sent(), [2, 4, 6]);
+    assert_eq!(scene.folder.list().unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_segment_with_the_same_end_does_not_replace_a_longer_one() {
+    let scene = Scene::new();
+    let mut shorter = two_entries(1, b"own");
+    shorter.entries.pop();
+    (scene
+        .spool
+        .keep(&scene.archive.destination(), Spooled::Overflow, &shorter))
+    .unwrap();
+
+    scene.sent();
+
+    assert_eq!(
+        scene.archive.coverage(LogIndex(0)).unwrap().through,
+        LogIndex(6)
+    );
+}
+
+#[test]
+fn a_damaged_segment_is_reported_and_holds_up_no_other() {
+    let scene = Scene::new();
+    let first = scene.folder.list().unwrap().into_iter().min().unwrap();
+    scene
+        .folder
+        .open(&first)
+        .unwrap()
+        .write_at(20, b"?")
+        .unwrap();
+
+    assert_eq!(
+        scene.spool.send(&scene.dispatch, 1).unwrap().damaged,
+        Some(LogIndex(2))
+    );
+    assert_eq!(scene.sent(), [4, 6]);
 }
 
 #[test]
 fn an_archive_with_another_history_is_sent_nothing() {
     let after = |data| {
-        sent(6, |archive, _| {
-            archive.append(&two_entries(1, data)).unwrap()
-        })
+        let scene = Scene::new();
+        scene.archive.append(&two_entries(1, data)).unwrap();
+        scene.sent()
     };
 
-    assert_eq!(after(b"own"), (vec![2, 3, 4, 6], None));
-    assert_eq!(after(b"other"), (vec![3], None));
+    assert_eq!(after(b"own"), [2, 3, 4, 6]);
+    assert_eq!(after(b"other"), [3]);
 }
 
 #[test]
 fn nor_is_one_that_the_world_has_left_for_another_branch() {
-    let branch = |archive: &Archive, _: &dyn Folder| {
-        let next = archive.in_life(Timeline {
-            branch: 1,
-            ..archive.life()
-        });
-        next.append(&two_entries(0, b"own")).unwrap();
-    };
-    assert_eq!(sent(6, branch), (vec![], None));
+    let scene = Scene::new();
+    scene.add_life(0, 1);
+    assert_eq!(scene.sent(), [0; 0]);
+}
+
+#[test]
+fn a_deleted_worlds_gap_is_filled_and_its_end_stays() {
+    let mut scene = Scene::new();
+    scene.dispatch.is_deleted = true;
+    scene.archive.append(&two_entries(3, b"own")).unwrap();
+
+    assert_eq!(scene.sent(), [2, 4, 5]);
+}
+
+#[test]
+fn a_deleted_worlds_earlier_life_is_sent_all_that_it_is_owed() {
+    let mut scene = Scene::new();
+    scene.dispatch.is_deleted = true;
+    scene.add_life(1, 0);
+
+    assert_eq!(scene.sent(), [2, 4, 6]);
+}
+
+#[test]
+fn what_overflowed_gives_up_its_room_before_what_was_handed_over() {
+    let scene = Scene::new();
+    let lost =
+        [true, false].map(|spares| Spool::make_room(&*scene.folder, spares).unwrap()[&WORLD].0);
+    assert_eq!((lost, scene.sent()), ([4, 6], vec![]));
 }

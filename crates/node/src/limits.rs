@@ -168,8 +168,8 @@ pub(crate) const LEAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250)
 pub(crate) const FIRST_ARCHIVE_RECHECK: Duration = Duration::from_secs(30);
 /// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often a deleted world's copy tries to send the archive what that lacks.
-pub(crate) const LAST_ARCHIVE_TRIES: u32 = 5;
+/// How many worlds' spools are sent at once. It leaves half of the archive's threads to the copies.
+pub(crate) const SPOOL_SENDING_JOBS: usize = 4;
 /// A larger world than this is audited less often, so that its audits take no larger a share of a core.
 pub(crate) const PROMPTLY_AUDITED_BYTES: u64 = 1 << 30;
 /// The rows that one job of an audit reads.

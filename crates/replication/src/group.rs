@@ -188,11 +188,6 @@ impl Group {
         host.write(RecordBody::Commit(self.commit))
     }
 
-    /// For a copy that is being dropped. The group is of no use afterwards.
-    pub fn take_log(&mut self) -> Log {
-        std::mem::take(&mut self.raft.mut_store().log)
-    }
-
     /// Drops the entries up to `through`, or as many of them as Raft has finished with. Returns whether
     /// there were any.
     pub fn trim(&mut self, through: LogIndex, host: &mut impl Host) -> bool {

@@ -1,10 +1,11 @@
 //! Copying entries out of the log a few at a time, since a whole segment's would hold up the replicator.
 
+use reprise_actor::Archiving;
 use reprise_archive::Stretch;
+use reprise_replication::Log;
 use reprise_types::LogIndex;
 use reprise_types::probe::reached;
 
-use super::Brief;
 use crate::host::context::Context;
 
 /// The next segment so far, and its bytes.
@@ -16,14 +17,16 @@ impl Gatherer {
     pub(super) fn gather(
         &mut self,
         (after, last): (LogIndex, LogIndex),
-        brief: &Brief<'_>,
+        log: &Log,
+        settings: &Archiving,
         context: &mut Context<'_>,
     ) -> Option<Stretch> {
         let gathered = (self.0.take()).filter(|(it, _)| it.after == after && it.last() < last);
         let (mut stretch, mut bytes) = gathered.unwrap_or((Stretch::after(after), 0));
         let room = Stretch::BYTES - bytes;
-        for entry in (brief.copy.log.between(stretch.last(), last, room))
-            .take(brief.settings.entries_per_turn)
+        for entry in log
+            .between(stretch.last(), last, room)
+            .take(settings.entries_per_turn)
         {
             bytes += entry.data.len();
             stretch.entries.push(entry.clone());

@@ -13,7 +13,6 @@ use reprise_wal::Archived;
 
 use super::gather::Gatherer;
 use super::look::{Answer, Finding, Question, has_overtaken};
-use super::spooler::spool_of;
 use super::task::{ArchiveTask, Outcome};
 use super::{Brief, Holdings};
 use crate::host::context::Context;
@@ -43,7 +42,7 @@ pub(super) struct LogSender {
     /// Whether the next round is not to be hurried, since it would only find what the last did.
     is_resting: bool,
     gatherer: Gatherer,
-    /// The last entry that has gone to the spool, until a look has sent that.
+    /// The last entry that has gone to the spool, until a look has followed its sending.
     spooled: Option<LogIndex>,
     task: ArchiveTask<Done>,
     /// A thorough look that the sending does not wait for.
@@ -279,7 +278,7 @@ impl LogSender {
         if !is_routine || self.rounds_to_survey != 1 {
             self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
         } else if !self.routine_survey.is_out() {
-            let look = self.look(true, brief, known, context);
+            let look = self.look(true, brief, known);
             self.routine_survey
                 .send("survey the archive", context, look);
         }
@@ -444,8 +443,10 @@ impl LogSender {
                 context.again();
             }
             Some(lacking) if lacking > after => self.send(goal.min(lacking), brief, context),
+            // What the node has yet to send would pass for a gap. The copy is woken once that has gone.
+            _ if context.host.spools.may_have(context.world) => {}
             _ => {
-                let look = self.look(self.must_survey(), brief, known, context);
+                let look = self.look(self.must_survey(), brief, known);
                 self.task
                     .send("look at the archive", context, || look().map(Done::Looked));
             }
@@ -457,7 +458,6 @@ impl LogSender {
         is_thorough: bool,
         brief: &Brief<'_>,
         known: Archived,
-        context: &Context<'_>,
     ) -> impl FnOnce() -> Outcome<Answer> + use<> {
         let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
         let question = Question {
@@ -474,17 +474,16 @@ impl LogSender {
                 end: known.reach,
             },
         };
-        let spool = spool_of(context);
-        move || {
-            if is_thorough {
-                spool.send(&archive, question.floor)?;
-            }
-            question.ask(&archive, policy)
-        }
+        move || question.ask(&archive, policy)
     }
 
     fn send(&mut self, last: LogIndex, brief: &Brief<'_>, context: &mut Context<'_>) {
-        let Some(stretch) = self.gatherer.gather((self.settled, last), brief, context) else {
+        let Some(stretch) = self.gatherer.gather(
+            (self.settled, last),
+            brief.copy.log,
+            brief.settings,
+            context,
+        ) else {
             return;
         };
         if !brief.copy.is_primary {
@@ -517,6 +516,7 @@ mod tests {
     fn a_doubt_outlasts_a_survey_that_began_before_it() {
         with_context(|context| {
             let mut sender = LogSender::default();
+            context.host.spools.is_listed = true;
             let mut turn = |sender: &mut LogSender| {
                 as_a_replica(|it| sender.advance(it, &mut Archived::default(), true, context));
                 run_jobs(context)

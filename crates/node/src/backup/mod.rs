@@ -11,16 +11,17 @@
 //!
 //! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
 //! an archive that has been emptied pass for one that has just been turned on. So does what it still owes
-//! as it loses its vote.
+//! as it loses its vote. What it must give up unsent, it first [hands over](handover) to the node.
 
 mod alarm;
 mod facts;
+mod first_snapshot;
 #[cfg(test)]
 mod fixture;
 mod gather;
+mod handover;
 mod log;
 mod look;
-mod remainder;
 mod salvage;
 mod snapshots;
 mod spooler;
@@ -40,13 +41,13 @@ use reprise_wal::{Archived, Entry, RecordBody};
 
 use self::alarm::Alarm;
 use self::facts::FactRecorder;
+use self::first_snapshot::FirstSnapshot;
+use self::handover::Handover;
+pub(crate) use self::handover::{Extent, Parting};
 use self::log::{LogSender, Mark, News};
-pub(crate) use self::remainder::Remainder;
-use self::remainder::Unsent;
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
-pub(crate) use self::spooler::spool_of;
-use self::spooler::{Change, Spooler};
+use self::spooler::{Kept, Spooler};
 use crate::host::backlog::Share;
 use crate::host::context::Context;
 use crate::limits::{ARCHIVE_TIMEOUT, REPLICA_ARCHIVE_INTERVALS};
@@ -68,6 +69,8 @@ pub(crate) struct Archiver {
     log: LogSender,
     salvage: Salvage,
     spooler: Spooler,
+    handover: Handover,
+    first_snapshot: FirstSnapshot,
     /// What the archive is to say of the world beside its log.
     facts: Facts,
     recorder: FactRecorder,
@@ -79,8 +82,6 @@ pub(crate) struct Archiver {
     share: Share,
     alarm: Alarm,
     forsaken: u64,
-    /// The last era whose life it has reported to begin after a gap.
-    disjoined_era: u64,
 }
 
 /// What the archiver needs to know of its copy.
@@ -138,6 +139,13 @@ impl Archiver {
 
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
+        self.finish_handing(context);
+        self.forsaken += context
+            .host
+            .spools
+            .losses
+            .remove(&context.world)
+            .unwrap_or(0);
         let is_wanted = context.config().archiving.is_some() && self.is_archived(copy, context);
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
         if !is_wanted || !(context.votes() || self.is_in_debt(copy)) {
@@ -145,6 +153,7 @@ impl Archiver {
                 *self = Self {
                     facts: std::mem::take(&mut self.facts),
                     has_logged_debt: self.has_logged_debt,
+                    handover: std::mem::take(&mut self.handover),
                     ..Self::new(self.known, None)
                 };
             }
@@ -194,10 +203,27 @@ impl Archiver {
                 self.salvage.advance(&brief, self.log.owed(), context);
                 self.snapshots.advance(&brief, self.log.settled(), context);
             }
-            self.take_news(archive.life(), context);
+            let (life, archived) = (archive.life(), (known, self.snapshots.done()));
+            let is_failing = self.alarm.reason.is_some();
+            let given_up = (self.first_snapshot).advance(
+                archived,
+                is_failing,
+                &mut self.spooler,
+                &brief,
+                context,
+            );
+            if let Some(index) = given_up {
+                self.forsaken += 1;
+                let (world, news) = (context.world, ArchiveNews::Disjoined(index));
+                context.report(Report::Archive { world, news });
+            }
+            self.take_news(life, context);
         }
-        self.review_join(copy, context);
+        let was_failing = self.alarm.reason.is_some();
         self.review_alarm(settings, copy, context);
+        if !was_failing && self.alarm.reason.is_some() && self.first_snapshot.held().is_some() {
+            context.again();
+        }
 
         match planted("trim-before-archiving") {
             true => copy.dispensable,
@@ -244,21 +270,6 @@ impl Archiver {
         Some(RecordBody::Owed(
             is_owing.then_some(EntryId { epoch, index }),
         ))
-    }
-
-    /// For a copy whose world has been deleted: what the archive may still lack, of this log and of the spool.
-    pub(crate) fn remainder(&mut self, take_log: impl FnOnce() -> Log) -> Option<Remainder> {
-        let (after, last) = (self.log.settled(), self.log.owed());
-        let may_have_spooled = self.log.has_spooled() || !self.log.is_checked();
-        let is_owed = (after < last || may_have_spooled) && !planted("deletion-forgives-a-debt");
-        let archive = self.archive.clone().filter(|_| is_owed)?;
-        Some(Remainder::new(Unsent {
-            archive,
-            log: take_log(),
-            after,
-            last,
-            _share: std::mem::take(&mut self.share),
-        }))
     }
 
     /// The last entry up to which the archive needs nothing more of this copy.
@@ -415,6 +426,7 @@ impl Archiver {
                 && self.log.is_checked()
                 && !self.log.is_in_doubt()
                 && !self.recorder.is_busy()
+                && self.first_snapshot.held().is_none()
                 && self.log.restorable() >= self.log.owed()
                 && self.snapshots.is_done_with(snapshot)
     }
@@ -440,13 +452,7 @@ impl Archiver {
         copy: &Holdings<'_>,
         context: &mut Context<'_>,
     ) -> bool {
-        match self.spooler.advance(settings, context) {
-            Some(Change::Kept(life, last)) if self.life() == Some(life) => {
-                self.log.leave_to_spool(last)
-            }
-            Some(Change::Cleared(Some(last))) => self.report_forsaken(last, context),
-            _ => {}
-        }
+        self.collect_spooled(settings, context);
         let is_held = copy.dispensable > self.settled(copy);
         // What the archive has is about to be trimmed, which may leave room for the rest.
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
@@ -467,6 +473,16 @@ impl Archiver {
         let is_at_risk = is_full || is_only_in_memory;
         let is_short_of_room = is_held && total > settings.backlog_bytes / 4;
         context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
+    }
+
+    fn collect_spooled(&mut self, settings: &Archiving, context: &mut Context<'_>) {
+        match self.spooler.advance(settings, context) {
+            Some(Kept::Log(life, last)) if self.life() == Some(life) => {
+                self.log.leave_to_spool(last)
+            }
+            Some(Kept::Snapshot(next)) => self.first_snapshot.on_spooled(next),
+            _ => {}
+        }
     }
 
     /// Returns whether the spool is taking the entries that only the archive needs.
@@ -499,27 +515,6 @@ impl Archiver {
         context.report(Report::Archive { world, news });
     }
 
-    /// An earlier era's life is sent nothing more, and a new one can be restored only from its first snapshot. So an
-    /// outage leaves a gap between them, once the primary's snapshot is beyond the end of the earlier.
-    fn review_join(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) {
-        let Some((known, life)) = self.known.zip(self.life()) else {
-            return;
-        };
-        let first = copy.proven.map_or(LogIndex(0), |it| it.label().index);
-        if copy.is_primary
-            && known.life.0.max(self.disjoined_era) < life.era
-            && self.log.problem().is_some()
-            && copy.log.base().index > LogIndex(0)
-            && first > known.reach
-        {
-            reached("node: an era's life cannot begin where the last one ends");
-            self.disjoined_era = life.era;
-            self.forsaken += 1;
-            let (world, news) = (context.world, ArchiveNews::Disjoined(known.reach));
-            context.report(Report::Archive { world, news });
-        }
-    }
-
     /// An entry may just miss one round, and so wait for two.
     fn review_alarm(
         &mut self,
@@ -546,12 +541,18 @@ impl Archiver {
         let problem = problem
             .or(self.salvage.problem())
             .or(self.recorder.problem());
-        self.alarm.set(problem.or(lateness), context);
+        let spooled = context
+            .host
+            .spools
+            .problem(context.world)
+            .map(str::to_owned);
+        self.alarm
+            .set(problem.or(spooled.as_deref()).or(lateness), context);
     }
 
     /// The snapshot whose files it needs.
     pub(crate) fn upload(&self) -> Option<&Snapshot> {
-        self.snapshots.offered.as_ref()
+        (self.first_snapshot.held()).or(self.snapshots.offered.as_ref())
     }
 
     /// The snapshot that was found damaged on this node's own disk, if one has been, and how.

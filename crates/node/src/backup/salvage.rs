@@ -25,6 +25,10 @@ impl Salvage {
         self.task.problem.as_deref()
     }
 
+    pub(super) fn settled(&self) -> LogIndex {
+        self.settled
+    }
+
     /// The first run that is not settled, and the entry after which it is not.
     fn next<'a>(&self, copy: &Holdings<'a>) -> Option<(&'a Log, LogIndex)> {
         let mut runs = copy.log.earlier().iter();

@@ -30,6 +30,11 @@ impl SnapshotSender {
         self.task.problem.as_deref()
     }
 
+    /// The last snapshot that the archive has taken or declined.
+    pub(super) fn done(&self) -> LogIndex {
+        self.done
+    }
+
     /// Whether no upload is under way, and the archive has taken or declined this snapshot.
     pub(super) fn is_done_with(&self, snapshot: Option<&Snapshot>) -> bool {
         self.offered.is_none() && snapshot.is_none_or(|it| it.label().index <= self.done)

@@ -77,14 +77,6 @@ impl WorldCopy {
         (self.finisher).advance(&mut self.group, debt, last, reach, &self.archiver, context);
     }
 
-    /// For a copy that is about to be dropped. Only a deletion does that to one that is in debt to its own archive.
-    pub(super) fn keep_remainder(&mut self, context: &Context<'_>) {
-        if directory::is_deleted(context.host.agreed_directory.tables(), context.world) {
-            let remainder = self.archiver.remainder(|| self.group.take_log());
-            self.lifecycle.remainder = remainder.map(Box::new);
-        }
-    }
-
     /// Whether new inputs must wait, so that the state comes to the end of the log.
     pub(super) fn holds_inputs(&self) -> bool {
         self.finisher.is_closing() && self.delivery.progress().are_inboxes_agreed()

@@ -16,7 +16,6 @@ use reprise_types::Moment;
 use reprise_types::probe::reached;
 use reprise_wal::RecordBody;
 
-use crate::backup::{Remainder, spool_of};
 use crate::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
 use crate::host::context::Context;
 
@@ -27,8 +26,6 @@ pub(crate) struct Lifecycle {
     keeps_start: bool,
     /// Whether there may be snapshots whose log was lost, and so could not say whether they are needed.
     has_strays: bool,
-    /// What the copy of a deleted world still owes the archive. Its spool stays for as long as this does.
-    pub remainder: Option<Box<Remainder>>,
 }
 
 enum Step {
@@ -44,8 +41,6 @@ enum Step {
     Settling(Moment),
     /// The job gives the prefixes of what it has set aside.
     Sweeping(Pending<Result<Vec<String>, String>>),
-    /// Until the remainder is done with.
-    Archiving,
     Vacant,
 }
 
@@ -67,7 +62,6 @@ impl Lifecycle {
             step: Step::Vacant,
             has_strays: false,
             keeps_start: false,
-            remainder: None,
         }
     }
 
@@ -77,7 +71,6 @@ impl Lifecycle {
             is_wanted: is_held,
             has_strays: false,
             keeps_start: false,
-            remainder: None,
             step: if is_held {
                 Step::Held
             } else {
@@ -130,6 +123,11 @@ impl Lifecycle {
     /// Whether the copy has a part in its world.
     pub(crate) fn is_following(&self) -> bool {
         matches!(self.step, Step::Held | Step::Leaving(_))
+    }
+
+    /// Whether its next step is to set its log aside or drop it.
+    pub(crate) fn is_letting_go(&self) -> bool {
+        matches!(self.step, Step::GivenUp(_) | Step::Dropping)
     }
 
     pub(crate) fn is_vacant(&self) -> bool {
@@ -217,7 +215,6 @@ impl Lifecycle {
             Step::Settling(until) if !context.has_come(until) || context.has_jobs() => None,
             Step::Settling(_) => Some(self.remove_files(context)),
             Step::Sweeping(ref swept) => Some(match swept.take()? {
-                Ok(_) if self.remainder.is_some() => Step::Archiving,
                 Ok(kept) => {
                     reached("node: a copy is dropped");
                     for prefix in kept {
@@ -231,11 +228,6 @@ impl Lifecycle {
                     Step::Settling(now + MAX_RETRY_WAIT)
                 }
             }),
-            Step::Archiving => {
-                let remainder = self.remainder.take_if(|it| it.advance(context))?;
-                context.discard(remainder);
-                Some(Step::Settling(now))
-            }
             Step::Vacant => None,
         }
     }
@@ -243,11 +235,7 @@ impl Lifecycle {
     fn remove_files(&self, context: &mut Context<'_>) -> Step {
         let (folder, world) = (context.folder(), context.world);
         let strays = Strays::of(context).filter(|_| self.has_strays);
-        let spool = self.remainder.is_none().then(|| spool_of(context));
         let sweep = move || {
-            if let Some(spool) = spool {
-                spool.clear().map_err(|it| it.to_string())?;
-            }
             let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
             snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
             Ok(kept)

@@ -5,6 +5,7 @@ mod creation;
 mod deletion;
 pub(crate) mod ending;
 mod extent;
+mod handover;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
 mod making_room;
@@ -62,6 +63,8 @@ pub(crate) struct WorldCopy {
     delivery: Delivery,
     state_manager: StateManager,
     archiver: Archiver,
+    /// The snapshot that the log will start again from, once its unsent entries have been handed over.
+    due_snapshot: Option<reprise_snapshot::Label>,
     poison: Poison,
     fence: Fence,
     finisher: Finisher,
@@ -107,6 +110,7 @@ impl WorldCopy {
             nonce: log.nonce,
             era_begun: 0,
             archiver: Archiver::new(log.archived, log.owed),
+            due_snapshot: None,
             is_outgrown: false,
             group: creation::start_group(log, context),
             intake: Intake::default(),
@@ -258,13 +262,14 @@ impl WorldCopy {
         if self.group.is_forced() && self.group.is_primary() || self.archiver.is_on_duty() {
             self.lifecycle.linger(context);
         }
-        match self.lifecycle.advance(&self.group, self.nonce, context) {
+        let transition = match self.may_let_go(context) {
+            true => self.lifecycle.advance(&self.group, self.nonce, context),
+            false => None,
+        };
+        match transition {
             Some(Transition::Create) => self.create(context),
             Some(Transition::CutBack) => self.start_before_holes(context),
-            Some(Transition::Drop) => {
-                self.keep_remainder(context);
-                self.vacate(context);
-            }
+            Some(Transition::Drop) => self.vacate(context),
             None => {}
         }
         let has_part = self.is_held() && !self.has_abandoned();
@@ -344,19 +349,25 @@ impl WorldCopy {
     fn keep_state(&mut self, context: &mut Context<'_>) {
         let sources = Sources::of(&self.group, self.last_primary);
         // A fence keeps a stopped copy from taking a state, and not from lending one.
-        if self.fence.bars_snapshots() && self.state_manager.stopped_at().is_some() {
-            self.state_manager.lend(sources, &self.delivery, context);
-        } else if let Some(snapshot) =
-            self.state_manager
-                .advance(sources, &mut self.delivery, context)
+        if self.due_snapshot.is_some()
+            || self.fence.bars_snapshots() && self.state_manager.stopped_at().is_some()
         {
+            self.state_manager.lend(sources, &self.delivery, context);
+        } else {
+            self.due_snapshot = (self.state_manager).advance(sources, &mut self.delivery, context);
+        }
+        if let Some(snapshot) = self.due_snapshot {
+            if !self.may_skip_to(snapshot, context) {
+                return;
+            }
+            self.due_snapshot = None;
             self.fence.on_snapshot(snapshot.index);
             let old =
                 (self.group).install_snapshot(snapshot.into(), snapshot.configuration, context);
             if let Some(old) = old {
                 context.discard(old);
-                context.again();
             }
+            context.again();
         }
         self.execute(context);
     }
@@ -444,6 +455,9 @@ impl WorldCopy {
 
     /// Returns how much of what is otherwise dispensable the archive has no more need of.
     fn archive(&mut self, dispensable: LogIndex, context: &mut Context<'_>) -> LogIndex {
+        if !self.may_archive(context) {
+            return LogIndex(0);
+        }
         let last = self.last_entry(context);
         let holdings = Holdings {
             last,

@@ -72,7 +72,11 @@ impl Context<'_> {
         Calendars {
             is_majority: self.reaches_majority(),
             has_waited: self.host.calendar.disagreement.has_lasted(),
-            upper_median: if is_final { calendars.median } else { calendars.upper_median },
+            upper_median: if is_final {
+                calendars.median
+            } else {
+                calendars.upper_median
+            },
             ..calendars
         }
     }

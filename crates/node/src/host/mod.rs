@@ -10,6 +10,7 @@ pub(crate) mod directory_reads;
 pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
+pub(crate) mod spools;
 pub(crate) mod stutter;
 pub(crate) mod writes;
 
@@ -75,6 +76,7 @@ pub(crate) struct Host {
     pub calendar: VettedCalendar,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
+    pub spools: spools::Spools,
     /// The archive's heartbeats, which are read at most once an interval however many worlds begin.
     pub heartbeats: reprise_archive::HeartbeatCache,
     /// The entries that copies have taken back from the archive.
@@ -131,6 +133,11 @@ impl Host {
             true => self.writes.is_full() || self.fullness.is_on_ballast,
             false => self.peers.is_disk_full(node),
         }
+    }
+
+    /// Whether the disk has more than so many bytes beyond what its worlds need.
+    pub(crate) fn has_spare_disk(&self, bytes: u64) -> bool {
+        !self.writes.is_full() && self.fullness.spare_disk_bytes.unwrap_or(u64::MAX) > bytes
     }
 
     /// Whether it is full, and has no [ballast](Fullness::is_on_ballast) to use either.

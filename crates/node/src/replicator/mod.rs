@@ -13,6 +13,7 @@ mod fleet;
 mod heartbeat;
 mod links;
 mod notes;
+mod spool_sender;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,6 +85,7 @@ pub struct Replicator {
     notes: Notes,
     disk_room: disk_room::DiskRoom,
     heartbeat: heartbeat::HeartbeatSender,
+    spool_sender: spool_sender::SpoolSender,
     /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
     settled_peers: Option<usize>,
     /// The confined readers that it has heard from.
@@ -169,6 +171,7 @@ impl Actor for Replicator {
             self.keep_fleet(now, effects);
             self.review_abandonments(now, effects);
         }
+        self.send_spools(now.steady, effects);
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
@@ -189,6 +192,7 @@ impl Actor for Replicator {
             self.alarms.next(),
             self.turns_due_at,
             self.heartbeat.due_at,
+            self.spool_sender.due_at,
             self.host.peers.deadline(),
             self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
@@ -227,6 +231,7 @@ impl Replicator {
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
             heartbeat: Default::default(),
+            spool_sender: Default::default(),
             settled_peers: None,
             readers: BTreeMap::new(),
             host: Host {
@@ -259,6 +264,7 @@ impl Replicator {
                 jobs: BTreeMap::new(),
                 world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
+                spools: Default::default(),
                 borrowed: Arc::default(),
                 deletions: Deletions::default(),
                 abandonments: Abandonments::default(),

@@ -26,6 +26,19 @@ impl Backups {
         Archive::lives(&bucket, &history.name).ok()?.pop()
     }
 
+    /// The last entry up to which every moment of the world can be restored from one of its lives.
+    pub(crate) fn unbroken_reach(&self, history: &History) -> Result<LogIndex> {
+        let (bucket, mut reach): (Arc<dyn Bucket>, _) = (self.store.files.clone(), LogIndex(0));
+        for life in Archive::lives(&bucket, &history.name)? {
+            for origin in life.origins()? {
+                if origin.index <= reach {
+                    reach = reach.max(life.coverage(origin.index)?.through);
+                }
+            }
+        }
+        Ok(reach)
+    }
+
     /// The snapshots that have not expired, and whether any has or could have.
     fn kept(&self, archive: &Archive) -> Result<(Vec<SnapshotName>, bool)> {
         let mut snapshots = archive.snapshots()?;
@@ -88,7 +101,8 @@ impl Simulation {
             .collect()
     }
 
-    /// One voter that has lost no entry is enough to leave no gap, and so are three with different holes.
+    /// One voter that has lost no entry is enough to leave no gap, and so are three with different holes. Nor does
+    /// skipping to a snapshot or being moved excuse one, unless some voter's disk has been full or harmed.
     pub(crate) fn owed_to_archive(&self, finish_line: &[Position]) -> Option<String> {
         let backups = self.backups.as_ref()?;
         self.archived_worlds()
@@ -102,7 +116,10 @@ impl Simulation {
                     let lacks = |it: &NodeId| {
                         cannot_help(it) || backups.holes.contains(&(*it, world, index))
                     };
-                    self.voters(world).iter().all(lacks)
+                    let is_no_help =
+                        |it: &NodeId| lacks(it) || backups.bystanders.contains(&(*it, world));
+                    self.voters(world).iter().all(is_no_help)
+                        && self.checker.ledger.past_voters(world).iter().any(lacks)
                 };
                 let history = &self.checker.histories[realm];
                 let problem = backups

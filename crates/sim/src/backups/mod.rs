@@ -27,9 +27,10 @@ pub(crate) struct Backups {
     store: Arc<Store>,
     settings: Archiving,
     outages: Vec<Outage>,
-    /// The copies that may have dropped entries without seeing them archived: by a harmed disk, by
-    /// skipping to a snapshot, for want of room, or while they had no vote.
+    /// The copies that may have dropped entries without seeing them archived: by a harmed disk, or for want of room.
     forgetful: BTreeSet<(NodeId, WorldId)>,
+    /// Those that may never have owed some entries, which they skipped or had no vote for. Another voter did.
+    bystanders: BTreeSet<(NodeId, WorldId)>,
     /// Those whose disks have dropped unsent entries. That excuses no gap unless the process then ends.
     unstored: BTreeSet<(NodeId, WorldId)>,
     /// Those that have lost only these entries, which the other two still had.
@@ -151,12 +152,13 @@ impl Backups {
 
     /// Whether any copy may have dropped entries that it had not seen archived.
     pub(crate) fn may_lack_entries(&self) -> bool {
-        !self.forgetful.is_empty()
+        !self.forgetful.is_empty() || !self.bystanders.is_empty()
     }
 
     fn new(store: Arc<Store>, settings: Archiving, outages: Vec<Outage>, dice: Dice) -> Self {
         Self {
             forgetful: BTreeSet::new(),
+            bystanders: BTreeSet::new(),
             unstored: BTreeSet::new(),
             holes: BTreeSet::new(),
             restorer: None,
@@ -213,6 +215,10 @@ impl Simulation {
             let lost = backups.unstored.iter().filter(|it| it.0 == node);
             backups.forgetful.extend(lost);
         }
+    }
+
+    pub(crate) fn may_have_missed_entries(&mut self, node: NodeId, world: WorldId) {
+        (self.backups.iter_mut()).for_each(|it| _ = it.bystanders.insert((node, world)));
     }
 
     pub(crate) fn may_have_lost_entries(&mut self, node: NodeId, world: WorldId) {

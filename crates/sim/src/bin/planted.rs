@@ -32,6 +32,26 @@ const DIRECTED: &[(&str, &str)] = &[
         "new-disk-forgets-a-move",
         "two_moved_founders_get_new_disks",
     ),
+    (
+        "restart-forgets-the-spools",
+        "deleted_while_drained_voters_have_spools",
+    ),
+    (
+        "snapshot-drops-unsent-log",
+        "voter_skips_to_a_snapshot_in_an_outage",
+    ),
+    (
+        "era-drops-unsent-log",
+        "loss_is_accepted_while_the_archive_fails",
+    ),
+    (
+        "era-forgets-its-snapshot",
+        "loss_is_accepted_while_the_archive_fails",
+    ),
+    (
+        "restart-forgets-an-emptied-archive",
+        "archive_is_emptied_across_a_restart",
+    ),
     ("forget-a-spool", "voters_with_spools_are_replaced_in_turn"),
     (
         "sleep-waits-for-the-archive",

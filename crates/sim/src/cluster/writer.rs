@@ -87,7 +87,7 @@ impl Simulation {
             }
             let votes = self.checker.ledger.votes_in(node, *world);
             if matches!(body, RecordBody::Reset { .. } | RecordBody::Drop) || !votes {
-                self.may_have_lost_entries(node, *world);
+                self.may_have_missed_entries(node, *world);
             }
         }
         let writer = &mut self.process(node).writer;

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
 use reprise_actor::{DirectorySnapshot, Effect, Now, Pending, Report};
-use reprise_archive::Spool;
 use reprise_directory::{self as directory, ChangeTracker};
 use reprise_snapshot as snapshot;
 use reprise_types::probe::{planted, reached};
@@ -33,7 +32,7 @@ pub(crate) struct Placement {
     /// The copies that are new, or of whose worlds the directory said nothing. They are told whether or not it has changed.
     pub(crate) untold: BTreeSet<WorldId>,
     has_retired: bool,
-    /// The worlds that had snapshots or a spool here when the process started.
+    /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Option<BTreeSet<WorldId>>>>,
 }
 
@@ -131,6 +130,11 @@ impl Replicator {
             let nomination = Body::World(WorldId::DIRECTORY, Message::Nominate);
             peers.send(voter, nomination, effects);
         }
+    }
+
+    /// Whether the agreed directory has all that was committed when this process first served it.
+    pub(crate) fn has_fresh_directory(&self) -> bool {
+        self.placement.is_fresh
     }
 
     /// Whether this node is known to be meant to have no copy of a world.
@@ -283,11 +287,7 @@ impl Replicator {
         let folder = self.host.process.folder.clone();
         let list = move || {
             // If the folder cannot be read, the next start tries again.
-            let mut worlds = snapshot::worlds_with_files(&*folder).ok();
-            if let Some(worlds) = &mut worlds {
-                worlds.extend(Spool::worlds(&*folder).unwrap_or_default());
-            }
-            promise.keep(worlds)
+            promise.keep(snapshot::worlds_with_files(&*folder).ok())
         };
         effects.push(Effect::vital_job(
             WorldId::DIRECTORY,
@@ -313,12 +313,14 @@ impl Replicator {
         }
     }
 
-    /// A retired node has nothing left to do once it has dropped its copies.
+    /// A retired node has nothing left to do once it has dropped its copies and sent their spools.
     pub(crate) fn review_retirement(&mut self, effects: &mut Vec<Effect>) {
         let (placement, host) = (&mut self.placement, &self.host);
         let mut worlds = self.copies.range(WorldId(1)..).map(|(_, copy)| copy);
         if !placement.has_retired
             && placement.leftovers.is_none()
+            && host.spools.is_listed
+            && host.spools.waiting.is_empty()
             && worlds.all(|it| it.is_vacant())
             && directory::is_retired(host.agreed_directory.tables(), host.process.config.node)
         {

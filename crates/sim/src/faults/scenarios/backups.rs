@@ -77,6 +77,9 @@ impl Simulation {
         let (world, leavers) = self.drain_in_debt(backlog_bytes)?;
         self.until_deleted(world)?;
         self.run_for(ms(1000))?;
+        // The archive stays away through a power cut, and for longer than any copy outlasts its world.
+        leavers.into_iter().for_each(|it| self.reboot(it, ms(200)));
+        self.run_for(ms(15_000))?;
 
         self.until_paid(world, leavers)
     }
@@ -96,18 +99,75 @@ impl Simulation {
         self.until_paid(world, leavers)
     }
 
-    /// The archive has only the survivor's early snapshots, and the new life will begin at a late one.
+    /// The old life is owed the log up to the loss, and the new one its first snapshot, through a power cut.
     pub(super) fn loss_is_accepted_while_the_archive_fails(&mut self) -> Checked {
-        let (_, voters @ [a, b, _]) = self.run_up_a_debt(1 << 30)?;
+        let (world, voters) = self.accept_a_loss_in_an_outage(true)?;
+        voters.into_iter().for_each(|it| self.reboot(it, ms(200)));
+        self.until_served(world)?;
+
+        self.until_every_moment_is_archived(world, voters)?;
+        self.finish()
+    }
+
+    /// No disk has room to spare for that snapshot, so there is a gap, and an alarm.
+    pub(super) fn loss_is_accepted_with_no_disk_to_spare(&mut self) -> Checked {
+        let (_, voters) = self.accept_a_loss_in_an_outage(false)?;
+        (voters.into_iter()).for_each(|it| self.backups().let_back(it));
+        self.finish()
+    }
+
+    fn accept_a_loss_in_an_outage(&mut self, spools: bool) -> Checked<(WorldId, [NodeId; 3])> {
+        let (world, voters @ [a, b, _]) = self.run_up_a_debt_with(1 << 30, spools)?;
         self.harm_regardless(Fault::Wipe, a);
         self.harm_regardless(Fault::Wipe, b);
         self.storm.has_overstepped = true;
         self.run_for(ms(1000))?;
         self.write_off_what_holds_worlds_up()?;
         self.run_for(ms(10_000))?;
+        Ok((world, voters))
+    }
 
-        (voters.into_iter()).for_each(|it| self.backups().let_back(it));
+    /// A voter is away until the others have spooled and trimmed past its log. It alone then reaches the archive.
+    pub(super) fn voter_skips_to_a_snapshot_in_an_outage(&mut self) -> Checked {
+        let (world, voters @ [.., absent]) = self.run_up_a_debt(1 << 10)?;
+        let committed = self.checker.ledger.last_entry(absent, world);
+        // By then the voter has heard of that commit, and logged it.
+        self.until("later entries", |it| {
+            it.checker.ledger.last_entry(absent, world).0 > committed.0 + 8
+        })?;
+        self.crash_for_long(absent)?;
+        self.switch_on(absent)?;
+        self.until_settled()?;
+        self.run_for(ms(2000))?;
+        self.reboot(absent, ms(200));
+
+        self.backups().let_back(absent);
+        self.until_archived(world, committed)?;
+        self.until_every_moment_is_archived(world, voters)?;
         self.finish()
+    }
+
+    fn until_every_moment_is_archived(&mut self, world: WorldId, voters: [NodeId; 3]) -> Checked {
+        let last = LogIndex(self.checker.history(world)?.entries());
+        (voters.into_iter()).for_each(|it| self.backups().let_back(it));
+        self.until_archived(world, last)
+    }
+
+    fn until_archived(&mut self, world: WorldId, last: LogIndex) -> Checked {
+        let (deadline, mut reach) = (self.now() + ms(30_000), LogIndex(0));
+        while reach < last {
+            require!(
+                Promise::Backup,
+                self.now() < deadline,
+                "the moments after entry {reach} of {last} cannot be restored"
+            );
+            self.run_for(ms(500))?;
+            let (backups, history) = (self.backups.as_ref(), self.checker.history(world)?);
+            reach = backups
+                .and_then(|it| it.unbroken_reach(history).ok())
+                .unwrap_or_default();
+        }
+        Ok(())
     }
 
     /// Only the drained voters have what fills the archive's gap.
@@ -122,8 +182,16 @@ impl Simulation {
 
     /// A world is played while its voters cannot reach the archive.
     fn run_up_a_debt(&mut self, backlog_bytes: u64) -> Checked<(WorldId, [NodeId; 3])> {
+        self.run_up_a_debt_with(backlog_bytes, true)
+    }
+
+    fn run_up_a_debt_with(
+        &mut self,
+        backlog_bytes: u64,
+        spools: bool,
+    ) -> Checked<(WorldId, [NodeId; 3])> {
         let backups = Backups::reliable(ms(100), self.dice.fork());
-        self.backups = Some(backups.with_backlog(backlog_bytes, true));
+        self.backups = Some(backups.with_backlog(backlog_bytes, spools));
         self.settings.tuning.snapshot_log_bytes = 1000;
         self.gather()?;
         let world = self.play_with_snapshots()?;

@@ -143,6 +143,15 @@ impl Simulation {
 
     /// The heartbeats go first, and every node has looked at the world's files before those go too.
     pub(super) fn archive_is_emptied_slowly(&mut self) -> Checked {
+        self.empty_archive_slowly(false)
+    }
+
+    /// The same, and every node reboots soon after it has missed its heartbeat.
+    pub(super) fn archive_is_emptied_across_a_restart(&mut self) -> Checked {
+        self.empty_archive_slowly(true)
+    }
+
+    fn empty_archive_slowly(&mut self, reboots: bool) -> Checked {
         self.backups = Some(Backups::reliable(ms(100), self.dice.fork()));
         self.settings.tuning.sleep_after = Some(ms(1000));
         self.settings.make_room_for(modules::named("caravan").len());
@@ -152,6 +161,12 @@ impl Simulation {
 
         // The second time is after the nodes' second look.
         self.backups().erase(".heartbeats/");
+        if reboots {
+            self.run_for(ms(1000))?;
+            self.settings
+                .node_ids()
+                .for_each(|it| self.reboot(it, ms(200)));
+        }
         for wait in [ms(15_000), ms(40_000)] {
             self.run_for(wait)?;
             self.until("the world to sleep", |it| it.is_asleep_everywhere(world))?;
