@@ -8,8 +8,9 @@ B3708 then failed to show in four runs, since the replicas had finished by the t
 
 **Cause.** The primary is content once a snapshot bridges its gap, and every copy of a deleted world was dropped at once with its log and its spool. The same befell drained voters that were still in debt. The feed took any gap for a lasting one.
 
-**Fix.** A deleted world's copy drops its state and snapshots at once, as before. But it keeps its spool and unsent entries (`backup/remainder.rs`) until it has filled what gaps it can. It sends nothing beyond the archive's end, so a forced deletion ends where it did.
-It tries five times, two seconds apart. A spool that a crash leaves behind is removed at the next start.
+**The first fix** kept a deleted copy's spool and unsent entries for five tries, two seconds apart. A crash or a longer outage still lost them.
+
+**Fix.** [Unsent log belongs to the node](../../decisions/unsent-log-belongs-to-the-node.md). The copy hands it over before it is dropped, and the node sends it whenever the archive is back. It sends nothing beyond the archive's end, so a forced deletion ends where it did.
 
 A feed that follows waits at a gap, says so, and fails once the gap has stayed the same for two minutes.
 
@@ -18,8 +19,8 @@ A feed that follows waits at a gap, says so, and fails once the gap has stayed t
 - *The deletion waits for the other copies.* That needs a new message, and the primary does not know of drained copies. One replica that cannot reach the store would also bar every plain deletion.
 - *The whole copy stays, as one that is moved does.* The directory does not say whether a deletion was forced, so one that is meant to free a disk during an outage would free nothing. And the copy would go on in a world that has no row.
 
-**What is left.** The gap is filled just after the deletion is answered, and not before. It stays if every copy that could fill it is stopped in those seconds, or cannot reach the store in five tries. Those copies have then lost the entries, as BAK-13 says.
+**What is left.** The gap is filled just after the deletion is answered, and not before. A node that was down during the deletion fills none if it hears of that before it has learned the world's name, from its own directory or the world's state.
 
-**Tests.** The scenarios `deleted_while_drained_voters_are_in_debt` and `deleted_while_drained_voters_have_spools`, for the planted bug `deletion-forgives-a-debt`; `outside::a_change_feed_that_follows_waits_for_a_gap_to_be_filled`; and one in `past/changes.rs`.
+**Tests.** The scenarios `deleted_while_drained_voters_are_in_debt` and `deleted_while_drained_voters_have_spools`, which now have a power cut after the deletion, and were seen to fail with the planted bugs `deletion-forgives-a-debt` and `restart-forgets-the-spools`; `outside::a_change_feed_that_follows_waits_for_a_gap_to_be_filled`; and one in `past/changes.rs`.
 
-**Cost,** by reasoning. Each replica of a deleted world lists the archive once. After a deletion that is forced in an outage, the log stays in memory until five requests have failed, and counts against the backlog. A feed that follows takes two minutes to fail at a lasting gap.
+**Cost,** by reasoning. Each replica of a deleted world writes and syncs one small file, and lists the archive once. After a deletion that is forced in an outage, the unsent log stays on disk until the archive is back or the disk is full. A feed that follows takes two minutes to fail at a lasting gap.

@@ -8,9 +8,11 @@
 
 **Fix.** A copy that takes up archiving is in debt until its first thorough look, which sends any spool. Until then it also comes to owe up to its proven snapshots, which it may find only after it has lost its vote.
 
-**What is left.** A copy that believes that it votes, and is behind the primary's log, must take a snapshot. It keeps its spool, but loses the unsent entries that were only in its log. So there is still a gap if that befalls every copy that had them, in one outage.
-To spool those entries before the log is replaced would close that. It was not tried, since the replacement would have to wait for a job.
+**What that left.** A copy that believed that it voted, and was behind the primary's log, took a snapshot. It lost the unsent entries that were only in its log.
 
-**Test.** The scenario `voters_with_spools_are_replaced_in_turn`, for the planted bug `forget-a-spool`. The finder's script passes.
+**The second fix.** [Unsent log belongs to the node](../../decisions/unsent-log-belongs-to-the-node.md), so the log starts again from a snapshot only once those entries are in the spool.
+
+**Tests.** The scenarios `voters_with_spools_are_replaced_in_turn` and `voter_skips_to_a_snapshot_in_an_outage`. The second was seen to fail with the planted bug `snapshot-drops-unsent-log`.
+The planted bug `forget-a-spool` has gone, since the node now sends a spool that its copy forgets.
 
 **Cost,** by reasoning. A copy that loses its vote before its first look now makes that look.

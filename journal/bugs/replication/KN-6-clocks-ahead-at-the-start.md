@@ -1,12 +1,12 @@
 # KN-6. A world's time steps ahead if most clocks are ahead as its voters start
 
-**Open.** No fix exists after reboots. It is fixed for [a restart of the processes](#a-restart-of-the-processes), even [without their marks](#a-start-without-the-mark). [The design that withholds leaps](../../decisions/vetting-the-calendar.md) listed it.
+**Open** for errors of under a day, where no fix exists after reboots. It is fixed for [larger ones](#an-outage-of-over-a-day), and for [a restart of the processes](#a-restart-of-the-processes), even [without their marks](#a-start-without-the-mark). [The design that withholds leaps](../../decisions/vetting-the-calendar.md) listed it.
 
 Take two runs in which every voter stops, and starts again with its calendar two days later. In one the machines were off for two days. In the other they were off for a minute, and their clocks are wrong. No steady clock has run in between, and the disks and the messages are the same. So the nodes do the same in both. In the first, a timer that was due in a day is owed its firing, and so it fires in the second too. Time never goes back (TIME-1), so the step cannot be undone.
 
 Waiting for an operator's word after every such start would tell the two apart. But a cluster is promised to come back from a power cut by itself.
 
-A second reading [could not refute this](../../runs/outside-check-of-the-core-at-fa74359a.md). Such a step no longer [costs keys their day](../messages/KN-7-leap-ends-a-keys-day.md). The script `operator-1/clocks_ahead.py` shows it.
+A second reading [could not refute this](../../runs/outside-check-of-the-core-at-fa74359a.md). Such a step no longer [costs keys their day](../messages/KN-7-leap-ends-a-keys-day.md). The script `operator-1/clocks_ahead.py` shows it, with twenty hours.
 
 ## A restart of the processes
 
@@ -38,3 +38,13 @@ Shared memory stays, since it is never behind and needs no room.
 
 **Cost,** by reasoning. A write of 24 bytes at each start, and as the calendar changes. Restarting a container no longer accepts a leap, as after its virtual machine has slept unawares: that takes `reprise node accept-clocks`.
 A start with no mark and an empty folder still has nothing to inherit.
+
+## An outage of over a day
+
+The argument holds, but a power cut of over a day is rare enough to be worth one command. So the node [notes when it last ran](../../decisions/time-in-doubt.md), and after a reboot a calendar that reads over a day later does not settle.
+Worlds then refuse with a message that names `reprise node accept-clocks`, until that is run, the clock is set, or a settled peer agrees.
+
+**Tests.** The scenario `outage_of_two_days`, seen to fail with the planted bug `trust-any-outage`; `clocks::after_a_reboot_a_clock_that_is_days_ahead_…`, which never got its refusal with the same bug; `clocks::cluster_up_takes_an_outage_of_days_on_trust`; and two in `peers/calendar.rs`.
+The scenario `outage_of_a_day` is now a minute short of one.
+
+**What is left.** A node with no note takes any outage on trust, and confirms its peers: one on an empty disk, or at its first start after an upgrade. So does every node that `cluster up` starts.

@@ -165,8 +165,8 @@ impl Archiver {
             .archiving
             .as_ref()
             .expect("it was just asked");
-        if !std::mem::replace(&mut self.is_on_duty, true) && !planted("forget-a-spool") {
-            // An earlier process may have left a spool, though it still had its vote when it ended.
+        if !std::mem::replace(&mut self.is_on_duty, true) {
+            // An earlier process may have been in debt, though it still had its vote when it ended.
             let (epoch, index) = (copy.epoch, LogIndex(0));
             self.inherited_debt = Some(EntryId { epoch, index });
         }

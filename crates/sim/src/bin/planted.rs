@@ -52,7 +52,6 @@ const DIRECTED: &[(&str, &str)] = &[
         "restart-forgets-an-emptied-archive",
         "archive_is_emptied_across_a_restart",
     ),
-    ("forget-a-spool", "voters_with_spools_are_replaced_in_turn"),
     (
         "sleep-waits-for-the-archive",
         "worlds_take_turns_while_the_archive_fails",
