@@ -36,7 +36,7 @@ A restore to the end of an archive must meet no input that cannot be run, and a 
 
 ## What checks it
 
-The simulator used to excuse a gap if each voter had ever skipped to a snapshot, been dropped or lacked a vote. Now some voter's disk must also have been full or harmed. 500 fresh seeds passed with that, half of them with an archive that has outages.
+The simulator used to excuse a gap if each voter had ever skipped to a snapshot, been dropped or lacked a vote. Now some voter's disk must also have been full or harmed. 900 fresh seeds passed with that, half of them with an archive that has outages.
 
 | Planted bug | Caught in, by each of two seeds |
 |---|---|
@@ -47,6 +47,9 @@ The simulator used to excuse a gap if each voter had ever skipped to a snapshot,
 
 `forget-a-spool` was no longer caught, since the node sent what the copy forgot. Nor was it with the debts in the logs and the handover switched off too, so it was removed.
 The code that it spoiled stays. It keeps a restarted voter in debt until its first look, which matters if it loses its vote before it has found its snapshots, and no scenario brings that about.
+
+On real nodes, the scripts that were kept from B4601 passed: `drained_in_debt.py` with `drain wait` and each of `restart wait` (also with `--spool`), `stop back start` and `shrink wait`, and `b5202_recovery_ignores_a_drained_copy.py`.
+`sleepers_in_debt.py kill delete --spool` lost no write, but its `restore --all` refuses the world that was deleted by force in the outage, as it does on f116f0ee.
 
 ## Cost
 

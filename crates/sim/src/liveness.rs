@@ -89,6 +89,13 @@ impl Simulation {
             let bound = self
                 .latest_time(world)
                 .max(self.latest_time(source.unwrap_or(world)));
+            // A match brings its template's, which this loop holds to a bound of its own.
+            let templates = (self.checker.histories.iter()).filter(|it| {
+                history
+                    .name
+                    .starts_with(&reprise_directory::match_name(&it.name, ""))
+            });
+            let bound = templates.map(|it| it.time()).fold(bound, Timestamp::max);
             require!(
                 Promise::SoundTime,
                 history.time() <= bound,

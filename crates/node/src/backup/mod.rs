@@ -185,39 +185,8 @@ impl Archiver {
             self.recorder.doubt();
         }
         let pressure = self.weigh(settings, copy, context);
-        if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {
-            let brief = Brief {
-                archive,
-                settings,
-                copy,
-            };
-            let mut known = self.known_of(archive.life());
-            (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
-            if known != self.known_of(archive.life()) {
-                known.witness = copy.witness(known.compared).unwrap_or(known.witness);
-                self.known = Some(known);
-                context.write(RecordBody::Archived(known));
-            }
-            (self.recorder).advance(&brief, &self.facts, self.log.surveys, context);
-            if self.log.is_checked() {
-                self.salvage.advance(&brief, self.log.owed(), context);
-                self.snapshots.advance(&brief, self.log.settled(), context);
-            }
-            let (life, archived) = (archive.life(), (known, self.snapshots.done()));
-            let is_failing = self.alarm.reason.is_some();
-            let given_up = (self.first_snapshot).advance(
-                archived,
-                is_failing,
-                &mut self.spooler,
-                &brief,
-                context,
-            );
-            if let Some(index) = given_up {
-                self.forsaken += 1;
-                let (world, news) = (context.world, ArchiveNews::Disjoined(index));
-                context.report(Report::Archive { world, news });
-            }
-            self.take_news(life, context);
+        if self.is_current(copy) {
+            self.send(settings, copy, pressure || copy.is_urgent, context);
         }
         let was_failing = self.alarm.reason.is_some();
         self.review_alarm(settings, copy, context);
@@ -229,6 +198,49 @@ impl Archiver {
             true => copy.dispensable,
             false => copy.dispensable.min(self.settled(copy)),
         }
+    }
+
+    /// Gives a turn to each part that sends something to the present life.
+    fn send(
+        &mut self,
+        settings: &Archiving,
+        copy: &Holdings<'_>,
+        is_urgent: bool,
+        context: &mut Context<'_>,
+    ) {
+        let archive = self
+            .archive
+            .as_ref()
+            .expect("a current life has been found");
+        let (life, brief) = (
+            archive.life(),
+            Brief {
+                archive,
+                settings,
+                copy,
+            },
+        );
+        let mut known = self.known_of(life);
+        self.log.advance(&brief, &mut known, is_urgent, context);
+        if known != self.known_of(life) {
+            known.witness = copy.witness(known.compared).unwrap_or(known.witness);
+            self.known = Some(known);
+            context.write(RecordBody::Archived(known));
+        }
+        (self.recorder).advance(&brief, &self.facts, self.log.surveys, context);
+        if self.log.is_checked() {
+            self.salvage.advance(&brief, self.log.owed(), context);
+            self.snapshots.advance(&brief, self.log.settled(), context);
+        }
+
+        let (archived, is_failing) = ((known, self.snapshots.done()), self.alarm.reason.is_some());
+        let (first, spooler) = (&mut self.first_snapshot, &mut self.spooler);
+        if let Some(index) = first.advance(archived, is_failing, spooler, &brief, context) {
+            self.forsaken += 1;
+            let (world, news) = (context.world, ArchiveNews::Disjoined(index));
+            context.report(Report::Archive { world, news });
+        }
+        self.take_news(life, context);
     }
 
     /// The directory is archived once this copy has reached the revision for that. The cluster's agreed revision would

@@ -118,12 +118,7 @@ impl Service {
         } = parts;
         let stop = poison::stop(state_manager, fence, group, context);
         let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
-        let stopped = second_history(group, context);
-        let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
-        let stopped = stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
-            true => INCOMPLETE_ALONE,
-            false => INCOMPLETE,
-        }));
+        let stopped = self.why_stopped(group, state_manager, delivery, context);
         let role = role(group, stopped.is_some());
         let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
         let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
@@ -180,6 +175,21 @@ impl Service {
         };
         self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
+    }
+
+    fn why_stopped<'a>(
+        &mut self,
+        group: &Group,
+        state_manager: &'a StateManager,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> Option<&'a str> {
+        let stopped = second_history(group, context);
+        let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
+        stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
+            true => INCOMPLETE_ALONE,
+            false => INCOMPLETE,
+        }))
     }
 
     fn closure(&mut self, context: &mut Context<'_>) -> Option<String> {

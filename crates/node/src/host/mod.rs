@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand_chacha::ChaCha12Rng;
-use reprise_actor::{DirectorySnapshot, Process};
+use reprise_actor::{DirectorySnapshot, Now, Process};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::Configuration;
@@ -112,6 +112,47 @@ pub(crate) struct DiskNeed {
 }
 
 impl Host {
+    pub(crate) fn new(process: Arc<Process>, peers: Peers, random: ChaCha12Rng, now: Now) -> Self {
+        Self {
+            heartbeats: Default::default(),
+            directory: process.empty_directory(),
+            agreed_directory: process.empty_directory(),
+            calendar: VettedCalendar::resume(
+                now,
+                &*process.crash_record,
+                process.config.tuning.max_outage,
+            ),
+            process,
+            peers,
+            writes: Writes::default(),
+            stutter: Default::default(),
+            activity: Default::default(),
+            random,
+            is_leaving: false,
+            saw_founding: false,
+            has_rival: false,
+            fullness: Default::default(),
+            declared_lost: Vec::new(),
+            successions: Vec::new(),
+            are_links_stale: true,
+            directory_calls: Vec::new(),
+            local_messages: Vec::new(),
+            worlds_with_files: None,
+            next_trim_at: now.steady,
+            next_wake_at: now.steady,
+            jobs: BTreeMap::new(),
+            world_clocks: BTreeMap::new(),
+            backlog: Arc::default(),
+            spools: Default::default(),
+            borrowed: Arc::default(),
+            deletions: Deletions::default(),
+            abandonments: Abandonments::default(),
+            receivers: BTreeMap::new(),
+            directory_reads: Default::default(),
+            freezes: Default::default(),
+        }
+    }
+
     pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving
             && !self.fullness.is_on_ballast

@@ -9,6 +9,7 @@ mod ballast;
 mod calendar;
 mod confinement;
 mod disk_room;
+mod emptied_archive;
 mod fleet;
 mod heartbeat;
 mod links;
@@ -32,13 +33,9 @@ use crate::commit::revisions::fleet_revision;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
 use crate::host::Host;
-use crate::host::abandonments::Abandonments;
 use crate::host::context::Context;
-use crate::host::deletions::Deletions;
-use crate::host::writes::Writes;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
-use crate::peers::calendar::VettedCalendar;
 pub use crate::peers::message::leadership_claimed;
 use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
@@ -234,44 +231,7 @@ impl Replicator {
             spool_sender: Default::default(),
             settled_peers: None,
             readers: BTreeMap::new(),
-            host: Host {
-                heartbeats: Default::default(),
-                directory: process.empty_directory(),
-                agreed_directory: process.empty_directory(),
-                calendar: VettedCalendar::resume(
-                    now,
-                    &*process.crash_record,
-                    process.config.tuning.max_outage,
-                ),
-                process,
-                peers,
-                writes: Writes::default(),
-                stutter: Default::default(),
-                activity: Default::default(),
-                random,
-                is_leaving: false,
-                saw_founding: false,
-                has_rival: false,
-                fullness: Default::default(),
-                declared_lost: Vec::new(),
-                successions: Vec::new(),
-                are_links_stale: true,
-                directory_calls: Vec::new(),
-                local_messages: Vec::new(),
-                worlds_with_files: None,
-                next_trim_at: now.steady,
-                next_wake_at: now.steady,
-                jobs: BTreeMap::new(),
-                world_clocks: BTreeMap::new(),
-                backlog: Arc::default(),
-                spools: Default::default(),
-                borrowed: Arc::default(),
-                deletions: Deletions::default(),
-                abandonments: Abandonments::default(),
-                receivers: BTreeMap::new(),
-                directory_reads: Default::default(),
-                freezes: Default::default(),
-            },
+            host: Host::new(process, peers, random, now),
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),
