@@ -29,6 +29,7 @@ use crate::state::{StateManager, poison};
 
 const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
 const UNFOUNDED: &str = "this node is empty, and has heard from no node that has a cluster; if the cluster is new, run `reprise cluster init`";
+const UNCONFIRMED_OUTAGE: &str = "the world's time is in doubt, since its nodes' clocks tell of a long outage; if they are right, run `reprise node accept-clocks`, and otherwise set them";
 
 /// How long a node that is about to stop takes to send its players away.
 const LEAVING_NOTICE: Duration = Duration::from_secs(1);
@@ -54,6 +55,8 @@ pub(crate) struct Service {
     is_sound: bool,
     /// Whether the whole world waits, for an absent voter or for room, and not only this copy.
     is_world_waiting: bool,
+    /// Whether clients are refused only because the world's time is in doubt. For all else the copy serves.
+    awaits_clocks: bool,
     /// The stamp of a directory that has the world closed, until this node's own has come as far.
     pub(super) closed_as_of: Option<(u64, Position)>,
     meter: Option<Arc<CopyMeter>>,
@@ -115,12 +118,7 @@ impl Service {
         } = parts;
         let stop = poison::stop(state_manager, fence, group, context);
         let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
-        let stopped = second_history(group, context);
-        let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
-        let stopped = stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
-            true => INCOMPLETE_ALONE,
-            false => INCOMPLETE,
-        }));
+        let stopped = self.why_stopped(group, state_manager, delivery, context);
         let role = role(group, stopped.is_some());
         let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
         let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
@@ -155,13 +153,15 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
+        self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
+        let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
         let status = Status {
             role,
             epoch: group.epoch(),
             primary: group.primary(),
             refusal: refusal.map(as_error),
             notice,
-            is_cut_off,
+            is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
             is_asleep: sleep.is_resting() && !is_current,
@@ -175,6 +175,21 @@ impl Service {
         };
         self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
+    }
+
+    fn why_stopped<'a>(
+        &mut self,
+        group: &Group,
+        state_manager: &'a StateManager,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> Option<&'a str> {
+        let stopped = second_history(group, context);
+        let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
+        stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
+            true => INCOMPLETE_ALONE,
+            false => INCOMPLETE,
+        }))
     }
 
     fn closure(&mut self, context: &mut Context<'_>) -> Option<String> {
@@ -204,7 +219,7 @@ impl Service {
     }
 
     pub(crate) fn is_serving(&self) -> bool {
-        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none() && !status.is_asleep)
+        self.takes_clients() && (self.status.as_ref()).is_some_and(|status| !status.is_asleep)
     }
 
     pub(super) fn serves_local_reads(&self) -> bool {
@@ -213,7 +228,7 @@ impl Service {
 
     /// Whether it serves, or would as soon as a client had woken it.
     pub(crate) fn takes_clients(&self) -> bool {
-        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
+        self.awaits_clocks || (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 
     /// Whether it takes no clients, though its world has had a primary within `patience`.

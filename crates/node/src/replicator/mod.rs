@@ -9,10 +9,12 @@ mod ballast;
 mod calendar;
 mod confinement;
 mod disk_room;
+mod emptied_archive;
 mod fleet;
 mod heartbeat;
 mod links;
 mod notes;
+mod spool_sender;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,13 +33,9 @@ use crate::commit::revisions::fleet_revision;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
 use crate::host::Host;
-use crate::host::abandonments::Abandonments;
 use crate::host::context::Context;
-use crate::host::deletions::Deletions;
-use crate::host::writes::Writes;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
-use crate::peers::calendar::VettedCalendar;
 pub use crate::peers::message::leadership_claimed;
 use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
@@ -84,6 +82,9 @@ pub struct Replicator {
     notes: Notes,
     disk_room: disk_room::DiskRoom,
     heartbeat: heartbeat::HeartbeatSender,
+    spool_sender: spool_sender::SpoolSender,
+    /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
+    settled_peers: Option<usize>,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -167,6 +168,7 @@ impl Actor for Replicator {
             self.keep_fleet(now, effects);
             self.review_abandonments(now, effects);
         }
+        self.send_spools(now.steady, effects);
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
@@ -187,6 +189,7 @@ impl Actor for Replicator {
             self.alarms.next(),
             self.turns_due_at,
             self.heartbeat.due_at,
+            self.spool_sender.due_at,
             self.host.peers.deadline(),
             self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
@@ -225,40 +228,10 @@ impl Replicator {
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
             heartbeat: Default::default(),
+            spool_sender: Default::default(),
+            settled_peers: None,
             readers: BTreeMap::new(),
-            host: Host {
-                heartbeats: Default::default(),
-                directory: process.empty_directory(),
-                agreed_directory: process.empty_directory(),
-                calendar: VettedCalendar::new(now, process.crash_record.leads()),
-                process,
-                peers,
-                writes: Writes::default(),
-                stutter: Default::default(),
-                activity: Default::default(),
-                random,
-                is_leaving: false,
-                saw_founding: false,
-                has_rival: false,
-                fullness: Default::default(),
-                declared_lost: Vec::new(),
-                successions: Vec::new(),
-                are_links_stale: true,
-                directory_calls: Vec::new(),
-                local_messages: Vec::new(),
-                worlds_with_files: None,
-                next_trim_at: now.steady,
-                next_wake_at: now.steady,
-                jobs: BTreeMap::new(),
-                world_clocks: BTreeMap::new(),
-                backlog: Arc::default(),
-                borrowed: Arc::default(),
-                deletions: Deletions::default(),
-                abandonments: Abandonments::default(),
-                receivers: BTreeMap::new(),
-                directory_reads: Default::default(),
-                freezes: Default::default(),
-            },
+            host: Host::new(process, peers, random, now),
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),

@@ -32,7 +32,26 @@ const DIRECTED: &[(&str, &str)] = &[
         "new-disk-forgets-a-move",
         "two_moved_founders_get_new_disks",
     ),
-    ("forget-a-spool", "voters_with_spools_are_replaced_in_turn"),
+    (
+        "restart-forgets-the-spools",
+        "deleted_while_drained_voters_have_spools",
+    ),
+    (
+        "snapshot-drops-unsent-log",
+        "voter_skips_to_a_snapshot_in_an_outage",
+    ),
+    (
+        "era-drops-unsent-log",
+        "loss_is_accepted_while_the_archive_fails",
+    ),
+    (
+        "era-forgets-its-snapshot",
+        "loss_is_accepted_while_the_archive_fails",
+    ),
+    (
+        "restart-forgets-an-emptied-archive",
+        "archive_is_emptied_across_a_restart",
+    ),
     (
         "sleep-waits-for-the-archive",
         "worlds_take_turns_while_the_archive_fails",
@@ -43,6 +62,8 @@ const DIRECTED: &[(&str, &str)] = &[
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
     ("time-by-calendar", "calendars_fall_behind"),
     ("restart-accepts-a-leap", "calendars_leap_during_a_restart"),
+    ("run-on-a-stale-clock", "outage_with_a_slow_calendar"),
+    ("trust-any-outage", "outage_of_two_days"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     (
         "start-a-clock-again",
