@@ -92,6 +92,10 @@ features! {
     retention_ignores_leaps: 7,
     /// A keyed request that does not fit the module leaves a receipt, which bars only that same request.
     misfits_leave_receipts: 7,
+    /// A request that may have run under its key for an administrator of another name is refused.
+    keys_guard_other_names: 8,
+    /// An undated receipt that the day's room cannot hold leaves a fingerprint, by which its retry is refused.
+    receipts_leave_fingerprints: 8,
 
     // Sessions.
 

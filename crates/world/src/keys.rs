@@ -4,6 +4,7 @@
 //! frozen view and an incremental snapshot for nothing.
 
 mod administrators;
+mod fingerprints;
 mod retention;
 
 use std::collections::BTreeSet;
@@ -12,13 +13,14 @@ use std::sync::{Arc, LazyLock};
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
 use reprise_types::input::RequestHashes;
 use reprise_types::{
-    Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Outcome, Position,
-    Reader, Schema, Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
+    Answer, Blob, Bytes, Data, Features, Field, Identity, Index, IndexId, Malformed, Outcome,
+    Position, Reader, Schema, Signature, Table, TableId, TableKind, Timestamp, Type, Visibility,
+    probe, wire,
 };
 use serde::{Deserialize, Serialize};
 
 use self::administrators::Holders;
-use self::retention::{Retained, is_current};
+use self::retention::{Retained, is_current, retained_since};
 use crate::limits::{MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS};
 use crate::receipt_room::Ledger;
 
@@ -88,6 +90,21 @@ impl KeyedReceipt {
             answer: Answer::Ran(Outcome { position, result }),
             date: None,
             sent: None,
+        }
+    }
+
+    /// One that is never stored, and only gives this request an answer.
+    pub(crate) fn answering(request: RequestHashes, answer: Answer) -> Self {
+        let sent = Sent {
+            digest: request.digest,
+            signature: request.signature,
+            returns: None,
+        };
+        Self {
+            action: request.packed.unwrap_or_default(),
+            answer,
+            date: None,
+            sent: Some(sent),
         }
     }
 
@@ -215,6 +232,12 @@ impl Keys {
         Some(KeyedReceipt::decode(&receipt).expect("only `keep` writes receipts"))
     }
 
+    fn expiry_of(&self, caller: Identity, key: u128) -> Option<Timestamp> {
+        let key: Key = (caller, Identity(key));
+        let row = self.tables().get(RECEIPTS, &key.to_packed())?;
+        Some(unpack::<(Key, Timestamp)>(row).1)
+    }
+
     /// What a receipt that was made by [`KeyedReceipt::holding`] holds.
     pub(crate) fn bytes(&self, caller: Identity, key: u128) -> Option<Bytes> {
         self.get(caller, key)?.held().cloned()
@@ -255,26 +278,32 @@ impl Keys {
     }
 
     /// Keeps another world's receipts for a whole lifetime from now: all of them, or none.
+    /// `retains` has this world's features, if it retains receipts.
     pub(crate) fn put_back(
         &mut self,
         rows: &[Bytes],
         expires: Timestamp,
         most_bytes: u64,
-        retains: bool,
+        retains: Option<Features>,
     ) -> Result<(), String> {
+        let mut pages = Vec::new();
         let result = rows.iter().try_for_each(|row| {
             let malformed = |problem| format!("a receipt is malformed: {problem}");
             let (key, expired, blob) =
                 <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
             let receipt = KeyedReceipt::decode(&blob.0).map_err(malformed)?;
             receipt.check().map_err(malformed)?;
+            let is_page = retains.is_some_and(|it| it.receipts_leave_fingerprints)
+                && receipt.is_page(key.0, key.1.0);
             let expires = match retains {
-                true => self.inherit((key, expired), &receipt, expires),
-                false => Some(expires),
+                _ if is_page => Some(retained_since(expires)),
+                Some(_) => self.inherit((key, expired), &receipt, expires),
+                None => Some(expires),
             };
+            pages.extend(is_page.then_some((key.1.0, blob.0.len())));
             // A world trusts what it holds for itself, and these are only the caller's word.
             if let Some(expires) = expires
-                && receipt.held().is_none()
+                && (receipt.held().is_none() || is_page)
                 && self.tables().get(RECEIPTS, &key.to_packed()).is_none()
             {
                 let row = (key, expires, blob).to_packed();
@@ -285,6 +314,7 @@ impl Keys {
                 false => Err("its receipts take more room than its quota allows".to_owned()),
             }
         });
+        let result = result.and_then(|()| self.check_pages(&pages));
         match result {
             Ok(()) => self.commit(),
             Err(_) => self.store.rollback(),

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use reprise_sandbox::HostFault;
-use reprise_types::input::Keyed;
-use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
+use reprise_types::input::{Action, Keyed};
+use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD, RECEIPT_LIFETIME};
 use reprise_types::{
     Answer, Error, ErrorCode, Features, Identity, LogLevel, LogLine, Timestamp, probe,
 };
 
 use crate::keys::KeyedReceipt;
-use crate::limits::{LEAST_RETAINED_BYTES, ROOM_PER_RETAINED_BYTE};
+use crate::limits::{LEAST_RETAINED_BYTES, MAX_FINGERPRINT_ROOMS, ROOM_PER_RETAINED_BYTE};
 use crate::receipt_room::room;
 use crate::{NoticeBody, Output, World};
 
@@ -57,9 +57,43 @@ impl World {
             .date
             .map_or(Duration::ZERO, |it| self.excess_lead(it));
         let expires = self.clock.receipt_expiry() + lead;
+        if keyed.caller.is_owner()
+            && self.retains_keys()
+            && Features::at(self.revision()).keys_guard_other_names
+        {
+            // The world's time may be behind the clock that dates this caller's keys.
+            let time = self.clock.time.max(receipt.date.unwrap_or_default());
+            self.keys.note_request(keyed.caller, time);
+        }
         self.move_bar_aside(keyed, expires);
         self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
         receipt.answer
+    }
+
+    /// Whether a new request with an undated key must be refused, because its key could not be kept for the day.
+    /// A restore is never held up in this way, and nor is the larger quota that would make room.
+    pub(super) fn lacks_room_for_undated(&mut self, keyed: &Keyed) -> bool {
+        let is_exempt = matches!(
+            keyed.action,
+            Action::Sent { digest: None, .. } | Action::SetQuota(_)
+        );
+        let is_full = |world: &Self| {
+            world
+                .keys
+                .has_filled_room(keyed.caller, world.retention_room())
+                || world.keys.fingerprint_bytes()
+                    >= world.usual_retention_room() * MAX_FINGERPRINT_ROOMS
+        };
+        if self.keys.fingerprint_bytes() == 0
+            || is_exempt
+            || !keyed.caller.is_owner()
+            || !self.is_published()
+            || !is_full(self)
+        {
+            return false;
+        }
+        self.keys.expire_retained(self.clock.time);
+        is_full(self)
     }
 
     /// Players share their room for receipts, so none of them may hold a part of it for longer than usual.
@@ -85,14 +119,18 @@ impl World {
             self.retention_room(),
             Features::at(self.revision()),
         );
+        let risk = match Features::at(self.revision()).receipts_leave_fingerprints {
+            true => "a late retry is refused, as new keys may come to be",
+            false => "a late retry may run twice",
+        };
         out.logs.extend(warned.into_iter().map(|caller| LogLine {
             position: self.clock.position,
             time: self.clock.time,
             level: LogLevel::Warn,
             reducer: "(keys)".to_owned(),
             message: format!(
-                "{caller} uses too many idempotency keys for all to be kept for a day, so a late retry may run \
-                 twice; make its keys UUIDv7s, which never do"
+                "{caller} uses too many idempotency keys for all their outcomes to be kept for a day, so {risk}; \
+                 make its keys UUIDv7s"
             ),
         }));
     }
@@ -102,9 +140,13 @@ impl World {
         Features::at(self.revision()).guards_late_retries && !self.is_directory()
     }
 
+    fn usual_retention_room(&self) -> u64 {
+        room(self.room().quota_bytes, self.revision()) / ROOM_PER_RETAINED_BYTE
+    }
+
     /// It stops growing while the world's nodes are nearly full.
     fn retention_room(&self) -> u64 {
-        let usual = room(self.room().quota_bytes, self.revision()) / ROOM_PER_RETAINED_BYTE;
+        let usual = self.usual_retention_room();
         match self.cap_bytes() {
             Some(_) => self
                 .keys
@@ -113,6 +155,12 @@ impl World {
             None => usual,
         }
     }
+}
+
+pub(super) fn too_many_undated() -> Error {
+    let problem = "the world has no room to remember more idempotency keys for a day, so the request was not run; \
+                   make its key a UUIDv7, which needs none, or raise the world's quota";
+    (ErrorCode::Throttled.because(problem)).retry_after(RECEIPT_LIFETIME)
 }
 
 pub(super) fn too_far_ahead() -> Error {

@@ -79,8 +79,57 @@ impl World {
     }
 
     /// The receipt that answers a request, and its holder. That of one which did not fit is only for that same
-    /// request, so that its caller can put it right.
+    /// request, so that its caller can put it right. A request that is in doubt gets one that holds its refusal.
     pub(super) fn receipt_for(
+        &self,
+        caller: Identity,
+        key: u128,
+        hashes: impl Fn() -> RequestHashes,
+    ) -> Option<(Identity, KeyedReceipt)> {
+        self.own_receipt_for(caller, key, &hashes).or_else(|| {
+            let refusal = self.refusal_in_doubt(caller, key, &hashes)?;
+            Some((caller, KeyedReceipt::answering(hashes(), refusal)))
+        })
+    }
+
+    /// What an administrator is told whose request may have run, though no receipt can give them its outcome.
+    fn refusal_in_doubt(
+        &self,
+        caller: Identity,
+        key: u128,
+        hashes: impl Fn() -> RequestHashes,
+    ) -> Option<Answer> {
+        if !caller.is_owner() || !self.retains_keys() {
+            return None;
+        }
+        if Features::at(self.revision()).keys_guard_other_names
+            && (self.keys.ran_for_others(caller, key)).any(|it| is_same(&it, hashes()))
+        {
+            probe::reached("world: a request has run under another name");
+            return Some(Answer::NeverRuns(ErrorCode::KeyReused.because(
+                "this same request has already run under this key, for a token of another name, so it was not \
+                 run again; if it is meant to run twice, choose a new key",
+            )));
+        }
+        let has_shrunk = |key| self.keys.has_fingerprint(caller, key, &hashes);
+        let has_bar_shrunk = || {
+            self.keys.fingerprint_bytes() > 0
+                && !(self
+                    .keys
+                    .open_to(caller, key, Features::at(self.revision())))
+                .is_empty()
+                && has_shrunk(key_of_displaced_bar(key, hashes().digest))
+        };
+        (has_shrunk(key) || has_bar_shrunk()).then(|| {
+            Answer::Refused(ErrorCode::KeyExpired.because(
+                "this key has been used, and the world had no room to keep its outcome, so the request was not \
+                 run now, though it may have run before",
+            ))
+        })
+    }
+
+    /// The receipt that answers a request among those of the caller's own name, and its holder.
+    fn own_receipt_for(
         &self,
         caller: Identity,
         key: u128,
@@ -94,8 +143,7 @@ impl World {
             let aside = key_of_displaced_bar(key, hashes.digest);
             receipts.extend(self.keys.open_to(caller, aside, features));
         }
-        // A question about a publish has the hash of that for its digest.
-        let is_same = |it: &KeyedReceipt| it.is_for(hashes) || hashes.digest == Some(it.action);
+        let is_same = |it: &KeyedReceipt| is_same(it, hashes);
         // Tokens may each have used the key before the world knew that they share a name.
         let (holder, mut receipt) = receipts
             .into_iter()
@@ -108,7 +156,7 @@ impl World {
         Some((holder, receipt))
     }
 
-    /// The same for a whole request.
+    /// As [`receipt_for`](Self::receipt_for), for a whole request.
     pub(super) fn receipt_of(&self, keyed: &Keyed) -> Option<(Identity, KeyedReceipt)> {
         self.receipt_for(keyed.caller, keyed.key, || {
             let mut hashes = match &keyed.action {
@@ -174,6 +222,9 @@ impl World {
     ) -> Result<Answer, HostFault> {
         if date.is_some_and(|it| self.is_too_far_ahead(keyed.caller, it)) {
             return Ok(Answer::NeverRuns(dated::too_far_ahead()));
+        }
+        if date.is_none() && self.lacks_room_for_undated(keyed) {
+            return Ok(Answer::Refused(dated::too_many_undated()));
         }
         if self.receipt_limit_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
             return self.act(keyed, out);
@@ -280,6 +331,11 @@ pub fn attempt_of(keyed: &Keyed) -> Attempt {
             action: hash(action),
         },
     }
+}
+
+/// Whether a receipt is for this request. A question about a publish has the hash of that for its digest.
+fn is_same(receipt: &KeyedReceipt, hashes: RequestHashes) -> bool {
+    receipt.is_for(hashes) || hashes.digest == Some(receipt.action)
 }
 
 /// The hashes of a request that was not sent as JSON.

@@ -254,6 +254,7 @@ impl World {
             _ => rooms * room(self.room().quota_bytes, self.revision()),
         };
         self.is_carrying = true;
+        let retains = retains.then(|| Features::at(self.revision()));
         (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes, retains)
     }
 

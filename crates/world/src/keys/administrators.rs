@@ -6,10 +6,13 @@
 //! A token's number has some bits of a hash of its name. An earlier release's token has random ones, and so have its
 //! heirs in the same cluster. Their requests bring the bits of the name, which the world keeps in one row, for an heir
 //! in another cluster.
+//!
+//! Nothing tells a backend whose token has a new name from a second backend. So a receipt gives its outcome to no other
+//! name, but the very request that it ran is refused to all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::{Features, Identity, wire};
+use reprise_types::{Answer, Features, Identity, wire};
 
 use super::retention::{NEVER, TOKEN_NAMES};
 use super::{KeyedReceipt, Keys};
@@ -58,17 +61,34 @@ impl Keys {
         receipts
     }
 
+    /// The receipts of requests that have run under a key for any administrator but this one.
+    pub(crate) fn ran_for_others(
+        &self,
+        caller: Identity,
+        key: u128,
+    ) -> impl Iterator<Item = KeyedReceipt> {
+        let others = self
+            .administrators_with(key)
+            .filter(move |&it| it != caller);
+        let receipts = others.filter_map(move |it| self.get(it, key));
+        receipts.filter(|it| it.held().is_none() && matches!(it.answer, Answer::Ran(_)))
+    }
+
+    /// The administrators who may have a row under this key.
+    pub(super) fn administrators_with(&self, key: u128) -> impl Iterator<Item = Identity> {
+        self.holders.of(key).chain([Identity::OWNER])
+    }
+
     /// Whether both hold issued tokens, and those have had the same name.
     pub(super) fn are_namesakes(&self, one: Identity, other: Identity) -> bool {
         let numbers = one.administrator_number().zip(other.administrator_number());
-        numbers.is_some_and(|(one, other)| {
-            let names = self.names();
-            let bits = |number| {
-                let own = number & Identity::TOKEN_NAME_BITS;
-                names.get(&own).copied().unwrap_or(own)
-            };
-            bits(one) == bits(other)
-        })
+        numbers.is_some_and(|(one, other)| self.name_bits(one) == self.name_bits(other))
+    }
+
+    /// The bits of the name of the token with this number, as far as the world has been told.
+    pub(super) fn name_bits(&self, number: u64) -> u64 {
+        let own = number & Identity::TOKEN_NAME_BITS;
+        self.names().get(&own).copied().unwrap_or(own)
     }
 
     pub(crate) fn note_name(&mut self, caller: Identity, name_bits: u64) {

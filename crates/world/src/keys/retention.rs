@@ -1,7 +1,8 @@
 //! What becomes of a keyed receipt whose lifetime is over.
 //!
-//! A player's is dropped. An administrator's is *retained* for a day more, in a room of its own. No call is refused
-//! for lack of that room: when it is full, the caller who holds the most of it loses their oldest receipts.
+//! A player's is dropped. An administrator's is *retained* for a day more, in a room of its own. When that is full,
+//! the caller who holds the most of it loses their oldest receipts. An undated key's leaves a
+//! [fingerprint](super::fingerprints), and only when those fill the room are new undated keys refused.
 //! The world's time may leap, so that day is counted in *steady time*, which leaves out most of any long gap between ticks.
 //!
 //! A key may say when it was made, which is its *date*. Dropping such a key's receipt raises a *horizon* to that date,
@@ -16,10 +17,12 @@ use reprise_store::{Direction, KeyRange};
 use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
 use reprise_types::{Blob, Data, Features, Identity, Position, Timestamp, probe};
 
+use super::fingerprints::Pages;
 use super::{BY_EXPIRY, Key, KeyedReceipt, Keys, RECEIPTS, unpack};
 use crate::limits::{
-    HORIZON_STEP, MAX_COUNTED_GAP, MAX_TICK_EXPIRED_KEYS, RETAINED_RECEIPT_BYTES,
-    RETENTION_WARNING_INTERVAL, TICK_NOTE_INTERVAL,
+    BUSY_CALLER_DIVISOR, HORIZON_STEP, MAX_COUNTED_GAP, MAX_NOTED_TOKENS, MAX_TICK_EXPIRED_KEYS,
+    RETAINED_RECEIPT_BYTES, RETENTION_WARNING_INTERVAL, ROOM_PER_WHOLE_RECEIPT_BYTE,
+    TICK_NOTE_INTERVAL,
 };
 
 /// In place of an expiry, a retained receipt has this plus the steady time when its lifetime ended. So the index of
@@ -27,6 +30,9 @@ use crate::limits::{
 const RETAINED: i64 = 1 << 62;
 /// The expiry of a row that holds something for good, such as a horizon.
 pub(super) const NEVER: Timestamp = Timestamp(i64::MAX);
+
+/// How long a receipt is retained in steady time, of which one leap may take an hour.
+const STEADY_RETENTION: Duration = KEY_RETENTION.saturating_add(MAX_COUNTED_GAP);
 
 /// The keys of those rows. Under an administrator, the first is that caller's own horizon. Under
 /// [`Identity::WORLD`], it is everyone's. No receipt of the world's own has a key in this range.
@@ -42,6 +48,8 @@ const SKIPPED: (Identity, u128) = (Identity::WORLD, HORIZON + 4);
 const SESSIONS_HORIZON: u128 = HORIZON + 5;
 /// The [names of tokens](super::administrators) that earlier releases issued.
 pub(super) const TOKEN_NAMES: u128 = HORIZON + 6;
+/// When an administrator's first request came.
+const FIRST_REQUEST: u128 = HORIZON + 7;
 
 /// Whether a row with this expiry is a receipt within its lifetime.
 pub(super) fn is_current(expires: Timestamp) -> bool {
@@ -54,7 +62,9 @@ pub(super) struct Retained {
     by_caller: BTreeMap<Identity, Holding>,
     /// Each caller of `by_caller`, after their holding's weight.
     by_weight: BTreeSet<(u64, Identity)>,
+    /// What those weigh, which leaves out the pages.
     weight: u64,
+    pub(super) pages: Pages,
 }
 
 #[derive(Default)]
@@ -79,13 +89,16 @@ impl Retained {
         if expires == NEVER {
             return;
         }
-        let is_undated = !KeyedReceipt::decode(&receipt).is_ok_and(|it| it.date.is_some());
+        let receipt = KeyedReceipt::decode(&receipt).ok();
+        let weight = sign * (row.len() as u64 + RETAINED_RECEIPT_BYTES).cast_signed();
+        if receipt.as_ref().is_some_and(|it| it.is_page(caller, key)) {
+            return self.pages.count(key, weight);
+        }
         let rank = Rank {
-            is_undated,
+            is_undated: receipt.is_none_or(|it| it.date.is_none()),
             expires,
             key,
         };
-        let weight = sign * (row.len() as u64 + RETAINED_RECEIPT_BYTES).cast_signed();
 
         let holding = self.by_caller.entry(caller).or_default();
         self.by_weight.remove(&(holding.weight, caller));
@@ -102,23 +115,34 @@ impl Retained {
     }
 
     /// The receipt that must go first, if they weigh more than their room.
-    fn excess(&self, room_bytes: u64) -> Option<(Identity, u128)> {
-        let &(_, caller) = self.by_weight.last().filter(|_| self.weight > room_bytes)?;
-        Some((caller, self.by_caller.get(&caller)?.receipts.first()?.key))
+    fn excess(&self, room_bytes: u64) -> Option<(Identity, Rank)> {
+        let left = room_bytes - self.pages.weight.min(room_for_pages(room_bytes));
+        let &(_, caller) = self.by_weight.last().filter(|_| self.weight > left)?;
+        Some((caller, *self.by_caller.get(&caller)?.receipts.first()?))
     }
 }
 
 impl Keys {
     /// What the retained receipts weigh.
     pub(crate) fn retained_bytes(&self) -> u64 {
-        self.retained.weight
+        self.retained.weight + self.fingerprint_bytes()
+    }
+
+    /// The part of that which is fingerprints.
+    pub(crate) fn fingerprint_bytes(&self) -> u64 {
+        self.retained.pages.weight
+    }
+
+    /// Whether fingerprints fill their part of the room, and this caller is one of those whose receipts add to them.
+    pub(crate) fn has_filled_room(&self, caller: Identity, room_bytes: u64) -> bool {
+        let held = self.retained.by_caller.get(&caller);
+        self.fingerprint_bytes() >= room_for_pages(room_bytes)
+            && held.is_some_and(|it| it.weight >= self.retained.weight / BUSY_CALLER_DIVISOR)
     }
 
     pub(crate) fn is_retained(&self, caller: Identity, key: u128) -> bool {
-        let row = self
-            .tables()
-            .get(RECEIPTS, &(caller, Identity(key)).to_packed());
-        row.is_some_and(|it| !is_current(unpack::<(Key, Timestamp)>(it).1))
+        self.expiry_of(caller, key)
+            .is_some_and(|it| !is_current(it))
     }
 
     /// Whether a key of this date may have had a receipt that has been dropped.
@@ -140,7 +164,34 @@ impl Keys {
                     .map(own_horizon),
             )
             .any(|it| self.time_in(it) >= Some(date));
+        let is_behind =
+            is_behind || features.keys_guard_other_names && self.may_be_inherited(caller, date);
         is_behind && !probe::planted("keys-without-a-horizon")
+    }
+
+    /// Whether a key is behind some administrator's horizon, and was made before the caller's name was in use here.
+    /// The caller may then be that administrator's backend, with a new token.
+    fn may_be_inherited(&self, caller: Identity, date: Timestamp) -> bool {
+        let is_behind = |it| self.time_in((it, HORIZON)) >= Some(date);
+        let was_in_use = |it| {
+            (it == caller || self.are_namesakes(it, caller))
+                && self
+                    .time_in((it, FIRST_REQUEST))
+                    .is_some_and(|it| it <= date)
+        };
+        caller.is_owner()
+            && self.administrators_with(HORIZON).any(is_behind)
+            && !self.administrators_with(FIRST_REQUEST).any(was_in_use)
+    }
+
+    /// Notes the time of an administrator's request, if it is their first.
+    pub(crate) fn note_request(&mut self, caller: Identity, time: Timestamp) {
+        if !self.has(caller, FIRST_REQUEST)
+            && self.holders.of(FIRST_REQUEST).count() < MAX_NOTED_TOKENS
+        {
+            self.raise((caller, FIRST_REQUEST), time);
+            self.commit();
+        }
     }
 
     /// Notes where a match opens. A restore carries that on, like the other horizons.
@@ -182,13 +233,20 @@ impl Keys {
     ) -> Vec<Identity> {
         let mut warned = Vec::new();
         let (skipped, retention) = match features.retention_ignores_leaps {
-            true => (self.skip_gap(now), KEY_RETENTION + MAX_COUNTED_GAP),
+            true => (self.skip_gap(now), STEADY_RETENTION),
             false => (Duration::ZERO, KEY_RETENTION),
         };
         for _ in 0..MAX_TICK_EXPIRED_KEYS {
-            if let Some((caller, key)) = self.retained.excess(room_bytes) {
-                let is_safe = self.drop_receipt((caller, key), own_horizon(caller));
-                if !is_safe
+            if let Some((caller, Rank { key, expires, .. })) = self.retained.excess(room_bytes) {
+                let receipt = self.get(caller, key).filter(|it| it.date.is_none());
+                if let Some(receipt) = receipt
+                    && features.receipts_leave_fingerprints
+                    && caller.is_owner()
+                {
+                    self.add_fingerprint((caller, key), expires, &receipt);
+                }
+                let is_dated = self.drop_receipt((caller, key), own_horizon(caller));
+                if !is_dated
                     && caller != Identity::WORLD
                     && self.time_in((caller, WARNED)) < Some(now - RETENTION_WARNING_INTERVAL)
                 {
@@ -205,6 +263,18 @@ impl Keys {
             self.commit();
         }
         warned
+    }
+
+    /// Drops some of the retained rows whose day is over. A world has no ticks while it only refuses requests.
+    pub(crate) fn expire_retained(&mut self, now: Timestamp) {
+        let cutoff = now - self.skip_gap(now) - STEADY_RETENTION;
+        for _ in 0..MAX_TICK_EXPIRED_KEYS {
+            let Some((caller, key)) = self.retained_before(cutoff) else {
+                break;
+            };
+            self.drop_receipt((caller, key.0), (Identity::WORLD, HORIZON));
+            self.commit();
+        }
     }
 
     /// Notes a tick, and returns how far steady time is behind.
@@ -291,7 +361,7 @@ impl Keys {
 
     /// The first, from one end, of the retained receipts whose rows have an expiry below `end`.
     fn first_retained(&self, end: Timestamp, direction: Direction) -> Option<(Key, Timestamp)> {
-        if self.retained.weight == 0 {
+        if self.retained_bytes() == 0 {
             return None;
         }
         let [from, to] = [Timestamp(RETAINED), end].map(|it| it.to_packed());
@@ -329,6 +399,10 @@ fn own_horizon(caller: Identity) -> (Identity, u128) {
     }
 }
 
-fn retained_since(time: Timestamp) -> Timestamp {
+fn room_for_pages(room_bytes: u64) -> u64 {
+    room_bytes - room_bytes / ROOM_PER_WHOLE_RECEIPT_BYTE
+}
+
+pub(super) fn retained_since(time: Timestamp) -> Timestamp {
     Timestamp(RETAINED + time.0.clamp(0, RETAINED - 2))
 }

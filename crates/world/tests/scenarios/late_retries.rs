@@ -5,7 +5,7 @@ use std::time::Duration;
 use reprise_types::input::{Action, Input, Packing};
 use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD, RECEIPT_LIFETIME};
 use reprise_types::{Answer, ErrorCode, Identity, Timestamp};
-use reprise_world::World;
+use reprise_world::{NoticeBody, World};
 
 use crate::stage::*;
 
@@ -209,6 +209,79 @@ fn a_busy_backend_without_dates_loses_only_its_own_receipts_and_is_warned() {
     assert!((1..=2).contains(&lines), "{lines}");
 }
 
+/// Gives a stage whose nodes are nearly full, and on which the backend's first request has lost its receipt.
+fn with_shrunk_receipt() -> Stage {
+    let mut stage = stage();
+    stage.answer(request(BACKEND, 1));
+    wait(&mut stage, HOUR);
+    be_busy(&mut stage, |key, _| junk(key));
+    stage
+}
+
+#[test]
+fn an_undated_key_that_the_room_cannot_hold_is_refused_for_the_rest_of_its_day() {
+    let stage = with_shrunk_receipt();
+    let (now, mut again) = (stage.now, restored(&stage));
+    again.now = now;
+
+    for mut stage in [again, stage] {
+        wait(&mut stage, KEY_RETENTION - HOUR * 3);
+        for caller in [BACKEND, REISSUED, SUPPORT] {
+            assert!(is_expired(&stage.answer(request(caller, 1))));
+        }
+        let other = |caller| keyed(caller, 1, invoke("act", 2_u8));
+        assert!(is_expired(&stage.answer(other(REISSUED))));
+        value(stage.answer(other(SUPPORT)));
+        assert!((10_000..15_000).all(|it| is_expired(&stage.answer(junk(it)))));
+
+        wait(&mut stage, KEY_RETENTION * 4);
+        assert_eq!(stage.world.receipt_bytes(), 0);
+    }
+}
+
+#[test]
+fn once_fingerprints_fill_the_room_only_the_busy_backends_undated_keys_are_refused() {
+    let mut stage = stage();
+    stage.apply([Input::Cap(Some(1 << 20))]);
+    let is_throttled =
+        |it: Answer| matches!(it, Answer::Refused(it) if it.code == ErrorCode::Throttled);
+    let refused = (1..1_000_000).find(|&key| {
+        if key % 10_000 == 0 {
+            stage.now = stage.now + RECEIPT_LIFETIME + SECOND;
+            while stage.world.next_due().is_some() {
+                stage.apply([Input::Tick]);
+            }
+        }
+        is_throttled(stage.answer(junk(key)))
+    });
+
+    // Whole receipts would have filled these 4 MiB with 17,000 keys.
+    let refused = refused.unwrap();
+    assert!(refused > 250_000, "{refused}");
+    assert!(stage.world.receipt_bytes() < 5 << 20);
+    assert!(
+        (1..refused)
+            .step_by(97)
+            .all(|key| match stage.answer(junk(key)) {
+                Answer::NeverRuns(it) =>
+                    it.code == ErrorCode::UnknownReducer && key > refused - 5_000,
+                answer => is_expired(&answer),
+            })
+    );
+
+    // The world has no ticks, so the refusals themselves must let the day pass.
+    let mut idle = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+    idle.now = stage.now;
+    let hours = (1..48).find(|_| {
+        idle.wait(HOUR);
+        !is_throttled(idle.answer(junk(refused)))
+    });
+    assert!(hours.is_some_and(|it| it > 18), "{hours:?}");
+
+    value(stage.answer(request(SUPPORT, refused)));
+    value(stage.answer(dated(request(BACKEND, refused + 1), stage.now)));
+}
+
 #[test]
 fn a_late_retry_of_a_publish_that_was_superseded_is_not_told_that_it_is_live() {
     let mut stage = stage();
@@ -219,7 +292,7 @@ fn a_late_retry_of_a_publish_that_was_superseded_is_not_told_that_it_is_live() {
         .unwrap();
     wait(&mut stage, HOUR);
 
-    let reprise_world::NoticeBody::Concluded { end, .. } = stage.notice(first) else {
+    let NoticeBody::Concluded { end, .. } = stage.notice(first) else {
         panic!("it was taken for new")
     };
     assert_eq!(never_runs(end), ErrorCode::Superseded);
@@ -234,13 +307,13 @@ fn a_late_retry_of_a_publish_that_went_live_gets_its_first_outcome() {
     (stage.upgrade(crate::recorder::failing("hoard"), None)).unwrap();
     wait(&mut stage, HOUR);
 
-    let reprise_world::NoticeBody::Concluded { end, .. } = stage.notice(first) else {
+    let NoticeBody::Concluded { end, .. } = stage.notice(first) else {
         panic!("it was taken for new")
     };
     value(end);
 }
 
-/// WEAK-14. Nothing tells a plain key whose receipt has gone from a new one.
+/// WEAK-14. Nothing tells a plain key whose time is over from a new one.
 #[test]
 #[should_panic = "it runs twice"]
 fn a_plain_key_runs_once_however_late_it_is_retried() {
@@ -355,27 +428,74 @@ fn an_heir_with_an_older_tokens_bits_gets_its_receipts_and_passes_them_on() {
     assert_eq!(restored(&stage).answer(request(REISSUED, 1)), first);
 }
 
-/// B3102. The world was never told the token's name, and the directory that issues its heir never revoked it at
-/// revision 7.
+/// The world was never told the token's name, and the directory that issues its heir never revoked it at revision 7.
 #[test]
-#[should_panic = "it runs twice"]
 fn a_key_runs_once_although_its_older_token_was_last_used_before_revision_7() {
     let mut stage = stage();
+    stage.answer(request(OLDER, 1));
 
-    stage.apply([OLDER, REISSUED].map(|it| request(it, 1)));
-
-    assert_eq!(stage.ran(), ["act(1)"], "it runs twice");
+    for mut stage in [restored(&stage), stage] {
+        let answer = stage.answer(request(REISSUED, 1));
+        assert_eq!(never_runs(answer), ErrorCode::KeyReused);
+    }
 }
 
-/// B2007. Nothing tells a backend whose token has a new name from a second backend.
 #[test]
-#[should_panic = "it runs twice"]
 fn a_key_runs_once_although_its_backends_token_gets_another_name() {
+    let sent = Action::Sent {
+        digest: Some(2),
+        packing: Packing::Call(invocation("act", 2_u8)),
+    };
+    let upgrade = publish(crate::recorder::failing("roll"), None);
+    let callers = [BACKEND, SUPPORT, Identity::OWNER];
+    for (first, action) in callers
+        .into_iter()
+        .zip([invoke("act", 1_u8), sent, upgrade])
+    {
+        let mut stage = stage();
+        stage.answer(keyed(first, 1, action.clone()));
+        stage.ran();
+
+        for _ in 0..2 {
+            for later in callers.into_iter().filter(|&it| it != first) {
+                let retry = keyed(later, 1, action.clone());
+                for input in [dated(retry.clone(), START), retry] {
+                    let (NoticeBody::Answered(answer) | NoticeBody::Recalled(answer, _)) =
+                        stage.notice(input)
+                    else {
+                        panic!("it got the first one's outcome")
+                    };
+                    assert_eq!(never_runs(answer), ErrorCode::KeyReused);
+                }
+            }
+            wait(&mut stage, HOUR);
+        }
+        assert!(stage.ran().is_empty());
+    }
+}
+
+#[test]
+fn backends_of_other_names_may_each_make_their_own_request_under_one_key() {
     let mut stage = stage();
 
-    stage.apply([BACKEND, SUPPORT].map(|it| dated(request(it, 1), START)));
+    for (caller, tag) in [(BACKEND, 1_u8), (SUPPORT, 2), (PLAYER, 1)] {
+        value(stage.answer(dated(keyed(caller, 1, invoke("act", tag)), START)));
+    }
 
-    assert_eq!(stage.ran(), ["act(1)"], "it runs twice");
+    assert_eq!(stage.ran(), ["act(1)", "act(2)", "act(1)"]);
+}
+
+#[test]
+fn a_token_of_a_new_name_is_refused_the_keys_that_lack_of_room_has_dropped() {
+    let mut stage = stage();
+    be_busy(&mut stage, |key, now| dated(junk(key), now));
+
+    for caller in [SUPPORT, Identity::administrator(3)] {
+        value(stage.answer(dated(request(caller, caller.0), stage.now)));
+        assert!(is_expired(
+            &stage.answer(dated(request(caller, 10_000), START))
+        ));
+    }
 }
 
 #[test]
@@ -401,7 +521,7 @@ fn misfit() -> Input {
 }
 
 fn is_barred(stage: &mut Stage, attempt: Input) -> bool {
-    let reprise_world::NoticeBody::Recalled(answer, _) = stage.notice(attempt) else {
+    let NoticeBody::Recalled(answer, _) = stage.notice(attempt) else {
         return false;
     };
     never_runs(answer) == ErrorCode::BadArguments
