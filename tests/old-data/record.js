@@ -188,7 +188,7 @@ async function trade() {
 /** Leaves a template in TypeScript, with an import and an administrator's writes, and a match of it. */
 async function makeMatch() {
   publish("examples/bank/typescript", "vale");
-  reprise(["import", "account", "--world", "vale"], "id,balance\n1,10\n2,20\n3,30\n");
+  reprise(["import", "account", "--world", "vale"], "id,balance\n1,10\n2,20\n3,35\n");
   for (const sql of [
     "INSERT INTO account (id, balance) VALUES (4, 40)",
     "UPDATE account SET balance = 25 WHERE id = 2",

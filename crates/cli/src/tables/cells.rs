@@ -26,7 +26,7 @@ pub(super) struct CellReader {
     /// In CSV, what to do with spaces around a text. It is needed only if a text has some
     #[arg(long)]
     pub(super) spaces: Option<Spaces>,
-    /// In CSV, what to do with the apostrophe of a text such as '007. It is needed only if the file does not say
+    /// In CSV, what to do with an apostrophe that begins a text, as in '007. It is needed only if the file does not say
     #[arg(long)]
     pub(super) apostrophes: Option<Apostrophes>,
     /// In CSV, what to do with a number that has been rounded since a plain export. It is needed only if one has

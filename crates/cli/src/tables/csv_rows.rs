@@ -1,5 +1,6 @@
 //! Reads CSV with a header, as spreadsheets save it. The header shows which separator the file has.
 
+use std::cmp::Reverse;
 use std::io::{BufRead, Cursor, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -11,7 +12,7 @@ use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
 use super::fragile_text::check_text;
 use super::long_numbers::settle_rounded;
-use super::marks::{Apostrophes, MARKED_FIELD, NULL_ROW};
+use super::marks::{ALL_MARKED, Apostrophes, MARKED_FIELD, NULL_ROW};
 use super::reader::Rows;
 use super::records::Records;
 use super::totals::Totals;
@@ -122,41 +123,50 @@ impl<R: BufRead> Body<R> {
         cells.get_mut(place).map(std::mem::take)
     }
 
-    /// What a row that an export wrote says of its apostrophes. Takes the mark off its stamp, and moves the notes that
-    /// follow that to `marked_cell`.
+    /// What a row that an export wrote says of its apostrophes. Takes that off its stamp, and moves the notes that
+    /// follow the stamp to `marked_cell`.
     fn take_export_sign(
         &self,
         cells: &mut [String],
         marked_cell: &mut String,
     ) -> Option<Apostrophes> {
         let is_stamp = |it: &Option<Field>| it.as_ref().is_some_and(|it| it.name == STAMP_FIELD);
-        if let Some(place) = self.header.iter().position(is_stamp) {
-            let stamp = cells.get_mut(place).filter(|it| !it.trim().is_empty())?;
-            let is_marked = stamp.contains('\'');
-            stamp.retain(|it| it != '\'');
-            let notes = stamp
-                .trim_start()
-                .split_once(' ')
-                .map_or(0, |it| it.1.len() + 1);
-            marked_cell.extend(stamp.drain(stamp.len() - notes..));
-            return Some(if is_marked {
-                Apostrophes::Remove
+        let Some(place) = self.header.iter().position(is_stamp) else {
+            // Earlier releases wrote a word with no apostrophe there.
+            let is_earlier = !marked_cell.contains(ALL_MARKED);
+            let sign = take_sign(marked_cell)?;
+            return Some(if is_earlier {
+                Apostrophes::RemoveListed
             } else {
-                Apostrophes::Keep
+                sign
             });
-        }
-        (!marked_cell.trim().is_empty()).then_some(Apostrophes::Remove)
+        };
+        let stamp = cells.get_mut(place)?;
+        let sign = take_sign(stamp)?;
+        let notes = stamp
+            .trim_start()
+            .split_once(' ')
+            .map_or(0, |it| it.1.len() + 1);
+        marked_cell.extend(stamp.drain(stamp.len() - notes..));
+        Some(sign)
     }
 
     fn read(&mut self, cells: &mut [String], line: u64) -> Result<Map<String, Value>> {
-        ensure!(cells != self.names, "line {line} repeats the header");
+        ensure!(
+            cells != self.names,
+            "line {line} repeats the header; remove it, or if it is data, put an apostrophe before its text and add \
+             `--apostrophes remove`"
+        );
         let mut marked_cell = self.take_marked_cell(cells).unwrap_or_default();
         let sign = self.take_export_sign(cells, &mut marked_cell);
         self.latest_sign = sign.or(self.latest_sign);
         if cells[0] == NULL_ROW && is_blank(&cells[1..]) && self.may_be_all_null() {
             cells[0].clear();
         }
-        let apostrophes = self.reader.apostrophes.or(self.latest_sign);
+        let apostrophes = match (self.reader.apostrophes, self.latest_sign) {
+            (Some(Apostrophes::Remove), listed @ Some(Apostrophes::RemoveListed)) => listed,
+            (chosen, sign) => chosen.or(sign),
+        };
         let (header, cells) = (&self.header, &*cells);
         let reader = CellReader {
             apostrophes,
@@ -181,7 +191,7 @@ impl<R: BufRead> Body<R> {
         let valued = named.clone().map(|(it, cell)| (it, &row[&it.name], cell));
         self.totals
             .check(valued, sign.is_some() || reader.no_totals, line)?;
-        if sign == Some(Apostrophes::Remove) && !reader.trust_text {
+        if sign.is_some_and(|it| it != Apostrophes::Keep) && !reader.trust_text {
             let cells = named.clone().filter(|it| it.0.name != STAMP_FIELD);
             check_text(&row, cells, &marked_cell, line)?;
         }
@@ -196,6 +206,18 @@ impl<R: BufRead> Body<R> {
     }
 }
 
+/// What a cell that an export wrote says of its row's apostrophes. If its own has gone, so have theirs.
+fn take_sign(cell: &mut String) -> Option<Apostrophes> {
+    let sign = match (cell.contains('\''), cell.contains(ALL_MARKED)) {
+        _ if cell.trim().is_empty() => return None,
+        (true, true) => Apostrophes::Remove,
+        (true, false) => Apostrophes::RemoveListed,
+        (false, _) => Apostrophes::Keep,
+    };
+    *cell = cell.replace('\'', "").replacen(ALL_MARKED, "", 1);
+    Some(sign)
+}
+
 fn says_marked(name: &str) -> bool {
     name.trim().eq_ignore_ascii_case(MARKED_FIELD)
 }
@@ -204,11 +226,16 @@ fn is_blank(cells: &[String]) -> bool {
     cells.iter().all(|it| it.trim().is_empty())
 }
 
-/// How many columns are named by the first record that names any.
-fn names_found(mut records: Records<&[u8]>, columns: &[Field]) -> usize {
-    let records = std::iter::from_fn(|| records.next().ok().flatten());
-    let mut counts = records.map(|cells| cells.iter().filter_map(|it| find(columns, it)).count());
-    counts.find(|&it| it > 0).unwrap_or(0)
+/// The line of the first record that names any columns, and how many it names. The earliest is the best, since a
+/// row's text may have any separator, and the names of the columns too.
+fn names_found(mut records: Records<&[u8]>, columns: &[Field]) -> Option<(Reverse<u64>, usize)> {
+    loop {
+        let cells = records.next().ok()??;
+        let count = cells.iter().filter_map(|it| find(columns, it)).count();
+        if count > 0 {
+            return Some((Reverse(records.line), count));
+        }
+    }
 }
 
 /// `Item ID` names `item_id`, unless it would name another column too.

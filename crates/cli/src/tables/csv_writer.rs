@@ -6,51 +6,34 @@ use reprise_world::edit::STAMP_FIELD;
 use serde_json::Value;
 
 use super::cells::without_option;
-use super::fragile_text::{may_become_date, notes};
-use super::long_numbers::{has_long, is_long, marked_cell};
-use super::marks::{BREAKS, MARKED_FIELD, NULL_ROW, marked, marked_inside, text_of};
-use super::totals::Totals;
+use super::fragile_text::notes;
+use super::long_numbers::{copies, is_long};
+use super::marks::{ALL_MARKED, BREAKS, MARKED_FIELD, NULL_ROW, marked_inside};
 
-/// Gives `emit` the header and then each record, without their endings. Rows that have no stamps are read twice.
-pub(super) fn write_csv<Rows: Iterator<Item = Result<Value>>>(
+/// Gives `emit` the header and then each record, without their endings. Every record says that it was exported, so
+/// that an import has nothing to guess about it.
+pub(super) fn write_csv(
     columns: &[Field],
-    rows: impl Fn() -> Rows,
+    rows: impl Iterator<Item = Result<Value>>,
     mut emit: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
     let mut names = Vec::from_iter(columns.iter().map(|it| &*it.name));
     let is_stamped = names.contains(&STAMP_FIELD);
-    let says_marked = !is_stamped && would_be_in_doubt(columns, rows())?;
-    names.extend(says_marked.then_some(MARKED_FIELD));
+    names.extend((!is_stamped).then_some(MARKED_FIELD));
     emit(names.join(","))?;
-    for row in rows() {
+    for row in rows {
         let row = row?;
         let mut cells = cells_of(&row, columns, is_stamped);
         if cells.iter().all(String::is_empty) {
             NULL_ROW.clone_into(&mut cells[0]);
         }
-        cells.extend(says_marked.then(|| marked_cell(&row, columns) + &notes(&row, columns)));
+        if !is_stamped {
+            let (copies, notes) = (copies(&row, columns), notes(&row, columns));
+            cells.push(format!("'{ALL_MARKED}{copies}{notes}"));
+        }
         emit(Vec::from_iter(cells.into_iter().map(quoted)).join(","))?;
     }
     Ok(())
-}
-
-/// Whether an import would ask about an apostrophe, take a row for totals, or miss that a spreadsheet has changed a value.
-fn would_be_in_doubt(columns: &[Field], rows: impl Iterator<Item = Result<Value>>) -> Result<bool> {
-    let mut totals = Totals::default();
-    for row in rows {
-        let row = row?;
-        let cells = cells_of(&row, columns, false);
-        let named = (columns.iter().zip(&cells)).map(|(it, cell)| (it, &row[&it.name], &**cell));
-        if totals.check(named, false, 0).is_err()
-            || has_long(&row, columns)
-            || !notes(&row, columns).is_empty()
-            || may_become_date(&row, columns)
-            || cells.iter().any(|it| text_of(it, None).is_err())
-        {
-            return Ok(true);
-        }
-    }
-    Ok(totals.suspects_last_row())
 }
 
 /// A row that `is_stamped` is meant to be imported again, and not to be read by other programs, so its long numbers are
@@ -59,9 +42,9 @@ pub(super) fn cells_of(row: &Value, columns: &[Field], is_stamped: bool) -> Vec<
     let cell = |Field { name, ty }: &Field| match (&row[name], without_option(ty)) {
         (Value::Null, _) => String::new(),
         (Value::String(stamp), _) if name == STAMP_FIELD => {
-            format!("'{stamp}{}", notes(row, columns))
+            format!("'{ALL_MARKED}{stamp}{}", notes(row, columns))
         }
-        (Value::String(text), Type::String | Type::Bytes | Type::Identity) => marked(text),
+        (Value::String(text), Type::String | Type::Bytes | Type::Identity) => format!("'{text}"),
         (Value::String(text), _) => text.clone(),
         (value, _) if is_stamped && is_long(value, ty) => {
             format!("'{value}")

@@ -42,7 +42,7 @@ pub(crate) struct Export {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Format {
+pub(super) enum Format {
     /// An object on each line
     Jsonl,
     /// An array of objects
@@ -53,17 +53,17 @@ enum Format {
 
 impl Format {
     /// Only CSV needs the columns.
-    fn write<Rows: Iterator<Item = Result<Value>>>(
+    pub(super) fn write(
         self,
         columns: &[Field],
-        rows: impl Fn() -> Rows,
+        mut rows: impl Iterator<Item = Result<Value>>,
         out: &mut impl Write,
     ) -> Result<()> {
         match self {
-            Self::Jsonl => rows().try_for_each(|row| Ok(writeln!(out, "{}", Escaped(row?))?)),
+            Self::Jsonl => rows.try_for_each(|row| Ok(writeln!(out, "{}", Escaped(row?))?)),
             Self::Json => {
                 write!(out, "[")?;
-                for (number, row) in rows().enumerate() {
+                for (number, row) in rows.enumerate() {
                     write!(
                         out,
                         "{}\n{}",
@@ -122,17 +122,13 @@ impl Export {
                 }),
             "a publish has just changed the table's columns; export it again"
         );
-        self.write(
-            columns,
-            || list(&answer["rows"]).iter().cloned().map(Ok),
-            out,
-        )
+        self.write(columns, list(&answer["rows"]).iter().cloned().map(Ok), out)
     }
 
-    fn write<Rows: Iterator<Item = Result<Value>>>(
+    fn write(
         &self,
         mut columns: Vec<Field>,
-        rows: impl Fn() -> Rows,
+        rows: impl Iterator<Item = Result<Value>>,
         out: &mut impl Write,
     ) -> Result<()> {
         columns.extend((!self.plain).then(|| Field::new(STAMP_FIELD, Type::String)));
@@ -149,16 +145,14 @@ impl Export {
 
         let ty = Type::Struct(columns.clone());
         let world = past.recording.nonce();
-        let rows = || {
-            let stamps = stamps(world, columns, || tables.rows(id));
-            tables.rows(id).zip(stamps).map(|(row, stamp)| {
-                let mut row = json::from_packed(&ty, row)?;
-                if !self.plain {
-                    row[STAMP_FIELD] = stamp?.to_string().into();
-                }
-                Ok(row)
-            })
-        };
+        let stamps = stamps(world, columns, || tables.rows(id));
+        let rows = tables.rows(id).zip(stamps).map(|(row, stamp)| {
+            let mut row = json::from_packed(&ty, row)?;
+            if !self.plain {
+                row[STAMP_FIELD] = stamp?.to_string().into();
+            }
+            Ok(row)
+        });
         self.write(columns.clone(), rows, out)
     }
 }

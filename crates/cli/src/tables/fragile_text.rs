@@ -3,8 +3,8 @@
 //! A spreadsheet drops control characters and cuts long text. So an export notes how much of those a cell has, after its
 //! stamp or in [`MARKED_FIELD`](super::marks::MARKED_FIELD): `name:controls=2`. An import refuses a cell that has less.
 //!
-//! It also makes dates of the names of months, in more languages than a list could hold. But it saves them in digits,
-//! and an export marks all text of that form. So an import refuses one that has no mark, in a row that was exported.
+//! It also makes dates of text that has lost its mark in an edit, and saves them in digits. Every export has marked
+//! text of that form. So an import refuses such a date if it has no mark, in a row that was exported.
 
 use anyhow::{Result, ensure};
 use reprise_types::{Field, Type};
@@ -55,13 +55,6 @@ pub(super) fn notes(row: &Value, columns: &[Field]) -> String {
         }
     }
     notes
-}
-
-/// Whether a spreadsheet might make a date of some text in this row. One whose words are not set apart is safe.
-pub(super) fn may_become_date(row: &Value, columns: &[Field]) -> bool {
-    let texts = columns.iter().filter(|it| is_text(it));
-    (texts.filter_map(|it| row[&it.name].as_str()))
-        .any(|it| it.contains(char::is_numeric) && it.contains([' ', '.', '/', '-']))
 }
 
 /// Checks the cells of a row that was exported with these [`notes`]. `row` is what they were read as.

@@ -1,7 +1,7 @@
 //! Numbers with more digits than a spreadsheet keeps.
 //!
 //! An export without stamps leaves them as numbers, for other programs, and repeats them as text in [`MARKED_FIELD`]:
-//! `yes x=0.30000000000000004`. So an import can tell that a cell has been rounded. It cannot tell by whom, and asks.
+//! `'all: x=0.30000000000000004`. So an import can tell that a cell has been rounded. It cannot tell by whom, and asks.
 
 use std::collections::BTreeMap;
 
@@ -35,17 +35,14 @@ pub(super) fn is_long(value: &Value, ty: &Type) -> bool {
     !rounded(float, digits_kept(float, MOST_DIGITS)).is_some_and(|it| are_alike(it, float, ty))
 }
 
-pub(super) fn has_long(row: &Value, columns: &[Field]) -> bool {
-    long_columns(row, columns).next().is_some()
+/// The copies of a row's long numbers, for its cell under [`MARKED_FIELD`]. A space comes before each.
+pub(super) fn copies(row: &Value, columns: &[Field]) -> String {
+    let long = columns.iter().filter(|it| is_long(&row[&it.name], &it.ty));
+    long.map(|it| format!(" {}={}", it.name, row[&it.name]))
+        .collect()
 }
 
-/// A row's cell under [`MARKED_FIELD`].
-pub(super) fn marked_cell(row: &Value, columns: &[Field]) -> String {
-    let copies = long_columns(row, columns).map(|name| format!(" {name}={}", row[name]));
-    std::iter::once("yes".to_owned()).chain(copies).collect()
-}
-
-/// Compares the numbers that were read from a line with the copies in its [`marked_cell`].
+/// Compares the numbers that were read from a line with its [`copies`].
 pub(super) fn settle_rounded<'a>(
     row: &mut Map<String, Value>,
     columns: impl Iterator<Item = &'a Field>,
@@ -98,11 +95,6 @@ fn last_place_kept(integer: i128) -> i128 {
         .checked_ilog10()
         .map_or(0, |it| it + 1);
     10_i128.pow(digits.saturating_sub(MOST_DIGITS as u32))
-}
-
-fn long_columns<'a>(row: &'a Value, columns: &'a [Field]) -> impl Iterator<Item = &'a str> {
-    let long = columns.iter().filter(|it| is_long(&row[&it.name], &it.ty));
-    long.map(|it| &*it.name)
 }
 
 fn is_float(ty: &Type) -> bool {

@@ -1,15 +1,19 @@
 //! The apostrophes that keep text as it is while a spreadsheet opens and saves it.
 //!
-//! A spreadsheet runs `=1+1`, and turns `007`, `3-4` and `true` into a number, a date and a boolean. An export puts an
-//! apostrophe before such text, and an import removes one from just the same places. Text in another file may
-//! begin with an apostrophe of its own, so a row must say that it has marks: by a marked stamp, or by [`MARKED_FIELD`].
+//! A spreadsheet runs `=1+1`, and turns `007`, `3-4` and `true` into a number, a date and a boolean. What else it converts
+//! depends on its language, so an export puts an apostrophe before all text. Text in another file may begin with an
+//! apostrophe of its own, so each exported row says that it has marks: in its stamp, or under [`MARKED_FIELD`].
+//!
+//! Exports of revision 7 and earlier marked only the text that [`needs_mark`] lists, and are still read by that list.
 
 use std::borrow::Cow;
 
 use super::totals::is_label;
 
-/// The last column of an export that has no stamps, if its rows would be in doubt without one.
+/// The last column of an export that has no stamps.
 pub(super) const MARKED_FIELD: &str = "@marked";
+/// What follows the apostrophe of a stamp, or of the cell under [`MARKED_FIELD`], in a row whose text is all marked.
+pub(super) const ALL_MARKED: &str = "all:";
 /// The first cell of a row that has only nulls, which would otherwise look like an empty row.
 pub(super) const NULL_ROW: &str = "\\N";
 /// Where a spreadsheet may begin a cell, if it is set up for another separator and so overlooks our quotes.
@@ -27,21 +31,18 @@ const MONTHS: &str = "january february march april may june july august septembe
 const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday \
                         montag dienstag mittwoch donnerstag freitag samstag sonntag";
 
-/// What becomes of an apostrophe before text such as `007`.
+/// What becomes of an apostrophe that begins a text.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(super) enum Apostrophes {
     Remove,
     Keep,
-}
-
-pub(super) fn marked(text: &str) -> String {
-    format!("{}{text}", if needs_mark(text) { "'" } else { "" })
+    /// Only those that an earlier release's export would have added are removed.
+    #[value(skip)]
+    RemoveListed,
 }
 
 pub(super) fn unmarked(cell: &str) -> &str {
-    cell.strip_prefix('\'')
-        .filter(|it| needs_mark(it))
-        .unwrap_or(cell)
+    cell.strip_prefix('\'').unwrap_or(cell)
 }
 
 /// Marks each formula that follows one of the [`BREAKS`].
@@ -71,6 +72,7 @@ pub(super) fn text_of(cell: &str, apostrophes: Option<Apostrophes>) -> Result<St
     let (kept, inner) = (without_basic_mark(cell), unmarked_inside(cell));
     match (apostrophes, unmarked(&inner)) {
         (Some(Apostrophes::Keep), _) => Ok(kept.to_owned()),
+        (Some(Apostrophes::RemoveListed), removed) if !needs_mark(removed) => Ok(inner.to_string()),
         (None, removed) if removed != kept => Err(format!(
             "{cell:.40} has an apostrophe that may only mark it as text; add `--apostrophes remove` or `--apostrophes keep`"
         )),
@@ -100,6 +102,7 @@ pub(super) fn is_spoiled(text: &str) -> bool {
         || text.split_once("E+").is_some_and(is_rounded)
 }
 
+/// This is a file format, so the list never changes.
 fn needs_mark(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     matches!(text, "" | NULL_ROW)

@@ -17,6 +17,8 @@ mod records;
 mod round_trips;
 mod sources;
 mod totals;
+#[cfg(test)]
+mod untouched_exports;
 
 pub(crate) use self::export::Export;
 pub(crate) use self::import::Import;

@@ -232,24 +232,24 @@ mod tests {
             let refusal = read(&file, None).unwrap_err().to_string();
             assert!(refusal.contains("line 5 has the totals"), "{refusal}");
         }
-        for series in ["10,100\n20,200\n30,300", "0,0\n1,10\n2,20\n3,30"] {
-            assert!(read(&format!("item_id,weight\n{series}"), None).is_ok());
+    }
+
+    #[test]
+    fn so_are_the_totals_of_two_rows_even_if_they_continue_a_series() {
+        for rows in [
+            "10,5\n25,7\n35,12",
+            "10,100\n20,200\n30,300",
+            "1,10\n2,15\n3,25",
+        ] {
+            let refusal = read(&format!("item_id,weight\n{rows}"), None).unwrap_err();
+            assert!(refusal.to_string().contains("--no-totals"), "{refusal}");
         }
-    }
-
-    #[test]
-    fn so_are_the_totals_of_two_rows_that_continue_no_series() {
-        let refusal = read("item_id,weight\n10,5\n25,7\n35,12", None);
-        assert!(refusal.unwrap_err().to_string().contains("has the totals"));
-        assert!(read("item_id,weight\n1,10\n2,15\n3,25", None).is_ok());
-    }
-
-    /// KN-19. The very same file may be one of data.
-    #[test]
-    #[should_panic = "the totals are imported"]
-    fn totals_that_continue_a_series_are_refused() {
-        let rows = read("item_id,weight\n10,100\n20,200\n30,300", None);
-        assert!(rows.is_err(), "the totals are imported");
+        for rows in [
+            "item_id\n1\n2\n3",
+            "item_id,weight\n10,100\n20,200\n30,300\n40,400",
+        ] {
+            assert!(read(rows, None).is_ok());
+        }
     }
 
     #[test]

@@ -12,9 +12,10 @@ use serde_json::{Map, Value, json};
 use super::cells::CellReader;
 use super::csv_writer::{cells_of, write_csv};
 use super::long_numbers::Rounded;
+use super::marks::Apostrophes;
 use super::reader::read_rows;
 
-const PIECES: [&str; 30] = [
+pub(super) const PIECES: [&str; 30] = [
     "'", "\"", ",", ";", "\t", "\r", "\n", " ", "\0", "|", "=", "+", "-", "@", "1", "007", "E+16",
     ".", "/", "a", "Zoë", "Total", "Sum", "i", "true", "Mar ", "#N/A", "\\N", "[", "\u{feff}",
 ];
@@ -40,7 +41,7 @@ fn export(types: &[&str], rows: &[Vec<Value>], is_stamped: bool) -> String {
         lines.push(line);
         Ok(())
     };
-    write_csv(&columns, || rows.iter().map(named), keep).unwrap();
+    write_csv(&columns, rows.iter().map(named), keep).unwrap();
     lines.join("\n")
 }
 
@@ -91,38 +92,6 @@ fn text(random: &mut StdRng) -> String {
 }
 
 #[test]
-fn generated_tables_come_back_unchanged() {
-    let types = [
-        "u8",
-        "string",
-        "option<string>",
-        "list<string>",
-        "bytes",
-        "option<f64>",
-    ];
-    let mut random = StdRng::seed_from_u64(1);
-    for _ in 0..2000 {
-        let rows = [1, 2, 3].map(|id| {
-            let [name, note, item] = [(); 3].map(|()| text(&mut random));
-            let bytes = ["", "0012", "1e10", "ff"].choose(&mut random);
-            let float =
-                [None, Some(1.125), Some(0.1 + 0.2), Some(-1e300 / 3.0)].choose(&mut random);
-            let note = random.random_bool(0.7).then_some(note);
-            vec![
-                json!(id),
-                json!(name),
-                json!(note),
-                json!([item]),
-                json!(bytes),
-                json!(float),
-            ]
-        });
-        assert_comes_back(&types, &rows);
-        assert_comes_back(&types[..2], &rows.map(|it| it[..2].to_vec()));
-    }
-}
-
-#[test]
 fn a_row_of_nulls_comes_back() {
     assert_comes_back(
         &["option<u8>"; 2],
@@ -154,7 +123,7 @@ fn text_is_never_a_formula_wherever_a_spreadsheet_splits_it() {
 }
 
 #[test]
-fn only_what_a_spreadsheet_would_convert_is_marked() {
+fn all_text_is_marked_since_a_spreadsheet_converts_words_of_any_language() {
     for text in [
         "76561198000000001",
         "007",
@@ -174,11 +143,13 @@ fn only_what_a_spreadsheet_would_convert_is_marked() {
         "true",
         "verdadeiro",
         "5 Kč",
+        "ΑΛΗΘΕΣ",
+        "5 лв.",
+        "03-mars",
+        "'tis",
+        "Ann",
     ] {
         assert_eq!(cell(&json!(text), "string"), format!("'{text}"));
-    }
-    for text in ["Mario64", "steam:7656", "'tis", "May", "[TAG]Ann", "3f2a"] {
-        assert_eq!(cell(&json!(text), "string"), text);
     }
     assert_eq!(cell(&json!("0012"), "bytes"), "'0012");
     assert_eq!(cell(&json!(0.1 + 0.2), "f64"), "'0.30000000000000004");
@@ -206,10 +177,10 @@ fn assert_is_asked_about(ty: &str, text: &str, (before, after): (&str, &str), ca
     }
 }
 
-/// Each is as LibreOffice saves it in that language.
+/// Each is as LibreOffice saves it in that language, once an edit has removed its mark.
 #[test]
 fn a_date_that_a_spreadsheet_has_made_of_text_in_any_language_is_refused() {
-    for change @ (text, _) in [
+    for (text, saved) in [
         ("3 mars", "03/03/27"),
         ("5 ene", "05/01/27"),
         ("3-augusti", "2027-08-03"),
@@ -218,7 +189,7 @@ fn a_date_that_a_spreadsheet_has_made_of_text_in_any_language_is_refused() {
         ("3:30 odp.", "15:30:00"),
         ("八月 3", "27年8月3日"),
     ] {
-        assert_is_asked_about("string", text, change, "a date");
+        assert_is_asked_about("string", text, (&format!("'{text}"), saved), "a date");
     }
 }
 
@@ -230,7 +201,7 @@ fn text_that_a_spreadsheet_has_cut_or_stripped_is_refused() {
         ("string", "one\rtwo", ("\r", "\n")),
         ("string", "one\ttwo", ("\t", "")),
         ("string", "Ann\0a", ("\0", "")),
-        ("option<string>", "\0", ("\0", "")),
+        ("option<string>", "\0", ("'\0", "")),
         ("string", &long, (&long, &long[..65_535])),
         ("bytes", &long, (&long, &long[..32_766])),
     ] {
@@ -249,7 +220,7 @@ fn other_edits_of_such_text_go_in_and_so_does_a_date_on_an_added_line() {
     ] {
         for is_stamped in [false, true] {
             let file = export(&["string"], &[vec![json!(text)]], is_stamped);
-            let file = file.replace(text, edited) + "\n03/03/27,";
+            let file = file.replace(&format!("'{text}"), edited) + "\n03/03/27,";
 
             assert_eq!(
                 import(&["string"], &file),
@@ -297,21 +268,38 @@ fn rows_that_look_like_totals_come_back() {
 }
 
 #[test]
-fn a_marked_label_loses_its_mark() {
-    assert_eq!(
-        import(&["string"], "c0,@exported\n'Total,'stamp"),
-        [[json!("Total")]]
-    );
+fn an_earlier_releases_export_loses_only_the_marks_that_it_added() {
+    for (name, sign) in [("@exported", "'stamp"), ("@marked", "yes")] {
+        let rows = ["'Total", "'007", "'tis", "Ann"].map(|it| format!("\n{it},{sign}"));
+        let file = format!("c0,{name}{}", rows.concat());
+
+        for apostrophes in [None, Some(Apostrophes::Remove)] {
+            let reader = CellReader {
+                apostrophes,
+                ..CellReader::default()
+            };
+            assert_eq!(
+                read_with(&["string"], &file, reader).unwrap(),
+                ["Total", "007", "'tis", "Ann"].map(|it| [json!(it)])
+            );
+        }
+    }
 }
 
 #[test]
-fn a_plain_export_has_only_its_tables_columns_unless_a_row_would_be_in_doubt() {
-    let file = |text| export(&["string"], &[vec![json!(text)]], false);
+fn an_export_that_has_lost_its_last_column_keeps_no_mark_unasked() {
+    let refusal = try_import(&["u8", "string"], "c0,c1\n1,Bob\n2,'Ann", None).unwrap_err();
+    assert!(refusal.to_string().contains("--apostrophes"), "{refusal}");
+}
 
-    assert_eq!(
-        ["Ann", "'tis", "=1", "007"].map(file),
-        ["c0\nAnn", "c0\n'tis", "c0\n'=1", "c0,@marked\n'007,yes"]
-    );
+#[test]
+fn an_export_whose_marks_a_spreadsheet_has_taken_loses_no_more() {
+    for is_stamped in [false, true] {
+        let file = export(&["string"], &[vec![json!("'tis")]], is_stamped);
+        let saved = file.replace("\n'", "\n").replace(",'", ",");
+
+        assert_eq!(import(&["string"], &saved), [[json!("'tis")]]);
+    }
 }
 
 /// Rewrites each cell that is a number, as a spreadsheet does.
@@ -397,7 +385,7 @@ fn an_edit_of_a_long_float_goes_in_and_only_a_rounding_is_asked_about() {
     let file = export(&["option<f64>"], &[vec![json!(2.0 / 3.0)]], false);
     assert_eq!(
         file,
-        "c0,@marked\n0.6666666666666666,yes c0=0.6666666666666666"
+        "c0,@marked\n0.6666666666666666,'all: c0=0.6666666666666666"
     );
     let read = |cell, rounded| {
         let edited = file.replacen("0.6666666666666666", cell, 1);

@@ -617,7 +617,7 @@ fn a_stamp_without_a_mark_shows_that_its_rows_apostrophes_are_text() {
     let stamps = marked
         .lines()
         .skip(1)
-        .map(|it| it.rsplit([',', '\'']).next().unwrap());
+        .map(|it| it.rsplit([',', ':']).next().unwrap());
     let rows = ["1,'99", "2,a;'-b", "3,'=1"].into_iter().zip(stamps);
     let sparse = rows.fold("id,text,@exported".to_owned(), |all, (row, stamp)| {
         format!("{all}\n{row},{stamp}")
