@@ -331,9 +331,9 @@ impl Api<'_> {
         arguments: &[reprise_query::Argument],
     ) -> Stepped {
         let viewer = pending.caller;
-        let query = self
-            .catalog(world, pending)?
-            .query_with(sql, arguments, viewer);
+        let catalog = self.catalog(world, pending)?;
+        let query = (catalog.check_described(sql, arguments, viewer))
+            .and_then(|()| catalog.query_with(sql, arguments, viewer));
         self.host
             .on_planned(query.as_ref().ok().map(Query::footprint));
         let query = Box::new(query?);

@@ -14,6 +14,7 @@ pub mod limits;
 mod live;
 mod once;
 mod plan;
+mod prepared;
 mod sql;
 mod write;
 

@@ -94,9 +94,9 @@ fn any_type(random: &mut StdRng, depth: u32) -> Type {
     match random.random_range(0..if depth == 0 { 6 } else { 11 }) {
         0..3 => Type::String,
         3..6 => plain.choose(random).unwrap().clone(),
-        // JSON could not tell either of these from an empty option, so no schema has them inside one.
+        // No schema has an option inside another.
         6 | 7 => match any_type(random, depth - 1) {
-            ty if matches!(ty, Type::Option(_)) || ty == Type::UNIT => ty,
+            ty @ Type::Option(_) => ty,
             ty => Type::Option(Box::new(ty)),
         },
         8 => Type::List(Box::new(any_type(random, depth - 1))),
@@ -145,7 +145,7 @@ fn any_value(random: &mut StdRng, ty: &Type, columns: &[Field]) -> Value {
             Type::List(item) => (0..random.random_range(0..3))
                 .map(|_| any_value(random, item, columns))
                 .collect(),
-            _ if *ty == Type::UNIT => Value::Null,
+            _ if *ty == Type::UNIT => json!({}),
             Type::Struct(fields) => (fields
                 .iter()
                 .map(|it| (&it.name, any_value(random, &it.ty, columns))))
@@ -248,4 +248,14 @@ fn so_does_a_row_that_is_like_its_header_under_any_separator() {
     for text in ["name", "|name|name|", "x\nname;name\n"] {
         assert_comes_back(&columns, &[json!({"name": text})], Format::Csv, false);
     }
+}
+
+#[test]
+fn an_option_of_nothing_is_exported_as_full_or_as_empty() {
+    let ty = Type::Option(Box::new(Type::UNIT));
+    let written = |packed| json::write_packed(&ty, &[packed], 100).unwrap();
+    let rows = [0, 1].map(|it| json!({"flag": json::parse(written(it)).unwrap()}));
+
+    assert_ne!(rows[0], rows[1]);
+    assert_comes_back(&[Field::new("flag", ty)], &rows, Format::Csv, true);
 }

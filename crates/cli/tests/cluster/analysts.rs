@@ -8,7 +8,7 @@ use std::time::Duration;
 use reprise_harness::Servers;
 use serde_json::json;
 
-use crate::rig::{Stage, repository, run, wait_until};
+use crate::rig::{Stage, assert_says, output, repository, run, wait_until};
 
 /// Also returns a node's host and port.
 fn gamut() -> (Stage, String) {
@@ -110,4 +110,53 @@ fn jdbc_reads_a_worlds_metadata() {
             "jdbc:postgresql://{address}/gamut?user=anyone&password={}",
             stage.token
         )));
+}
+
+#[test]
+fn a_driver_rounds_no_argument_to_a_columns_former_type_and_drops_no_batch() {
+    let (stage, folder) = (Stage::alone("bank"), tempfile::tempdir().unwrap());
+    std::os::unix::fs::symlink(
+        repository("node_modules"),
+        folder.path().join("node_modules"),
+    )
+    .unwrap();
+    let reprise =
+        |words: &str| output(stage.command().current_dir(&folder).args(words.split(' '))).unwrap();
+    reprise("new game --language typescript");
+    for (file, ore, depth) in [("narrow", "f32", "i32"), ("wide", "f64", "i64")] {
+        let columns = format!("id: t.u32, ore: t.{ore}, depth: t.{depth}");
+        let source = format!(
+            r#"import {{ t, table }} from "@reprise/module"; table("vein", {{ columns: {{ {columns} }}, key: "id" }});"#
+        );
+        fs::write(folder.path().join("game/src/index.ts"), source).unwrap();
+        reprise(&format!("build game --out {file}.wasm"));
+    }
+    reprise("publish narrow.wasm --world mine");
+    let (url, token) = (&stage.urls[0], &stage.token);
+    let mut script = python("across_a_publish.py");
+    script.current_dir(&folder).env("REPRISE_TOKEN", token);
+    script.env(
+        "DATABASE_URL",
+        url.replace("http://", &format!("postgresql://me:{token}@")) + "/mine",
+    );
+    script.arg(env!("CARGO_BIN_EXE_reprise"));
+    script.args([
+        "publish",
+        "wide.wasm",
+        "--break-clients",
+        "--world",
+        "mine",
+        "--url",
+        url,
+    ]);
+
+    let said = output(&mut script).unwrap();
+
+    let [update, batch, stored, found] = Vec::from_iter(said.lines())[..] else {
+        panic!("{said}")
+    };
+    for refusal in [update, batch] {
+        assert_says(refusal, "from float4 to float8");
+    }
+    assert_eq!([stored, found], ["stored: [(1, 1.5)]", "found: 1"]);
 }

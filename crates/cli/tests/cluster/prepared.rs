@@ -229,7 +229,7 @@ fn a_parameter_is_described_as_a_type_that_holds_its_fraction() {
     }
     assert_eq!(
         describe("UPDATE sample SET an_f64 = a_u8 * $1, a_u8 = $2::numeric"),
-        [Type::FLOAT8, Type::NUMERIC]
+        [Type::NUMERIC, Type::NUMERIC]
     );
 }
 

@@ -15,15 +15,15 @@ fn a_key_runs_once_although_its_token_is_issued_again() {
         stage.set_token(issued["token"].as_str().unwrap());
         let arguments = json!({"payer": 1, "payee": 2});
         let pay = |node| stage.call(node, stage.world(), "pay", &arguments, Some("rent"));
-        stage.insist(NODES, pay).success().unwrap();
+        let status = stage.insist(NODES, pay).status;
         stage.set_token(&owner);
         stage.order(&format!("token revoke {name}"));
-        count(&stage, "payment")
+        (status, count(&stage, "payment"))
     };
 
     assert_eq!(
         ["shop", "shop", "support"].map(&mut pay_with_a_new_token),
-        [1, 1, 2]
+        [(200, 1), (200, 1), (409, 1)]
     );
 }
 

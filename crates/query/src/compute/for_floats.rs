@@ -1,40 +1,21 @@
 //! Parameters with no type, in a value that is to be stored in a float.
 //!
 //! A driver converts an argument to the type that it is told, and says nothing of what that drops. So it is told one
-//! that holds both a fraction and any integer of the formula. Whole arguments are then worked out as integers.
-
-use reprise_types::Type;
+//! that holds both a fraction and any integer. Whole arguments are then worked out as integers.
 
 use super::{Binder, Bound, Ratio, Term};
-use crate::plan::without_option;
 use crate::sql::{Item, Piece, SqlType};
 
-/// A float holds every integer up to this one.
-const LONGEST_IN_FLOAT: u128 = 1 << f64::MANTISSA_DIGITS;
+/// The type of such a parameter where it meets an integer, or another like it. No argument's size is known when its
+/// driver is told this, and a difference shows every digit that a float has dropped.
+pub(super) fn type_for_float(formula: &[Piece]) -> SqlType {
+    match formula.iter().any(|it| matches!(it, Piece::Operator(_))) {
+        true => SqlType::Numeric,
+        false => SqlType::Float8,
+    }
+}
 
 impl Binder<'_> {
-    /// The type of such a parameter where it meets an integer, or another like it.
-    pub(super) fn type_for_float(&self, formula: &[Piece]) -> SqlType {
-        let may_be_long = |piece: &Piece| match piece {
-            Piece::Column(name) => self.column(name).is_ok_and(|it| {
-                matches!(
-                    without_option(&it.field.ty),
-                    Type::I64 | Type::U64 | Type::Struct(_)
-                )
-            }),
-            Piece::Subquery(_) => true,
-            // An argument's size is not known when its driver is told the types.
-            Piece::Literal(it) if it.is_awaited() => it.sql_type() == Some(SqlType::Int8),
-            Piece::Literal(it) => (it.text().and_then(|it| it.parse::<i128>().ok()))
-                .is_some_and(|it| it.unsigned_abs() > LONGEST_IN_FLOAT),
-            _ => false,
-        };
-        match formula.iter().any(may_be_long) {
-            true => SqlType::Numeric,
-            false => SqlType::Float8,
-        }
-    }
-
     /// A subquery is a report, which may take a parameter as whole. Its driver must send any fraction, to be refused.
     pub(super) fn expect_fractions_in_subqueries(&self, formula: &[Piece], is_inside: bool) {
         for piece in formula {

@@ -139,7 +139,7 @@ impl<'a> Binder<'a> {
 
     /// The value that a report would show, to be stored in a column of this type.
     pub(crate) fn term_for(&mut self, formula: &[Piece], column: &Type) -> Result<Term, Error> {
-        self.for_float = is_float(column).then(|| self.type_for_float(formula));
+        self.for_float = is_float(column).then(|| for_floats::type_for_float(formula));
         let bound = self.bound(formula);
         if self.for_float.take().is_some() {
             self.expect_fractions_in_subqueries(formula, false);

@@ -32,6 +32,9 @@ pub struct Argument {
     pub ty: Option<SqlType>,
     /// The value, as PostgreSQL writes one of its type. It is never read as SQL, whatever it holds.
     pub text: String,
+    /// The type that its driver was told, and has converted it to. It is `None` if the driver needed no telling.
+    #[serde(skip)]
+    pub described: Option<SqlType>,
 }
 
 /// One run of some statements, among several that are to be one transaction.
@@ -108,7 +111,7 @@ impl SqlType {
         }
     }
 
-    pub(super) fn name(self) -> String {
+    pub(crate) fn name(self) -> String {
         format!("{self:?}").to_lowercase()
     }
 }

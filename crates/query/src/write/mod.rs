@@ -37,7 +37,13 @@ impl Catalog {
             .map(|it| (&sql[it.span.clone()], &it.arguments[..]));
         let whole = executions.is_empty().then_some((sql, &[][..]));
         let (mut statements, mut bytes) = (Vec::new(), sql.len());
+        let mut checked = None;
         for (text, arguments) in runs.chain(whole) {
+            // A batch mostly repeats one statement.
+            let types = Vec::from_iter(arguments.iter().map(|it| (it.ty, it.described)));
+            if checked.replace((text, types.clone())) != Some((text, types)) {
+                self.check_described(text, arguments, author)?;
+            }
             let (bound, _) =
                 bind_writes(text, Arguments::Given(arguments), &Scope::new(self, author))?;
             bytes += wire::Size::of(&bound).bytes;

@@ -89,6 +89,7 @@ fn effect_with(game: &Game, change: &str, texts: &[&str]) -> Result<Effect, Stri
     let argument = |text: &&str| Argument {
         text: (*text).into(),
         ty: None,
+        described: None,
     };
     let (span, arguments) = (0..sql.len(), texts.iter().map(argument).collect());
     let write = (game.catalog).write(&sql, &[Execution { span, arguments }], Identity::OWNER);
@@ -216,27 +217,23 @@ fn a_parameter_with_no_type_is_not_taken_as_whole_for_a_division_that_a_float_st
 #[test]
 fn nor_is_one_narrowed_in_any_other_value_for_a_float() {
     let game = game();
-    for value in [
-        "COALESCE($1, 0)",
-        "COALESCE($1, gold) - gold",
-        "COALESCE($1, $2)",
-        "COALESCE($1, 1::int)",
-        "COALESCE($1, $2, 0.5)",
-        "gold - $1",
-        "($1 - began) * 0.000001",
-        "rating / (1 + $1)",
-        "rating / 2 + $1 * 2",
-        "gold / 2 + $1",
-        "gold * $1 / 100.0",
-        "rating % $1",
+    for (value, ty) in [
+        ("COALESCE($1, 0)", SqlType::Float8),
+        ("COALESCE($1, gold) - gold", SqlType::Numeric),
+        ("COALESCE($1, $2)", SqlType::Float8),
+        ("COALESCE($1, 1::int)", SqlType::Float8),
+        ("COALESCE($1, $2, 0.5)", SqlType::Float8),
+        ("gold - $1", SqlType::Numeric),
+        ("($1 - began) * 0.000001", SqlType::Numeric),
+        ("rating / (1 + $1)", SqlType::Numeric),
+        ("rating / 2 + $1 * 2", SqlType::Numeric),
+        ("gold / 2 + $1", SqlType::Numeric),
+        ("gold * $1 / 100.0", SqlType::Numeric),
+        ("rating % $1", SqlType::Float8),
     ] {
         for column in ["rating", "weight"] {
             let (change, count) = (format!("{column} = {value}"), value.matches('$').count());
-            assert_eq!(
-                parameters(&game, &change),
-                vec![SqlType::Float8; count],
-                "{change}"
-            );
+            assert_eq!(parameters(&game, &change), vec![ty; count], "{change}");
             effect_with(&game, &change, &vec!["0.25"; count]).unwrap();
         }
     }
@@ -255,6 +252,8 @@ fn a_parameter_that_is_taken_from_a_long_id_is_no_float() {
         ("id - $1 + $2", &["76561198243149178", "0.25"], 5.25),
         ("COALESCE(id - $1, 0.5) / 2", &["76561198243149178"], 2.5),
         ("$1 - 76561198243149183", &["76561198243149184"], 1.0),
+        ("$1 - $2", &["76561198243149183", "76561198243149178"], 5.0),
+        ("$1 - 9007199254740992", &["9007199254740993"], 1.0),
         ("id * $1", &["0.5"], 76_561_198_243_149_183.0 / 2.0),
         ("id * $1", &["1e30"], 76_561_198_243_149_183.0 * 1e30),
     ] {
@@ -361,6 +360,7 @@ fn an_arguments_text_is_read_as_its_declared_type() {
         let arguments = [Argument {
             ty,
             text: text.into(),
+            described: None,
         }];
         let query = game
             .catalog

@@ -66,6 +66,8 @@ pub fn from_value(ty: &Type, value: &Value) -> Json {
         (Value::Identity(identity), _) => json!(identity.to_string()),
         (Value::Timestamp(time), _) => json!(time.0),
         (Value::Duration(span), _) => json!(span.as_micros()),
+        // An empty struct is otherwise null, which would here be an empty option.
+        (Value::Option(Some(_)), Type::Option(inner)) if **inner == Type::UNIT => json!({}),
         (Value::Option(Some(value)), Type::Option(inner)) => from_value(inner, value),
         (Value::List(values), Type::List(item)) => {
             values.iter().map(|value| from_value(item, value)).collect()

@@ -125,7 +125,7 @@ impl Text {
 
     fn value(&mut self, ty: &Type, reader: &mut Reader<'_>) -> Written {
         match ty {
-            Type::Option(inner) => match bool::unpack(reader)? {
+            Type::Option(inner) if **inner != Type::UNIT => match bool::unpack(reader)? {
                 true => self.value(inner, reader)?,
                 false => self.scalar(&()),
             },

@@ -78,17 +78,23 @@ struct Portal {
     has_given_rows: bool,
 }
 
-/// Only a broken connection ends the session.
+/// Only the last two end the session.
 enum Failure {
     Refusal(Error),
-    /// A prepared statement can no longer give the columns that it described, for this reason.
+    /// A prepared query no longer has the columns or the parameters that it described, for this reason.
     Stale(String),
+    /// A prepared write no longer has the parameters that it described. A driver that was told to prepare it again
+    /// might repeat a batch whose rows it has used up, and report success for none.
+    StaleWrite(Error),
     Broken(io::Error),
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self::Refusal(error)
+        match error.code {
+            ErrorCode::OutdatedClient => Self::Stale(error.message),
+            _ => Self::Refusal(error),
+        }
     }
 }
 
@@ -124,7 +130,7 @@ impl<'a> Session<'a> {
             if !self.is_skipping
                 && let Err(failure) = self.handle(message).await
             {
-                self.fail(failure)?;
+                self.fail(failure).await?;
             }
             if is_last {
                 self.be_ready();
@@ -138,14 +144,14 @@ impl<'a> Session<'a> {
         if is_waited_for && self.batch.is_open() {
             match timeout(POSTGRES_SYNC_TIMEOUT, self.wire.hear()).await {
                 Ok(message) => return message,
-                Err(_) => self.fail(writes::lacks_sync().into())?,
+                Err(_) => self.fail(writes::lacks_sync().into()).await?,
             }
         }
         self.wire.hear().await
     }
 
     /// The error takes the place of the answer to the first write since the last `Sync`, if there is one.
-    fn fail(&mut self, failure: Failure) -> io::Result<()> {
+    async fn fail(&mut self, failure: Failure) -> io::Result<()> {
         self.batch = Batch::default();
         self.wire.release(Vec::new());
         for name in std::mem::take(&mut self.prepared_in_batch) {
@@ -154,6 +160,18 @@ impl<'a> Session<'a> {
         match failure {
             Failure::Refusal(error) => self.wire.say_error("ERROR", &error),
             Failure::Stale(reason) => self.wire.say_statement_is_stale(&reason),
+            Failure::StaleWrite(error) => {
+                let advice = format!(
+                    "{}; nothing was changed, so connect again and repeat it",
+                    error.message
+                );
+                self.wire.say_error("FATAL", &error.code.because(advice));
+                return self
+                    .wire
+                    .flush()
+                    .await
+                    .and(Err(io::ErrorKind::InvalidData.into()));
+            }
             Failure::Broken(error) => return Err(error),
         }
         self.is_skipping = true;
@@ -200,9 +218,13 @@ impl<'a> Session<'a> {
         Ok(self.batch.check_size(self.wire.held_bytes())?)
     }
 
-    async fn commit(&mut self) -> Result<(), Error> {
+    async fn commit(&mut self) -> Result<(), Failure> {
         if self.batch.is_open() {
-            let tags = std::mem::take(&mut self.batch).commit(&self.reader).await?;
+            let tags = std::mem::take(&mut self.batch).commit(&self.reader).await;
+            let tags = tags.map_err(|error| match error.code {
+                ErrorCode::OutdatedClient => Failure::StaleWrite(error),
+                _ => Failure::Refusal(error),
+            })?;
             self.wire.release(tags);
             self.prepared_in_batch.clear();
         }
@@ -228,7 +250,7 @@ impl<'a> Session<'a> {
             }
             self.execute(&mut portal, usize::MAX).await?;
         }
-        Ok(self.commit().await?)
+        self.commit().await
     }
 
     async fn prepare(&mut self, parse: Parse) -> Result<(), Error> {
@@ -304,7 +326,13 @@ impl<'a> Session<'a> {
         let given = given.map(|(place, (bytes, &pg_type))| {
             let ty = prepared.declared.get(place).copied().flatten();
             let text = arguments::read(bytes.as_deref(), pg_type, formats.is_binary(place));
-            text.map(|text| Argument { ty, text })
+            let described = arguments::declared_type(pg_type)
+                .filter(|_| ty.is_none() && formats.is_binary(place));
+            text.map(|text| Argument {
+                ty,
+                text,
+                described,
+            })
         });
         let given = given.collect::<Result<_, _>>()?;
         let formats = Formats::new(bind.result_column_format_codes, prepared.columns.len())?;

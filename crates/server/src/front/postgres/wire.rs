@@ -207,6 +207,7 @@ fn state(code: ErrorCode) -> &'static str {
         ErrorCode::TooLarge | ErrorCode::QueryTooCostly => "54000",
         ErrorCode::Throttled | ErrorCode::Overloaded => "53000",
         ErrorCode::Malformed => "08P01",
+        ErrorCode::OutdatedClient => "42804",
         ErrorCode::Elsewhere => "08004",
         ErrorCode::Unavailable
         | ErrorCode::DiskFull
