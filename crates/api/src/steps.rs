@@ -477,7 +477,9 @@ impl Api<'_> {
         action: &Action,
     ) -> Option<Payer> {
         let (name, address) = match (action, &pending.kind, pending.requester) {
-            (Action::Outside(Order::Deliver(reducer, ..)), ..) => (Some(reducer.as_str()), None),
+            (Action::Outside(Order::Deliver(reducer, ..) | Order::DeliverAt(reducer, ..)), ..) => {
+                (Some(reducer.as_str()), None)
+            }
             (_, RequestKind::Call { .. }, Requester::Http(.., address)) => {
                 (action.invocation().map(|call| call.name()), address)
             }

@@ -34,6 +34,7 @@ const SMALL: &[TableId] = &[
     RETIREES,
     OVERHEADS,
     MOVED_NODES,
+    super::schema::STEADY_TIME,
 ];
 
 /// Follows the views of one copy of the directory, in any order.

@@ -23,6 +23,7 @@ mod rows;
 mod rules;
 mod schema;
 mod settings;
+mod steady_time;
 mod tokens;
 
 use reprise_store::{Direction, KeyRange, Tables};
@@ -52,6 +53,7 @@ use self::schema::{
     RETIREES, WORLDS,
 };
 pub use self::settings::settings;
+pub use self::steady_time::{add_steady_time, steady_time};
 pub use self::tokens::{
     Grant, covers, grant_to, grantee, grants, is_granted, issue_token, name_bits, quota,
     revoke_token, set_quota, token_number,

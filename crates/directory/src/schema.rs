@@ -36,6 +36,7 @@ pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
 pub(super) const OVERDUE_MATCHES: TableId = TableId(17);
 pub(super) const MOVED_NODES: TableId = TableId(18);
 pub(super) const INHERITED_BITS: TableId = TableId(19);
+pub(super) const STEADY_TIME: TableId = TableId(20);
 /// Of final receipts.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
@@ -82,10 +83,11 @@ pub(super) enum Rule {
     DeleteWorldWith,
     SetOverdue,
     NoteMove,
+    AddSteadyTime,
 }
 
 impl Rule {
-    const ALL: [Self; 34] = [
+    const ALL: [Self; 35] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -120,6 +122,7 @@ impl Rule {
         Self::DeleteWorldWith,
         Self::SetOverdue,
         Self::NoteMove,
+        Self::AddSteadyTime,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -201,6 +204,7 @@ impl Rule {
             Self::RetireAndCall => ("retire_and_call", vec![node]),
             Self::Readdress => ("readdress", vec![node, field::<String>("peer")]),
             Self::NoteMove => ("note_move", vec![node]),
+            Self::AddSteadyTime => ("add_steady_time", crate::steady_time::parameters()),
             Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
             Self::CreateWorldFor => {
                 let mut parameters = Self::CreateWorld.describe().parameters;
@@ -272,6 +276,10 @@ pub fn schema() -> Arc<Schema> {
                 Table {
                     columns: vec![field::<String>("token"), field::<u64>("bits")],
                     ..table::<()>("inherited_bits", vec![unique("token", &[0])])
+                },
+                Table {
+                    columns: vec![field::<u64>("id"), Field::new("time", Type::Duration)],
+                    ..table::<()>("steady_time", vec![unique("id", &[0])])
                 },
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use reprise_types::input::{Action, Input};
-use reprise_types::outside::{Order, Outcome, OutsideInput, Payload, Request, Target, TypedValue};
+use reprise_types::outside::{Outcome, OutsideInput, Payload, Request, Target, TypedValue};
 use reprise_types::{LogIndex, Position, json};
 use reprise_world::World;
 use reprise_world::outside::{Outgoing, Outside};
@@ -147,7 +147,7 @@ fn arrivals(
 
 fn webhook_in(input: &Input) -> Option<(&str, &Payload)> {
     match &input.keyed()?.action {
-        Action::Outside(Order::Deliver(reducer, _, payload)) => Some((reducer, payload)),
+        Action::Outside(order) => order.delivery().map(|it| (it.0, it.2)),
         _ => None,
     }
 }

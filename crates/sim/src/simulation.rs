@@ -273,6 +273,7 @@ impl Simulation {
         (self.players.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
         let mut callers = self.callers.iter().filter(|it| self.owes_service(it.realm));
         callers.try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        self.audit_steady_time()?;
         self.audit_caravans()?;
         self.audit_archive()?;
         self.audit_disks()

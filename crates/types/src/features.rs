@@ -228,6 +228,8 @@ features! {
     retains_followed_upgrades: 7,
     /// A step in the world's time takes little from the days for which a webhook is remembered.
     webhooks_outlast_leaps: 7,
+    /// The directory keeps the cluster's steady time, and a webhook's id is remembered for four days of that.
+    keeps_steady_time: 8,
 
     // The directory.
 

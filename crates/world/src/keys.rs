@@ -6,6 +6,7 @@
 mod administrators;
 mod fingerprints;
 mod retention;
+mod steady_marks;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};

@@ -225,13 +225,17 @@ pub(crate) const MAX_SETTINGS: usize = 256;
 pub const MAX_SETTING_BYTES: usize = 8 << 10;
 /// How long a webhook's id is remembered. Providers retry for up to three days.
 pub(crate) const DELIVERY_LIFETIME: Duration = Duration::from_secs(4 * 24 * 3600);
-/// While there is room, it is also remembered until this many gaps of [`MAX_COUNTED_GAP`] or more lie between it and
+/// A world keeps one mark for so much of the cluster's steady time, in which that lifetime is counted.
+pub(crate) const STEADY_MARK_INTERVAL: Duration = Duration::from_secs(3600);
+/// At revision 7, and while there was room, an id was remembered until this many gaps of [`MAX_COUNTED_GAP`] or more lie between it and
 /// the present. That is four days, with a few to spare for leaps.
 pub(crate) const DELIVERY_LIFETIME_GAPS: usize = 100;
 /// There is such room only while the ids take no more than one part in this many of the quota.
 pub(crate) const QUOTA_PER_OLD_DELIVERY_BYTE: u64 = 64;
 /// How many of those ids a world remembers. It refuses more, and the provider tries again.
 pub(crate) const MAX_DELIVERIES: usize = 200_000;
+/// The same, until any has aged. A restore begins the days of up to that many again, and as many may come meanwhile.
+pub(crate) const MAX_UNAGED_DELIVERIES: usize = 2 * MAX_DELIVERIES;
 /// The messages that go in one input of their receiver.
 pub(crate) const MAX_PARCEL_MESSAGES: usize = 32;
 /// A parcel ends with the message that takes it past this.

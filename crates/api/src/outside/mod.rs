@@ -2,6 +2,8 @@
 
 mod webhooks;
 
+use std::time::Duration;
+
 use reprise_actor::{OutsideRequest, RequestKind, Ticket, ToExecutor};
 use reprise_types::input::Action;
 use reprise_types::outside::{Order, Payload};
@@ -118,8 +120,18 @@ impl Api<'_> {
         payload
             .headers
             .retain(|it| !PRIVATE_HEADERS.contains(&it.name.as_str()));
-        let order = Order::Deliver(reducer.clone(), id, payload);
+        let order = match self.steady_time() {
+            Some(time) => Order::DeliverAt(reducer.clone(), id, payload, time),
+            None => Order::Deliver(reducer.clone(), id, payload),
+        };
         self.propose(world, ticket, pending, Action::Outside(order), Type::UNIT)
+    }
+
+    /// A copy of the directory that is not serving may be days behind, and would make a new delivery seem that old.
+    fn steady_time(&mut self) -> Option<Duration> {
+        let is_known = Features::at(self.directory.revision()).keeps_steady_time
+            && self.host.route(WorldId::DIRECTORY).refusal().is_none();
+        is_known.then(|| reprise_directory::steady_time(self.directory.tables()))
     }
 
     /// Returns the id of a genuine delivery.

@@ -99,6 +99,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
         Rule::BeginEra => eras::begin(store, unpack(arguments), revision),
         Rule::NoteOverhead => overheads::note(store, unpack(arguments))?,
+        Rule::AddSteadyTime => crate::steady_time::add(store, unpack(arguments))?,
         Rule::Readdress => nodes::readdress(store, unpack(arguments))?,
         Rule::NoteMove => nodes::note_move(store, unpack(arguments))?,
         Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,

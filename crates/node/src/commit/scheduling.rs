@@ -168,7 +168,9 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
                 let reducer = keyed.action.invocation().map_or("", |it| it.name());
                 (attempt_of(keyed), reducer.to_owned())
             }
-            Action::Outside(Order::Deliver(reducer, ..)) => (attempt_of(keyed), reducer.clone()),
+            Action::Outside(Order::Deliver(reducer, ..) | Order::DeliverAt(reducer, ..)) => {
+                (attempt_of(keyed), reducer.clone())
+            }
             _ => return input,
         },
         Input::Attach(attach) | Input::AttachAs(attach, _) => {

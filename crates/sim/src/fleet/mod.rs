@@ -35,6 +35,20 @@ impl Simulation {
         self.checker.directory().tables()
     }
 
+    /// Whatever the calendars have said, steady time has not gained on the simulation's by more than a clock drifts.
+    pub(crate) fn audit_steady_time(&self) -> crate::checks::Checked {
+        let (steady, passed) = (
+            directory::steady_time(self.directory()),
+            self.now().since(reprise_types::Moment(0)),
+        );
+        crate::checks::require!(
+            crate::checks::Promise::RunOnce,
+            steady <= passed + passed / 10,
+            "the cluster's steady time is {steady:?} after only {passed:?}"
+        );
+        Ok(())
+    }
+
     pub(crate) fn has_joined(&self, node: NodeId) -> bool {
         self.settings.founders().contains(&node)
             || directory::node(self.directory(), node).is_some()

@@ -212,6 +212,20 @@ pub enum Order {
     DropFailed(Vec<u64>),
     /// Runs a webhook reducer, unless it has taken a delivery with this id. A node has checked the signature.
     Deliver(String, [u8; 16], Payload),
+    /// The same, with the cluster's steady time, which leaves out outages and leaps of the clocks. From revision 8.
+    DeliverAt(String, [u8; 16], Payload, std::time::Duration),
+}
+
+impl Order {
+    /// The reducer, the id and the request, if it delivers a webhook.
+    pub fn delivery(&self) -> Option<(&str, [u8; 16], &Payload)> {
+        match self {
+            Self::Deliver(reducer, id, payload) | Self::DeliverAt(reducer, id, payload, _) => {
+                Some((reducer, *id, payload))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// How a provider signs its webhooks.

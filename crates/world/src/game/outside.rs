@@ -21,7 +21,7 @@ use crate::limits::{
     MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_OUTCOMES_PER_INPUT, MAX_REASON_BYTES,
     OUTCOME_WORK_PER_INPUT_US,
 };
-use crate::outside::{Correspondent, FailedOutcome, Outgoing, Outside};
+use crate::outside::{Aging, Correspondent, FailedOutcome, Outgoing, Outside};
 
 type Done = Result<(), HostFault>;
 /// The metered work that was done, in microseconds.
@@ -472,15 +472,12 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if matches!(order, Order::RetryFailed(_) | Order::Deliver(..))
+        if matches!(order, Order::RetryFailed(_))
             && let Err(error) = self.check_running()
         {
             return Ok(never_runs(error));
         }
         match order {
-            Order::Deliver(reducer, id, payload) => {
-                return self.take_webhook(reducer, *id, payload, clock, out);
-            }
             Order::RetryFailed(numbers) => {
                 for &number in numbers.iter().take(MAX_OUTCOMES_PER_INPUT) {
                     if !clock.has_halted()
@@ -504,14 +501,17 @@ impl Game {
     }
 
     /// A delivery whose reducer fails is not remembered, so the provider's retry runs it again.
-    fn take_webhook(
+    /// By the cluster's steady time, the ids up to `aged_through` have had their days.
+    pub(crate) fn take_webhook(
         &mut self,
-        reducer: &str,
-        id: [u8; 16],
-        payload: &Payload,
+        (reducer, id, payload): (&str, [u8; 16], &Payload),
+        aged_through: Option<Timestamp>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
+        if let Err(error) = self.check_running() {
+            return Ok(never_runs(error));
+        }
         if self.outside.deliveries.has(&id) {
             return Ok(ran(Ok(()), clock));
         }
@@ -519,9 +519,14 @@ impl Game {
             Ok(reducer) => reducer,
             Err(problem) => return Ok(never_runs(ErrorCode::UnknownReducer.because(problem))),
         };
-        let counts_lulls = !Features::at(clock.revision).webhooks_outlast_leaps
-            || !self.has_room_for_old_webhooks(clock.revision);
-        if !(self.outside_mut().deliveries).make_room(clock.time, counts_lulls) {
+        let aging = match Features::at(clock.revision) {
+            it if it.keeps_steady_time => Aging::Steady(aged_through),
+            it if it.webhooks_outlast_leaps && self.has_room_for_old_webhooks(clock.revision) => {
+                Aging::ByGaps
+            }
+            _ => Aging::ByWorldTime,
+        };
+        if !(self.outside_mut().deliveries).make_room(clock.time, aging) {
             let problem = "the world remembers as many recent webhooks as it can";
             return Ok(never_runs(ErrorCode::Overloaded.because(problem)));
         }
@@ -532,7 +537,9 @@ impl Game {
         let finished = self.run_for(None, (reducer, &payload.to_packed()), clock, out)?;
         let result = finished.result.map(drop);
         if result.is_ok() {
-            self.outside_mut().deliveries.add(clock.time, id);
+            self.outside_mut()
+                .deliveries
+                .add(clock.time, id, clock.revision);
             self.outside_mut().totals.webhooks += 1;
         }
         Ok(ran(result, clock))

@@ -79,7 +79,7 @@ impl Game {
             || self.used_bytes(revision).saturating_sub(limit) <= limit / QUOTA_LEEWAY_DIVISOR
     }
 
-    /// Whether ids of webhooks may be kept past their time: they cost nothing, or little of a quota that is far from full.
+    /// Whether revision 7 keeps webhooks' ids past their time: they cost nothing, or little of a quota that is far from full.
     pub(super) fn has_room_for_old_webhooks(&self, revision: Revision) -> bool {
         let limit = self.limit_bytes();
         self.outside_bytes() == 0

@@ -266,8 +266,10 @@ impl World {
                 ..
             } => Ok(Answer::NeverRuns(error.clone())),
             // A webhook comes with a signature, and with no token.
-            Action::Outside(ref it @ Order::Deliver(..)) if keyed.caller == Identity::WORLD => {
-                game.obey(it, clock, out)
+            Action::Outside(ref order @ (Order::Deliver(..) | Order::DeliverAt(..)))
+                if keyed.caller == Identity::WORLD || keyed.caller.is_owner() =>
+            {
+                self.deliver(order, out)
             }
             _ if !keyed.caller.is_owner() => {
                 let problem = "that needs the admin token";
@@ -313,6 +315,16 @@ impl World {
                 ..
             } => Ok(self.stage((keyed.caller, id), (step, room_bytes), import, out)),
         }
+    }
+
+    fn deliver(&mut self, order: &Order, out: &mut Output) -> Result<Answer, HostFault> {
+        if let Order::DeliverAt(.., steady) = *order
+            && Features::at(self.revision()).keeps_steady_time
+        {
+            self.keys.mark_steady_time(steady, self.clock.time);
+        }
+        let delivery = order.delivery().expect("only a delivery comes here");
+        (self.game).take_webhook(delivery, self.keys.aged_through(), &mut self.clock, out)
     }
 }
 

@@ -50,6 +50,8 @@ const SESSIONS_HORIZON: u128 = HORIZON + 5;
 pub(super) const TOKEN_NAMES: u128 = HORIZON + 6;
 /// When an administrator's first request came.
 const FIRST_REQUEST: u128 = HORIZON + 7;
+/// The [marks of the cluster's steady time](super::steady_marks).
+pub(super) const STEADY_MARKS: u128 = HORIZON + 8;
 
 /// Whether a row with this expiry is a receipt within its lifetime.
 pub(super) fn is_current(expires: Timestamp) -> bool {

@@ -20,6 +20,7 @@ use self::hashed_map::HashedMap;
 pub use self::inbox::Inboxes;
 pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};
 pub use self::restoring::RESTORE_SETTING;
+pub(crate) use self::webhooks::Aging;
 use self::webhooks::Deliveries;
 use crate::limits::{
     MAX_CORRESPONDENTS, MAX_ROUTES, MAX_SETTING_BYTES, MAX_SETTINGS, ROUTE_LIFETIME,
@@ -225,7 +226,10 @@ impl Outside {
             }
             Order::Webhook(reducer, webhook) => next.webhooks.set(reducer, webhook),
             Order::Hold(is_held) => next.is_held = is_held,
-            Order::RetryFailed(_) | Order::DropFailed(_) | Order::Deliver(..) => {}
+            Order::RetryFailed(_)
+            | Order::DropFailed(_)
+            | Order::Deliver(..)
+            | Order::DeliverAt(..) => {}
         }
         let count =
             next.accepted.len() + next.settings.len() + next.secrets.len() + next.webhooks.len();

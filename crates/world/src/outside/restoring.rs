@@ -166,7 +166,7 @@ impl Outside {
                 }
                 Piece::Predecessor(nonce) => self.predecessor = Some(nonce),
                 Piece::Forgotten(time) => self.inboxes.forgotten_through = Some(time),
-                Piece::Delivery(time, id) => self.deliveries.add(time, id),
+                Piece::Delivery(time, id) => self.deliveries.add(time, id, revision),
             }
         }
         Ok(())

@@ -1,12 +1,26 @@
 //! The ids of the webhooks that have run, so that a provider's retry runs nothing.
 
-use reprise_types::Timestamp;
+use reprise_types::{Features, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::hashed_map::HashedMap;
-use crate::limits::{DELIVERY_LIFETIME, DELIVERY_LIFETIME_GAPS, MAX_COUNTED_GAP, MAX_DELIVERIES};
+use crate::limits::{
+    DELIVERY_LIFETIME, DELIVERY_LIFETIME_GAPS, MAX_COUNTED_GAP, MAX_DELIVERIES,
+    MAX_UNAGED_DELIVERIES,
+};
 
 pub(crate) type DeliveryId = [u8; 16];
+
+/// What shows that an id has had its days.
+#[derive(Clone, Copy)]
+pub(crate) enum Aging {
+    /// The cluster's steady time, by which those up to this time of the world's have.
+    Steady(Option<Timestamp>),
+    /// The gaps between later deliveries. Only logs of revision 7 go by these.
+    ByGaps,
+    /// The world's time alone. Only logs of revision 7 and earlier go by it.
+    ByWorldTime,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Deliveries {
@@ -31,20 +45,26 @@ impl Deliveries {
         self.ids.get(id).is_some()
     }
 
-    /// Forgets a few that have had their time, and says whether another can be remembered. A lull looks just like a
-    /// leap of the world's time, so it counts in full if the world is short of room.
-    pub(crate) fn make_room(&mut self, now: Timestamp, counts_lulls: bool) -> bool {
+    /// Forgets a few that have had their time, and says whether another can be remembered.
+    pub(crate) fn make_room(&mut self, now: Timestamp, aging: Aging) -> bool {
         let oldest = self.by_time.iter().take(4).map(|it| *it.0);
         let mut due = Vec::from_iter(oldest.filter(|it| it.0 + DELIVERY_LIFETIME < now));
-        if !counts_lulls && !due.is_empty() && self.ids.len() < MAX_DELIVERIES {
-            let aged = self.surely_aged(now);
-            due.retain(|it| Some(it.0) <= aged);
-        }
-        for key in due {
-            self.by_time.remove(&key);
+        let aged = match aging {
+            Aging::Steady(aged) => aged,
+            Aging::ByGaps if !due.is_empty() && self.ids.len() < MAX_DELIVERIES => {
+                self.surely_aged(now)
+            }
+            Aging::ByGaps | Aging::ByWorldTime => Some(now),
+        };
+        due.retain(|it| Some(it.0) <= aged);
+        for key in &due {
+            self.by_time.remove(key);
             self.ids.remove(&key.1);
         }
-        self.ids.len() < MAX_DELIVERIES
+        match aging {
+            Aging::Steady(None) => self.ids.len() < MAX_UNAGED_DELIVERIES,
+            _ => self.ids.len() < MAX_DELIVERIES || !due.is_empty(),
+        }
     }
 
     /// The time of the latest delivery that has had its lifetime even if the world's time has leapt. It goes back
@@ -56,8 +76,12 @@ impl Deliveries {
         })
     }
 
-    pub(crate) fn add(&mut self, time: Timestamp, id: DeliveryId) {
-        if !self.has(&id) && self.ids.len() < MAX_DELIVERIES {
+    pub(crate) fn add(&mut self, time: Timestamp, id: DeliveryId, revision: Revision) {
+        let most = match Features::at(revision).keeps_steady_time {
+            true => MAX_UNAGED_DELIVERIES,
+            false => MAX_DELIVERIES,
+        };
+        if !self.has(&id) && self.ids.len() < most {
             self.ids.insert(id, ());
             self.by_time.insert((time, id), ());
         }

@@ -59,11 +59,14 @@ fn send_blob(from: &mut Stage, to: &str) -> bool {
     .is_ok()
 }
 
-fn webhook(number: u128) -> Action {
-    Action::Outside(Order::Deliver(
+/// A delivery that comes so many hours into the cluster's steady time.
+fn webhook(number: u128, hours: u64) -> Action {
+    let (id, steady) = (number.to_le_bytes(), Duration::from_hours(hours));
+    Action::Outside(Order::DeliverAt(
         "paid".into(),
-        number.to_le_bytes(),
+        id,
         Payload::default(),
+        steady,
     ))
 }
 
@@ -265,33 +268,63 @@ fn a_webhook_runs_once_over_three_days_and_a_restore_unless_it_failed() {
     assert_eq!(notes(&again), 1);
 }
 
-#[test]
-fn a_leap_of_the_worlds_time_leaves_a_webhook_its_four_days_and_little_more() {
-    let (mut west, _) = pair();
-    let knows_first_after = |stage: &mut Stage, hours, number| {
-        stage.wait(Duration::from_hours(hours));
-        value(stage.ask(webhook(number)));
-        stage.world.outside().has_taken(&0u128.to_le_bytes())
-    };
-    value(west.ask(webhook(0)));
-    assert!(knows_first_after(&mut west, 5 * 24, 1));
-    value(west.ask(webhook(0)));
-    assert_eq!(notes(&west), 2);
+fn knows_first(stage: &Stage) -> bool {
+    stage.world.outside().has_taken(&0u128.to_le_bytes())
+}
 
-    let mut again = restored(&west, 3);
-    again.now = west.now;
-    assert!((2..=97).all(|it| knows_first_after(&mut again, 1, it)));
-    assert!(!(98..=102).all(|it| knows_first_after(&mut again, 1, it)));
+#[test]
+fn leaps_of_the_worlds_time_take_nothing_from_a_webhooks_four_days_even_in_a_full_world() {
+    for quota_bytes in [None, Some(2 * FREE_OUTSIDE_BYTES)] {
+        let (_, mut east) = pair();
+        value(east.ask(Action::SetQuota(quota_bytes)));
+        (0..1000).for_each(|it| _ = value(east.ask(webhook(it, 0))));
+
+        let forgotten = (1..400).find(|&step| {
+            east.wait(Duration::from_hours(5 * 24));
+            value(east.ask(webhook(1000 + u128::from(step), step / 2)));
+            !knows_first(&east)
+        });
+
+        assert_eq!(forgotten, Some(2 * 97));
+    }
+}
+
+#[test]
+fn a_restore_begins_a_webhooks_days_again_in_the_steady_time_of_its_own_cluster() {
+    let (mut west, _) = pair();
+    value(west.ask(webhook(0, 500)));
+
+    for start in [0, 1000] {
+        let mut again = restored(&west, 3);
+        let forgotten = (0..200).find(|&hour| {
+            again.wait(Duration::from_hours(1));
+            value(again.ask(webhook(1 + u128::from(hour), start + hour)));
+            !knows_first(&again)
+        });
+        assert_eq!(forgotten, Some(97));
+    }
+}
+
+#[test]
+fn a_node_whose_directory_is_behind_ages_no_webhook() {
+    let (_, mut east) = pair();
+    value(east.ask(webhook(1, 500)));
+    value(east.ask(webhook(0, 100)));
+    east.wait(Duration::from_hours(5 * 24));
+
+    value(east.ask(webhook(2, 501)));
+
+    assert!(knows_first(&east));
 }
 
 #[test]
 fn a_world_that_webhooks_have_filled_in_one_burst_has_room_again_after_four_days() {
     let (_, mut east) = pair();
-    (0..2000).for_each(|it| _ = value(east.ask(webhook(it))));
+    (0..2000).for_each(|it| _ = value(east.ask(webhook(it, 0))));
     value(east.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
     east.wait(Duration::from_hours(97));
 
-    let mut answers = (0..500).map(|_| east.ask(webhook(2000)));
+    let mut answers = (0..500).map(|_| east.ask(webhook(2000, 97)));
     assert!(answers.any(|it| matches!(it, Answer::Ran(_))));
 }
 
@@ -300,7 +333,8 @@ fn the_ids_of_earlier_weeks_webhooks_do_not_pile_up_in_a_quota() {
     let (_, mut east) = pair();
     value(east.ask(Action::SetQuota(Some(4 * FREE_OUTSIDE_BYTES))));
     for week in 0..3 {
-        (0..1500).for_each(|it| _ = value(east.ask(webhook(week * 1500 + it))));
+        let first = u128::from(week) * 1500;
+        (0..1500).for_each(|it| _ = value(east.ask(webhook(first + it, week * 7 * 24))));
         let is_kept = |it: &u128| east.world.outside().has_taken(&it.to_le_bytes());
         assert_eq!((0..4500).filter(is_kept).count(), 1500);
         east.wait(Duration::from_hours(7 * 24));
@@ -347,7 +381,7 @@ fn an_outbox_takes_a_part_of_the_quota_and_a_full_world_can_still_send_a_little(
 #[test]
 fn a_full_world_remembers_no_more_senders_or_webhooks_and_loses_neither() {
     let (mut west, mut east) = pair();
-    (0..2000).for_each(|it| _ = value(east.ask(webhook(it))));
+    (0..2000).for_each(|it| _ = value(east.ask(webhook(it, 0))));
     assert!(east.world.room().used_bytes > FREE_OUTSIDE_BYTES);
     value(east.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
 
@@ -355,7 +389,10 @@ fn a_full_world_remembers_no_more_senders_or_webhooks_and_loses_neither() {
     let first = parcel(&mut west, &east, 0);
     east.apply([OutsideInput::Parcel(first).into()]);
     assert_eq!(east.world.outside().totals.received, 0);
-    assert_eq!(never_runs(east.ask(webhook(2000))), ErrorCode::Overloaded);
+    assert_eq!(
+        never_runs(east.ask(webhook(2000, 0))),
+        ErrorCode::Overloaded
+    );
 
     let mut small = empty("east", 3);
     value(small.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
@@ -368,7 +405,7 @@ fn a_full_world_remembers_no_more_senders_or_webhooks_and_loses_neither() {
 
     value(east.ask(Action::SetQuota(None)));
     exchange(&mut west, &mut east);
-    value(east.ask(webhook(2000)));
+    value(east.ask(webhook(2000, 0)));
     assert_eq!(ids(&east, "cargo"), [1]);
 }
 
@@ -377,7 +414,7 @@ fn a_world_far_over_its_quota_turns_back_a_known_senders_whole_parcel() {
     let (mut west, mut east) = pair();
     ship(&mut west);
     exchange(&mut west, &mut east);
-    (0..2000).for_each(|it| _ = value(east.ask(webhook(it))));
+    (0..2000).for_each(|it| _ = value(east.ask(webhook(it, 0))));
     value(east.ask(Action::SetQuota(Some(FREE_OUTSIDE_BYTES / 2))));
 
     (0..4).for_each(|_| ship(&mut west));
@@ -392,7 +429,7 @@ fn a_restore_or_a_match_that_lacks_any_part_of_the_outside_does_not_open() {
     ship(&mut west);
     exchange(&mut west, &mut east);
     ship(&mut east);
-    value(east.ask(webhook(1)));
+    value(east.ask(webhook(1, 0)));
     let restore = Vec::from_iter(east.world.restoration(1).unwrap());
     let template = Vec::from_iter(east.world.template(1000).unwrap());
 

@@ -6,6 +6,7 @@
 
 mod headway;
 mod node_report;
+mod steady_time;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,7 @@ use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use self::headway::{Laggards, Stalls};
 use self::node_report::Reporter;
+use self::steady_time::Stopwatch;
 use crate::host::Host;
 use crate::limits::{
     NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
@@ -49,6 +51,7 @@ struct ControllerState {
     hand_over_at: Moment,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
+    stopwatch: Stopwatch,
     /// When each world was last seen to be moving, if that was not long ago.
     moved_at: BTreeMap<WorldId, Moment>,
     /// The newest world that has served for long. Ids only rise, so no earlier one is young, even after an outage.
@@ -257,6 +260,10 @@ impl ControllerState {
         }
 
         let tuning = &process.config.tuning;
+        if Features::at(directory.revision()).keeps_steady_time {
+            let shown = directory::steady_time(directory.tables());
+            news.extend(self.stopwatch.review(shown, tuning.receipt_lifetime, now));
+        }
         self.look_at = match news.is_empty() {
             true => now + tuning.survey_interval,
             false => now + tuning.input_retry,
