@@ -8,6 +8,6 @@
 
 **The fix.** Labels are marked again. What is marked is a file format, and may not shrink.
 
-**The test.** `a_marked_label_loses_its_mark`, in `cli/src/tables/round_trips.rs`.
+**The test.** `an_earlier_releases_export_loses_only_the_marks_that_it_added`, in `cli/src/tables/round_trips.rs`.
 
 **What it cost.** Other readers of CSV see `'Sum`.

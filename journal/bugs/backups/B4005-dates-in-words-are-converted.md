@@ -1,6 +1,6 @@
 # B4005. A spreadsheet rewrote text that names a weekday as a date
 
-**Open** in part. **Found by** the outside check of clients at b27bd50b. 495c5681 has it too.
+**Found by** the outside check of clients at b27bd50b. 495c5681 has it too.
 
 **How it showed.** With "detect special numbers" on, LibreOffice saved `Mon Jan 5` as `01/05/27`, and the import stored that.
 
@@ -14,8 +14,10 @@ The answer is at the other end. Whatever the language, LibreOffice saves the dat
 
 **Trial.** LibreOffice, detecting special numbers in 20 locales, changed 387 of the dates, times, amounts and booleans that it was given. By a copy of the two rules in a script, an export marks 93 and an import refuses the other 294. It converted no month that touched its digit, such as `3mars`. One French case was also run from export to import.
 
-**What it cannot tell.** Excel was not tried, and may save such a date with its month in words, as `03-mars`. A boolean or a currency of yet another language is not marked.
+**What that could not tell.** Excel was not tried, and may save such a date with its month in words, as `03-mars`. A boolean or a currency of yet another language is not marked.
 
-**Tests.** In `cli/src/tables/round_trips.rs`, `only_what_a_spreadsheet_would_convert_is_marked` and `a_date_that_a_spreadsheet_has_made_of_text_in_any_language_is_refused` fail without their fixes. The second replaces the expected failure, which asked for a mark.
+**The last fix** marks all text, so no list is left to be incomplete ([the decision](../../decisions/exports-say-so.md)).
 
-**Cost.** Text such as `sun 3` or `5 ft` gets an apostrophe in CSV. A plain export with text such as `Potion 2` gains `@marked`. Typing `1.2.3` into an exported row's text needs an apostrophe or the option.
+**Tests.** In `cli/src/tables/round_trips.rs`, `all_text_is_marked_since_a_spreadsheet_converts_words_of_any_language` was seen to fail without it. No spreadsheet was run again, since the trial had shown that marked text is left alone.
+
+**Cost.** Every text in CSV has an apostrophe. Typing `1.2.3` into an exported row's text needs one too, or the option.

@@ -8,6 +8,6 @@
 
 **Fix.** They have them. An import now also refuses such a date, whichever word it came from.
 
-**Test.** `only_what_a_spreadsheet_would_convert_is_marked` in `cli/src/tables/round_trips.rs`. It fails without the fix.
+**Test.** `all_text_is_marked_since_a_spreadsheet_converts_words_of_any_language` in `cli/src/tables/round_trips.rs`. It fails without the fix.
 
 **Cost.** A few more apostrophes.

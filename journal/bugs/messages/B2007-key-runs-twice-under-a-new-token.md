@@ -8,7 +8,7 @@
 
 **Fix.** 24 bits of the number are now a hash of the token's name, and 40 stay random. From revision 7 a receipt answers the same request from any token with the same 24 bits, and so does a horizon.
 
-**What has no fix.** A key under a token of another name still counts as new, so the manual's rotation now keeps the name. In one run a backend retries with its new token. In another, a second backend makes the same call under the same order's id. The world gets the same requests in both. `late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` shows it. [Tokens of earlier releases](B3102-older-token-has-no-heir.md) needed a mend of their own.
+**What cannot be told.** Until revision 8 a key under a token of another name counted as new, so the manual's rotation now keeps the name. In one run a backend retries with its new token. In another, a second backend makes the same call under the same order's id. The world gets the same requests in both. [Tokens of earlier releases](B3102-older-token-has-no-heir.md) needed a mend of their own.
 
 **A second reader tried to refute that.** The argument speaks only of what the world gets, and a gateway knows more. None of it tells the two runs apart.
 
@@ -30,3 +30,9 @@ The name has only 24 bits, so one pair of names in 17 million is taken for the s
 **Test.** `retries::a_key_runs_once_although_its_token_is_issued_again`, and two tests of namesakes in the world's `late_retries`. The simulator's callers never change tokens, so its model lacks this rule.
 
 **Cost.** An index of 16 bytes for each receipt of an issued token, which the rooms do not count, and a look-up in it for each of its keyed calls.
+
+**From revision 8 the doubt is refused** ([the decision](../../decisions/keys-in-doubt.md)). The argument above shows that no world can answer both runs rightly, and not that it must run the call. The same request under the same key from an administrator of another name gets 409.
+A dated key from before its token's first request is held to every administrator's horizon. `late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` was an expected failure, and now passes.
+`a_token_of_a_new_name_is_refused_the_keys_that_lack_of_room_has_dropped` was seen to fail without its fix.
+
+**What is left.** A UUIDv7 whose receipt a full room has dropped runs again under another name, if that name was already in use in the world when the key was made.

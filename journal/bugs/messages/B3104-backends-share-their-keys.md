@@ -6,7 +6,7 @@
 
 **Cause.** A UUIDv7's receipt answered every administrator, whatever they asked.
 
-**Fix.** That rule is undone. A receipt answers only tokens of the same name.
+**Fix.** That rule is undone. A receipt answers only tokens of the same name. From revision 8 the third backend gets 409, and the mailer's call still runs ([the decision](../../decisions/keys-in-doubt.md)).
 
 **Other ways.** Letting it answer only the same request cured the mailer's case, and not the third backend's. The same test also found that such a key ran twice once the first token's receipt had gone for lack of room (B3108), since horizons were not shared. That is now B2007's case of another name.
 

@@ -1,6 +1,6 @@
 # B4805. A pooled connection rounds its arguments to a column's former type
 
-**Open.** **Found by** an outside check of clients across a publish. 495c5681 has it too.
+**Found by** an outside check of clients across a publish. 495c5681 has it too.
 
 **How it showed.** Through asyncpg, a connection had run `UPDATE item SET gold = $1` while `gold` was an `f32`. After a publish made it an `f64`, 123456789.25 was stored as 123456790, with no error.
 
@@ -11,6 +11,10 @@ It cured this bug, at a round trip for each such statement: on three debug nodes
 
 The outside check of the fix found [B5101](B5101-batch-is-dropped-after-a-publish.md), which is worse: asyncpg runs an `executemany` again by itself, with an iterator that it has used up, and reports success for no rows.
 
-**Not tried.** For a write, the node could end the session with an error that names the cause, which no driver hides. Until then, connect again after a publish that changes a number's type.
+**Fix.** Each binary argument carries the type that its driver was told. The node describes the statement again as it plans it, by the same catalog, so there is no round trip and no race with a publish (`query/src/prepared.rs`).
+If digits that are now wanted may have been dropped, a write changes nothing and ends its session with `FATAL`, which no driver hides. A query had the same bug, as in `WHERE gold = $1`. It is told to prepare again, which is safe for a read.
+A wider integer, a narrower float, a declared type and an argument in text end nothing.
 
-**Test.** `operator-1/b4805_prepared_write_keeps_its_types.py` in `tests/known-bugs` is expected to show it.
+**Test.** `analysts::a_driver_rounds_no_argument_to_a_columns_former_type_and_drops_no_batch` runs asyncpg against a real node, and was seen to fail without the fix.
+
+**Cost.** Such a statement is planned twice, but only once more for a whole batch. That was not timed. After such a publish, each pooled connection that had prepared the write fails once.

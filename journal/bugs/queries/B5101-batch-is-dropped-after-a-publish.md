@@ -8,4 +8,4 @@
 
 **Fix.** B4805's fix is undone, since a rounded value is milder than lost rows.
 
-**Test.** None in CI, since the code has gone. The finder's script, `b5101_batch_is_dropped_after_a_publish.py`, is kept for whoever tries B4805 again.
+**Test.** B4805's later fix ends the session instead. The finder's script passed with it, and B4805's test now has that batch from a generator.

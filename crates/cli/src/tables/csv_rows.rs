@@ -10,9 +10,9 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
-use super::fragile_text::check_text;
+use super::fragile_text::{check_marks, check_text};
 use super::long_numbers::settle_rounded;
-use super::marks::{ALL_MARKED, Apostrophes, MARKED_FIELD, NULL_ROW};
+use super::marks::{ALL_MARKED, Apostrophes, CURLED, MARKED_FIELD, NULL_ROW};
 use super::reader::Rows;
 use super::records::Records;
 use super::totals::Totals;
@@ -193,7 +193,8 @@ impl<R: BufRead> Body<R> {
             .check(valued, sign.is_some() || reader.no_totals, line)?;
         if sign.is_some_and(|it| it != Apostrophes::Keep) && !reader.trust_text {
             let cells = named.clone().filter(|it| it.0.name != STAMP_FIELD);
-            check_text(&row, cells, &marked_cell, line)?;
+            check_text(&row, cells.clone(), &marked_cell, line)?;
+            check_marks(cells.filter(|_| sign == Some(Apostrophes::Remove)), line)?;
         }
         for (column, word) in named.filter(|_| reader.decimal.is_none()) {
             if matches!(without_option(&column.ty), Type::F32 | Type::F64) {
@@ -208,6 +209,7 @@ impl<R: BufRead> Body<R> {
 
 /// What a cell that an export wrote says of its row's apostrophes. If its own has gone, so have theirs.
 fn take_sign(cell: &mut String) -> Option<Apostrophes> {
+    *cell = cell.replace(CURLED, "'");
     let sign = match (cell.contains('\''), cell.contains(ALL_MARKED)) {
         _ if cell.trim().is_empty() => return None,
         (true, true) => Apostrophes::Remove,

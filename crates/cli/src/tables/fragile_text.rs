@@ -6,12 +6,12 @@
 //! It also makes dates of text that has lost its mark in an edit, and saves them in digits. Every export has marked
 //! text of that form. So an import refuses such a date if it has no mark, in a row that was exported.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use reprise_types::{Field, Type};
 use serde_json::{Map, Value};
 
 use super::cells::without_option;
-use super::marks::is_converted;
+use super::marks::{CURLED, is_converted};
 
 /// Excel cuts a cell soon after this many UTF-16 units.
 const LONGEST: usize = 32_000;
@@ -83,6 +83,20 @@ pub(super) fn check_text<'a>(
         }
     }
     Ok(())
+}
+
+/// Checks the cells of a row that was exported with all its text marked.
+pub(super) fn check_marks<'a>(
+    mut cells: impl Iterator<Item = (&'a Field, &'a str)>,
+    line: u64,
+) -> Result<()> {
+    match cells.find(|it| is_text(it.0) && it.1.starts_with(CURLED)) {
+        Some((Field { name, .. }, cell)) => bail!(
+            "line {line}, column `{name}`: {cell:.40} may begin with a mark that an editor has curled; \
+             make that a plain apostrophe, or {ADVICE}"
+        ),
+        None => Ok(()),
+    }
 }
 
 fn read_note(note: &str, column: &str) -> Option<(&'static Measure, usize)> {

@@ -18,6 +18,8 @@ pub(super) const ALL_MARKED: &str = "all:";
 pub(super) const NULL_ROW: &str = "\\N";
 /// Where a spreadsheet may begin a cell, if it is set up for another separator and so overlooks our quotes.
 pub(super) const BREAKS: [char; 4] = [';', '\t', '\r', '\n'];
+/// What an editor's autocorrection makes of an apostrophe.
+pub(super) const CURLED: [char; 2] = ['‘', '’'];
 const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 const BOOLEANS: &str = "true false wahr falsch vrai faux verdadero verdadeiro falso vero waar onwaar истина ложь істина \
                         sant falskt sand falsk sann usann tosi epätosi prawda fałsz pravda nepravda igaz hamis doğru \

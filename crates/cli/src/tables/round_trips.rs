@@ -194,6 +194,12 @@ fn a_date_that_a_spreadsheet_has_made_of_text_in_any_language_is_refused() {
 }
 
 #[test]
+fn a_mark_that_an_editor_has_curled_is_not_stored_as_text() {
+    assert_is_asked_about("string", "Ann", ("'", "’"), "curled");
+    assert_comes_back(&["string"], &[vec![json!("’tis")]]);
+}
+
+#[test]
 fn text_that_a_spreadsheet_has_cut_or_stripped_is_refused() {
     let long = "ab".repeat(35_000);
     for (ty, text, change) in [
