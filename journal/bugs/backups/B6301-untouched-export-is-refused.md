@@ -13,6 +13,6 @@
 **Fix.** Every exported row says so ([the decision](../../decisions/exports-say-so.md)). The earliest record that names a column chooses the separator. A full option of nothing is `{}`, which nodes could already read.
 
 **Tests.** `cli/src/tables/untouched_exports.rs` generates 10,000 tables of nested types, with hostile names and values, and rows like their header or like totals. Each goes through three formats, with stamps and without.
-Its three tests were seen to fail without their fixes.
+The tests of the separator and of the option, which follow it, were seen to fail without their fixes. The generated one was not run against the earlier code, and does not find those two.
 
 **Cost.** An earlier release's plain export whose row equals its header is still refused, with the remedy.
