@@ -13,6 +13,8 @@ overflowed the day's room ([WEAK-14](../bugs/messages/WEAK-14-plain-keys-expire.
 | The same request gets the first one's outcome | A second backend is told that its call ran, when it did not |
 | **The same request gets 409** | Chosen. Nothing runs twice, and nothing false is said. A request that never ran bars no other name |
 
+The first version also refused the parts of an import, which a test of two tenants showed. Parts belong to their token and write no row, so only the step that applies them is refused.
+
 A dated receipt that a full room drops raises only its holder's horizon. To hold everyone to that would refuse a quiet backend's keys of ten minutes ago, because another was busy.
 So a token is held to the others' horizons only for keys from before its name's first request. That takes one lasting row for each token, up to 4,096. Two names that were both in use when a key was made still escape it.
 

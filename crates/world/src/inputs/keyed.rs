@@ -1,7 +1,7 @@
 //! Requests outside any session: each runs once for its caller and key.
 
 use reprise_sandbox::HostFault;
-use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing, RequestHashes};
+use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing, RequestHashes, Staging};
 use reprise_types::outside::Order;
 use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -11,6 +11,26 @@ use crate::keys::KeyedReceipt;
 use crate::limits::{EXPIRY_STEP, SMALL_RESULT_BYTES};
 use crate::receipt_room::RoomFor;
 use crate::{NoticeBody, Output, World};
+
+/// What a request may change, and so who could repeat it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    World,
+    /// Only the parts of its caller's own import. A token that takes that over must send them again.
+    OwnParts,
+}
+
+impl Reach {
+    pub(super) fn of(action: &Action) -> Self {
+        match action {
+            Action::Sent {
+                packing: Packing::Staged { step, .. },
+                ..
+            } if !matches!(step, Staging::Apply(_)) => Self::OwnParts,
+            _ => Self::World,
+        }
+    }
+}
 
 impl World {
     /// Whether a caller's own key has a receipt.
@@ -82,12 +102,12 @@ impl World {
     /// request, so that its caller can put it right. A request that is in doubt gets one that holds its refusal.
     pub(super) fn receipt_for(
         &self,
-        caller: Identity,
-        key: u128,
+        (caller, key): (Identity, u128),
+        reach: Reach,
         hashes: impl Fn() -> RequestHashes,
     ) -> Option<(Identity, KeyedReceipt)> {
         self.own_receipt_for(caller, key, &hashes).or_else(|| {
-            let refusal = self.refusal_in_doubt(caller, key, &hashes)?;
+            let refusal = self.refusal_in_doubt((caller, key), reach, &hashes)?;
             Some((caller, KeyedReceipt::answering(hashes(), refusal)))
         })
     }
@@ -95,14 +115,15 @@ impl World {
     /// What an administrator is told whose request may have run, though no receipt can give them its outcome.
     fn refusal_in_doubt(
         &self,
-        caller: Identity,
-        key: u128,
+        (caller, key): (Identity, u128),
+        reach: Reach,
         hashes: impl Fn() -> RequestHashes,
     ) -> Option<Answer> {
         if !caller.is_owner() || !self.retains_keys() {
             return None;
         }
         if Features::at(self.revision()).keys_guard_other_names
+            && reach == Reach::World
             && (self.keys.ran_for_others(caller, key)).any(|it| is_same(&it, hashes()))
         {
             probe::reached("world: a request has run under another name");
@@ -158,7 +179,7 @@ impl World {
 
     /// As [`receipt_for`](Self::receipt_for), for a whole request.
     pub(super) fn receipt_of(&self, keyed: &Keyed) -> Option<(Identity, KeyedReceipt)> {
-        self.receipt_for(keyed.caller, keyed.key, || {
+        self.receipt_for((keyed.caller, keyed.key), Reach::of(&keyed.action), || {
             let mut hashes = match &keyed.action {
                 Action::Sent { digest, packing } => sent::hashes(*digest, packing),
                 action => packed_as(hash(action)),
@@ -184,7 +205,7 @@ impl World {
 
     /// What a request is told if its key has been used before.
     pub(super) fn first_answer(&self, caller: Identity, key: u128, action: u128) -> Option<Answer> {
-        let (_, receipt) = self.receipt_for(caller, key, || packed_as(action))?;
+        let (_, receipt) = self.receipt_for((caller, key), Reach::World, || packed_as(action))?;
         if receipt.action != action {
             return Some(key_reused());
         }

@@ -7,7 +7,7 @@ use reprise_types::upgrade::Stage;
 use reprise_types::{Answer, ErrorCode, Identity, Outcome, Position, Timestamp, Type, probe, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::keyed::{hash, hash_call, key_reused};
+use super::keyed::{Reach, hash, hash_call, key_reused};
 use crate::keys::{KeyedReceipt, Sent};
 use crate::{NoticeBody, Output, World};
 
@@ -21,7 +21,8 @@ impl World {
     ) -> Result<NoticeBody, HostFault> {
         let hashes = hashes(digest, packing);
         let reducer = keyed.action.invocation().map_or("", |it| it.name());
-        if let Some(first) = self.recall(keyed.caller, keyed.key, hashes, reducer) {
+        let reach = Reach::of(&keyed.action);
+        if let Some(first) = self.recall((keyed.caller, keyed.key), reach, hashes, reducer) {
             return Ok(first);
         }
         let is_brief = self.keeps_only_a_bit_of(&keyed.action);
@@ -74,12 +75,12 @@ impl World {
     /// What a request is told if its key has been used before.
     pub(super) fn recall(
         &self,
-        caller: Identity,
-        key: u128,
+        (caller, key): (Identity, u128),
+        reach: Reach,
         hashes: RequestHashes,
         reducer: &str,
     ) -> Option<NoticeBody> {
-        let Some((_, receipt)) = self.receipt_for(caller, key, || hashes) else {
+        let Some((_, receipt)) = self.receipt_for((caller, key), reach, || hashes) else {
             let repeat = hashes.digest.is_none().then(|| self.recall_unkeyed(key));
             return repeat.flatten().map(NoticeBody::Answered);
         };

@@ -9,6 +9,7 @@ use reprise_sandbox::HostFault;
 use reprise_types::input::{Attempt, Throttled};
 use reprise_types::{Answer, Error, ErrorCode, Identity, ReducerId, Trigger, probe};
 
+use super::keyed::Reach;
 use crate::{NoticeBody, Output, Refusal, World};
 
 impl World {
@@ -45,7 +46,7 @@ impl World {
                 key,
                 hashes,
             } => {
-                let first = self.recall(input.caller, key, hashes, &input.reducer);
+                let first = self.recall((input.caller, key), Reach::World, hashes, &input.reducer);
                 out.tell(
                     origin,
                     first.unwrap_or(NoticeBody::Answered(Answer::Refused(error))),
