@@ -71,14 +71,9 @@ impl Api<'_> {
             )));
         }
         let (world, tables) = (self.listed_world(pending)?.id, self.directory.tables());
-        let template = (terms.template.as_ref()).and_then(|name| directory::find(tables, name));
-        Ok(directory::adopt_match(&Match {
-            world,
-            // A match outlives its template, and must still expire. No listed world has the directory's id.
-            template: template.map_or(WorldId::DIRECTORY, |it| it.id),
-            creator: terms.creator,
-            expire_after_s: terms.expire_after_s,
-        }))
+        Ok(directory::adopt_match(&Match::on_terms(
+            tables, world, terms,
+        )))
     }
 
     /// What has the match listed, unless it is already. All of a party ask for the same one.

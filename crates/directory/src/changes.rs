@@ -7,7 +7,8 @@ use reprise_store::Tables;
 use reprise_types::{Data, Reader, WorldId};
 
 use super::schema::{
-    CLOSED_WORLDS, COPIES, DEPARTURES, MATCHES, NODES, PLACEMENTS, QUOTAS, TEMPLATES, WORLDS,
+    CLOSED_WORLDS, COPIES, DEPARTURES, FENCES, MATCHES, NODES, PLACEMENTS, QUOTAS, TEMPLATES,
+    WORLDS,
 };
 
 /// The worlds of which the two views say anything different. One that came and went between them is in neither.
@@ -20,6 +21,7 @@ pub fn changed_worlds(old: &Tables, new: &Tables) -> BTreeSet<WorldId> {
         CLOSED_WORLDS,
         TEMPLATES,
         MATCHES,
+        FENCES,
     ];
     let rows = tables.into_iter().flat_map(|it| new.changed_rows(old, it));
     // Each of these tables has the world in its first column.

@@ -9,8 +9,8 @@ use reprise_store::{Corruption, Direction, KeyRange, Tables};
 use reprise_types::{Data, IndexId, Reader, TableId, WorldId};
 
 use super::schema::{
-    BURDENS, CLOSED_WORLDS, COPIES, DELETIONS, DEPARTURES, MATCHES, MOVED_NODES, NODES, OVERHEADS,
-    PLACEMENTS, PREDECESSORS, QUOTAS, RETIREES, TEMPLATES, TOKENS, WORLDS,
+    BURDENS, CLOSED_WORLDS, COPIES, DELETIONS, DEPARTURES, FENCES, MATCHES, MOVED_NODES, NODES,
+    OVERHEADS, PLACEMENTS, PREDECESSORS, QUOTAS, RETIREES, TEMPLATES, TOKENS, WORLDS,
 };
 use super::{key, own_row, shared_row};
 
@@ -24,6 +24,7 @@ const OF_WORLDS: &[TableId] = &[
     CLOSED_WORLDS,
     TEMPLATES,
     MATCHES,
+    FENCES,
 ];
 /// The tables that do not grow with the worlds, and are read whole.
 const SMALL: &[TableId] = &[

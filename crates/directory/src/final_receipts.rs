@@ -22,6 +22,11 @@ pub fn final_receipts(tables: &Tables, world: WorldId) -> Option<Vec<u8>> {
     get::<FinalReceipts>(tables, FINAL_RECEIPTS, world.0).map(|it| it.receipts.0)
 }
 
+/// All that are kept of this cluster's own worlds.
+pub fn own_final_receipts(tables: &Tables) -> impl Iterator<Item = FinalReceipts> {
+    tables.rows(FINAL_RECEIPTS).map(unpack)
+}
+
 /// [Deletes a world](calls::delete_world), and keeps its final receipts if there are any.
 pub fn delete_world_with(world: WorldId, last: Position, receipts: Option<&[u8]>) -> Invocation {
     match receipts {
@@ -32,15 +37,13 @@ pub fn delete_world_with(world: WorldId, last: Position, receipts: Option<&[u8]>
 
 /// Whether a repeat of this call changes nothing and gets the same answer, so that it needs no keyed receipt.
 pub fn is_safe_to_repeat(call: &Invocation) -> bool {
-    call.reducer == Rule::DeleteWorldWith.call(&()).reducer
+    [Rule::DeleteWorldWith, Rule::DeleteWorldLeaving]
+        .iter()
+        .any(|it| call.reducer == it.call(&()).reducer)
 }
 
-/// Comes before the world's row goes, so that a repeat adds nothing.
 pub(super) fn keep(store: &mut Store, world: WorldId, receipts: Blob) -> Result<(), Refusal> {
     let tables = store.tables();
-    if super::world(tables, world).is_none() {
-        return Ok(());
-    }
     let (room, weight) = Room::of(receipts.0.len() as u64);
     let newest = room.rows(tables, Direction::Backward).next();
     let number = newest.map_or(room.first, |it| {

@@ -12,9 +12,9 @@ use super::schema;
 
 /// How many tables the directory had in format 4.
 const FIRST_TABLES: u16 = 8;
-/// How many tables and rules a binary of revision 6 knows.
-const REVISION_6_TABLES: usize = 16;
-const REVISION_6_RULES: usize = 30;
+/// How many tables and rules the binaries of earlier revisions know.
+const KNOWN_AT_REVISION_6: (usize, usize) = (16, 30);
+const KNOWN_AT_REVISION_7: (usize, usize) = (20, 34);
 
 /// The hash of the directory's tables.
 pub fn hash(tables: &Tables) -> u128 {
@@ -40,13 +40,15 @@ pub fn grow(tables: Tables) -> Option<Tables> {
 /// The tables for a snapshot. Until the revision has risen, an older binary may have to load that, and it refuses a
 /// schema that is longer than its own.
 pub fn shrink(tables: Tables, revision: Revision) -> Tables {
-    if Features::at(revision).keeps_final_receipts {
-        return tables;
-    }
+    let (known_tables, known_rules) = match Features::at(revision) {
+        it if it.records_restores => return tables,
+        it if it.keeps_final_receipts => KNOWN_AT_REVISION_7,
+        _ => KNOWN_AT_REVISION_6,
+    };
     let whole = schema();
     let known = Schema {
-        tables: whole.tables[..REVISION_6_TABLES].to_vec(),
-        reducers: whole.reducers[..REVISION_6_RULES].to_vec(),
+        tables: whole.tables[..known_tables].to_vec(),
+        reducers: whole.reducers[..known_rules].to_vec(),
     };
     // Only corrupted rows can fail to be copied, and the snapshot's own checks find those.
     recast(&tables, Arc::new(known))
@@ -103,7 +105,7 @@ mod tests {
     }
 
     #[test]
-    fn a_snapshot_at_revision_6_names_no_later_table_or_rule() {
+    fn a_snapshot_at_an_earlier_revision_names_no_later_table_or_rule() {
         let mut store = Store::new(schema());
         let row = WorldRow {
             id: WorldId(3),
@@ -112,13 +114,15 @@ mod tests {
         store.insert(WORLDS, &row.to_packed()).unwrap();
         store.commit(&mut Vec::new());
 
-        let saved = shrink(store.freeze(), Revision(6));
+        for (revision, table, rule) in [
+            (6, "match", "create_match"),
+            (7, "inherited_bits", "note_move"),
+        ] {
+            let saved = shrink(store.freeze(), Revision(revision));
 
-        assert_eq!(saved.schema().tables.last().unwrap().name, "match");
-        assert_eq!(
-            &*saved.schema().reducers.last().unwrap().name,
-            "create_match"
-        );
-        assert_eq!(hash(&grow(saved).unwrap()), hash(store.tables()));
+            assert_eq!(saved.schema().tables.last().unwrap().name, table);
+            assert_eq!(&*saved.schema().reducers.last().unwrap().name, rule);
+            assert_eq!(hash(&grow(saved).unwrap()), hash(store.tables()));
+        }
     }
 }

@@ -19,6 +19,7 @@ mod matches;
 mod overheads;
 mod placer;
 mod plan;
+mod restores;
 mod rows;
 mod rules;
 mod schema;
@@ -34,9 +35,11 @@ pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::checksums::Checksums;
 pub use self::closed::{closed_worlds, is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
-pub use self::final_receipts::{delete_world_with, final_receipts, is_safe_to_repeat};
+pub use self::final_receipts::{
+    delete_world_with, final_receipts, is_safe_to_repeat, own_final_receipts,
+};
 pub use self::growth::{grow, hash, shrink};
-pub use self::limits::MAX_TEMPLATE_BYTES;
+pub use self::limits::{FENCE_LEASE, MAX_TEMPLATE_BYTES, RECORD_PART_BYTES};
 pub use self::matches::{
     adopt_match, check_entry, check_match, create_match, is_overdue, match_name, match_of,
     match_quota, set_overdue, set_template, template,
@@ -44,8 +47,16 @@ pub use self::matches::{
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::placer::world_awaiting;
 pub use self::plan::{Headway, Observed, Plan, Survey};
+pub use self::restores::{
+    Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line, PENDING, PendingName, Place,
+    Receiver, Record, Removal, ReplacedCluster, SUPERSEDED, Span, StagedPart, Summary, Terms,
+    WholeCut, commit_record, delete_pending, delete_world_leaving, fence, fence_of, fences, fill,
+    generation, heard_by_deleted, heard_of, is_pending, kept_receipts, lapse_fences,
+    last_forced_deletion, lift_fences, pending, receipts_of, receiver, record_calls, renew_fences,
+    source_of, stage_part,
+};
 pub use self::rows::*;
-pub use self::rules::run;
+pub use self::rules::{Context, run};
 pub use self::schema::schema;
 use self::schema::{
     BURDENS, BY_NAME, BY_NODE, COPIES, DEPARTURES, MOVED_NODES, NODES, PLACEMENTS, PREDECESSORS,
@@ -101,6 +112,11 @@ pub fn last_position(tables: &Tables, name: &str) -> Option<Position> {
     // What an accepted loss gave up may have had a world of any name.
     let forgotten = (era(tables) > 0).then_some(0);
     rows.into_iter().flatten().max().or(forgotten).map(Position)
+}
+
+/// The rows that [`last_position`] reads, for the record of a restore to take to another cluster.
+pub fn floors(tables: &Tables) -> impl Iterator<Item = Predecessor> {
+    tables.rows(PREDECESSORS).map(unpack)
 }
 
 fn position_in(tables: &Tables, row: u64) -> Option<u64> {

@@ -1,5 +1,7 @@
 //! The bounds of the directory and of its planner.
 
+use std::time::Duration;
+
 use crate::Weight;
 
 /// A node's URL, or its peer address, in the directory.
@@ -17,6 +19,22 @@ pub(crate) const MAX_PREDECESSORS: u64 = 65_536;
 /// A position beyond this always has a row of its own, so that no tenant's claim can make
 /// another's world begin anywhere near the highest position to which a world may leap.
 pub(crate) const MAX_SHARED_POSITION: u64 = 3 << 50;
+
+/// A restore's record comes in parts of this size.
+pub const RECORD_PART_BYTES: usize = 256 << 10;
+/// The owner's record has room for every row that a directory can bring to another, and a token's for thousands of worlds.
+pub(crate) const MAX_RECORD_PARTS: u32 = 256;
+pub(crate) const MAX_TOKENS_RECORD_PARTS: u32 = 4;
+/// When this many parts wait in all, those of other tokens are dropped.
+pub(crate) const MAX_STAGED_PARTS: u64 = 2 * MAX_RECORD_PARTS as u64;
+/// A repeat of one of this many latest records is known for one.
+pub(crate) const RECENT_RECORDS: usize = 64;
+/// A record leaves rows for this many lives, unless more than that are live or pending. They take about 15 MB.
+pub(crate) const MAX_LIVES: u64 = 131_072;
+/// What the final receipts that records have brought may take. It is more than a cluster keeps of its own.
+pub(crate) const ALL_KEPT_RECEIPTS_BYTES: u64 = 24 << 20;
+/// How long a restore's fence stands unless it is renewed.
+pub const FENCE_LEASE: Duration = Duration::from_secs(30);
 
 /// A new world is placed so that no node shares votes with more than this many others...
 pub(crate) const USUAL_PARTNERS: usize = 12;

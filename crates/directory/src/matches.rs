@@ -5,6 +5,7 @@
 
 use reprise_store::{Direction, KeyRange, Store, Tables};
 use reprise_types::input::Invocation;
+use reprise_types::settings::MatchTerms;
 use reprise_types::{Data, DiskId, Error, ErrorCode, Features, Identity, Revision, WorldId};
 
 use super::limits::OVERDUE_MATCH_FACTOR;
@@ -58,6 +59,20 @@ pub fn adopt_match(row: &Match) -> Invocation {
     Rule::AdoptMatch.call(row)
 }
 
+impl Match {
+    /// The row that makes a world a match on these terms.
+    pub fn on_terms(tables: &Tables, world: WorldId, terms: &MatchTerms) -> Self {
+        let template = (terms.template.as_ref()).and_then(|name| super::find(tables, name));
+        Self {
+            world,
+            // A match outlives its template, and must still expire. No listed world has the directory's id.
+            template: template.map_or(WorldId::DIRECTORY, |it| it.id),
+            creator: terms.creator,
+            expire_after_s: terms.expire_after_s,
+        }
+    }
+}
+
 /// Whether a match has been empty for its whole time, and only waits to be deleted, as when its archive is down.
 pub fn is_overdue(tables: &Tables, world: WorldId) -> bool {
     tables.get(OVERDUE_MATCHES, &key(&world.0)).is_some()
@@ -103,6 +118,9 @@ pub fn check_match(
     let name = match_name(&row.name, key);
     let checked = check_name("match", key).and_then(|()| check_name("match", &name));
     checked.map_err(|Refusal(problem)| ErrorCode::Malformed.because(problem))?;
+    if super::is_pending(tables, &name) {
+        return Err(ErrorCode::Unavailable.because("that match is about to be restored"));
+    }
     let Some(namesake) = super::find(tables, &name) else {
         return check_room(tables, &terms, creator, OVERDUE_MATCH_FACTOR).map(|()| None);
     };

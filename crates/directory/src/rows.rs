@@ -28,6 +28,7 @@ macro_rules! records {
         }
     )*};
 }
+pub(crate) use records;
 
 records! {
     /// One world of the cluster.

@@ -10,6 +10,9 @@ use reprise_types::{
     TableKind, Trigger, Type, Visibility,
 };
 
+use super::restores::{
+    Fence, Filling, Heard, KeptReceipts, Life, Line, PendingName, StagedPart, Summary,
+};
 use super::{
     Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, FinalReceipts, Match, Newcomer,
     NodeLife, NodeRow, Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Template,
@@ -36,7 +39,17 @@ pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
 pub(super) const OVERDUE_MATCHES: TableId = TableId(17);
 pub(super) const MOVED_NODES: TableId = TableId(18);
 pub(super) const INHERITED_BITS: TableId = TableId(19);
-/// Of final receipts.
+pub(super) const RESTORES: TableId = TableId(20);
+pub(super) const LIVES: TableId = TableId(21);
+pub(super) const LINES: TableId = TableId(22);
+pub(super) const PENDING_NAMES: TableId = TableId(23);
+pub(super) const HEARD: TableId = TableId(24);
+pub(super) const KEPT_RECEIPTS: TableId = TableId(25);
+pub(super) const STAGED_PARTS: TableId = TableId(26);
+pub(super) const FENCES: TableId = TableId(27);
+/// Of pending names.
+pub(super) const PENDING_BY_LINE: IndexId = IndexId(1);
+/// Of final receipts, kept receipts and lives.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
 pub(super) const BY_TEMPLATE: IndexId = IndexId(1);
@@ -82,10 +95,19 @@ pub(super) enum Rule {
     DeleteWorldWith,
     SetOverdue,
     NoteMove,
+    DeleteWorldLeaving,
+    StagePart,
+    CommitRecord,
+    Fill,
+    DeletePending,
+    Fence,
+    RenewFences,
+    LiftFences,
+    LapseFences,
 }
 
 impl Rule {
-    const ALL: [Self; 34] = [
+    const ALL: [Self; 43] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -120,6 +142,15 @@ impl Rule {
         Self::DeleteWorldWith,
         Self::SetOverdue,
         Self::NoteMove,
+        Self::DeleteWorldLeaving,
+        Self::StagePart,
+        Self::CommitRecord,
+        Self::Fill,
+        Self::DeletePending,
+        Self::Fence,
+        Self::RenewFences,
+        Self::LiftFences,
+        Self::LapseFences,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -138,9 +169,12 @@ impl Rule {
         use Rule::{CreateClosedWorld, CreateWorld, CreateWorldFor, ForceWorld};
 
         match self {
-            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld | Self::CreateMatch => {
-                Type::U64
-            }
+            CreateWorld
+            | CreateWorldFor
+            | ForceWorld
+            | CreateClosedWorld
+            | Self::CreateMatch
+            | Self::Fill => Type::U64,
             _ => Type::UNIT,
         }
     }
@@ -225,6 +259,36 @@ impl Rule {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
             }
+            _ => self.signature_for_restores(),
+        }
+    }
+
+    fn signature_for_restores(self) -> (&'static str, Vec<Field>) {
+        let (world, restore) = (field::<u64>("world"), field::<u64>("restore"));
+        match self {
+            Self::DeleteWorldLeaving => {
+                let receipts = field::<Option<reprise_types::Blob>>("receipts");
+                let (position, heard) = (field::<u64>("position"), field::<Vec<Heard>>("heard"));
+                (
+                    "delete_world_leaving",
+                    vec![world, position, receipts, heard],
+                )
+            }
+            Self::StagePart => ("stage_part", fields::<StagedPart>()),
+            Self::CommitRecord => {
+                let (caller, parts) = (field::<Identity>("caller"), field::<u32>("parts"));
+                ("commit_record", vec![restore, caller, parts])
+            }
+            Self::Fill => ("fill", fields::<Filling>()),
+            Self::DeletePending => (
+                "delete_pending",
+                vec![field::<String>("name"), field::<u64>("line")],
+            ),
+            Self::Fence => ("fence", vec![world, restore]),
+            Self::RenewFences => ("renew_fences", vec![restore]),
+            Self::LiftFences => ("lift_fences", vec![restore]),
+            Self::LapseFences => ("lapse_fences", Vec::new()),
+            _ => unreachable!("the other rules are not for restores"),
         }
     }
 }
@@ -237,7 +301,7 @@ pub fn schema() -> Arc<Schema> {
             unique("node_and_world", &[1, 0]),
         ];
         Arc::new(Schema {
-            tables: vec![
+            tables: [
                 named::<WorldRow>("world"),
                 named::<NodeRow>("node"),
                 table::<CopyRow>("copy", both_ways),
@@ -273,11 +337,41 @@ pub fn schema() -> Arc<Schema> {
                     columns: vec![field::<String>("token"), field::<u64>("bits")],
                     ..table::<()>("inherited_bits", vec![unique("token", &[0])])
                 },
-            ],
+            ]
+            .into_iter()
+            .chain(tables_for_restores())
+            .collect(),
             reducers: Rule::ALL.map(Rule::describe).into(),
         })
     });
     Arc::clone(&SCHEMA)
+}
+
+fn tables_for_restores() -> [Table; 8] {
+    // The number that orders the rows by age follows the columns of their type.
+    let aged = |mut table: Table| {
+        table
+            .indexes
+            .push(unique("age", &[table.columns.len() as u16, 0]));
+        table.columns.push(field::<u64>("number"));
+        table
+    };
+    [
+        table::<Summary>("restores", vec![unique("id", &[0])]),
+        aged(table::<Life>("life", vec![unique("nonce", &[0])])),
+        table::<Line>("line", vec![unique("line", &[0])]),
+        table::<PendingName>(
+            "pending_name",
+            vec![unique("name", &[0]), unique("line", &[1])],
+        ),
+        table::<Heard>("heard", vec![unique("world", &[0])]),
+        aged(table::<KeptReceipts>(
+            "kept_receipts",
+            vec![unique("life", &[0])],
+        )),
+        table::<StagedPart>("staged_part", vec![unique("caller_and_index", &[0, 1])]),
+        table::<Fence>("fence", vec![unique("world", &[0])]),
+    ]
 }
 
 /// A table of things with an id, and then a name.

@@ -136,12 +136,16 @@ pub(super) fn check_room_for_world(tables: &Tables, token: u64) -> Result<(), Re
     let covered = worlds(tables).filter(|world| covers(&grant.worlds, &world.name));
     match covered.count() < grant.max_worlds as usize {
         true => Ok(()),
-        false => Err(Refusal(format!(
-            "this token's limit on worlds is {}; delete one, or ask for a token with a higher \
-             `--max-worlds`",
-            grant.max_worlds
-        ))),
+        false => Err(too_many_worlds(&grant)),
     }
+}
+
+pub(super) fn too_many_worlds(grant: &Grant) -> Refusal {
+    Refusal(format!(
+        "this token's limit on worlds is {}; delete one, or ask for a token with a higher \
+         `--max-worlds`",
+        grant.max_worlds
+    ))
 }
 
 pub(super) fn issue(store: &mut Store, row: &[u8], revision: Revision) -> Result<(), Refusal> {

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use crate::{
-    BootId, Field, Identity, Malformed, NodeId, Reader, Timestamp, Type, WorldId, write_escaped,
-    write_length,
+    BootId, Field, FoundingId, Identity, Malformed, NodeId, Position, Reader, Timestamp, Type,
+    WorldId, write_escaped, write_length,
 };
 
 /// A Rust type that can be a column, an argument or a result.
@@ -107,6 +107,8 @@ numbers! {
     Identity: Identity as u128, |it| it.0, Identity;
     NodeId: U64 as u64, |it| it.0, NodeId;
     WorldId: U64 as u64, |it| it.0, WorldId;
+    Position: U64 as u64, |it| it.0, Position;
+    FoundingId: U64 as u64, |it| it.0, FoundingId;
     BootId: U64 as u64, |it| it.0, BootId;
     Timestamp: Timestamp as u64, |it| (it.0 ^ i64::MIN) as u64, |bits| Timestamp(bits as i64 ^ i64::MIN);
     Duration: Duration as u64, saturating_micros, Duration::from_micros;

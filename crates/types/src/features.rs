@@ -253,9 +253,15 @@ features! {
     resumed_readers_get_copies: 7,
     /// The directory notes that a founder has changed its peer address, which a new disk would make it forget.
     directory_notes_moves: 7,
+    /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state.
+    records_restores: 8,
+    /// A live world can be fenced while a restore that will replace it is checked.
+    fences_for_restores: 8,
 
     // The archive.
 
+    /// The directory is archived like any other world.
+    archives_directory: 8,
     /// The archive records each world's cluster, settings and end, and each node's heartbeat.
     archives_facts: 7,
     /// A copy that has lost its vote logs what it still owes the archive.

@@ -7,15 +7,18 @@ mod worlds;
 
 use reprise_store::{Store, WriteError};
 use reprise_types::limits::MAX_NAME_BYTES;
-use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision, WorldId};
+use reprise_types::{
+    Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision, Timestamp, WorldId,
+};
 
+pub(super) use self::worlds::{delete_at, raise_floor, raise_floor_row};
 use super::placer::Placer;
-use super::schema::Rule;
-use super::{closed, deletions, matches, newest_world, overheads, tokens, unpack};
+use super::schema::{Rule, WORLDS};
+use super::{closed, deletions, matches, newest_world, overheads, restores, tokens, unpack};
 
 pub(super) struct Refusal(pub(super) String);
 
-type Ruled<T = ()> = Result<T, Refusal>;
+pub(super) type Ruled<T = ()> = Result<T, Refusal>;
 
 impl From<WriteError> for Refusal {
     fn from(error: WriteError) -> Self {
@@ -23,15 +26,29 @@ impl From<WriteError> for Refusal {
     }
 }
 
+/// What a rule knows beside its arguments and the tables.
+#[derive(Clone, Copy)]
+pub struct Context {
+    /// The directory's revision.
+    pub revision: Revision,
+    /// The directory's time.
+    pub time: Timestamp,
+}
+
 /// Runs a reducer, on arguments that have been checked.
 pub fn run(
     store: &mut Store,
     reducer: ReducerId,
     arguments: &[u8],
-    revision: Revision,
+    context: Context,
 ) -> Result<Bytes, Failure> {
-    let value = follow(Rule::of(reducer), store, arguments, revision).and_then(|value| {
-        let features = Features::at(revision);
+    let (rule, worlds) = (Rule::of(reducer), store.tables().len(WORLDS));
+    let value = follow(rule, store, arguments, context).and_then(|value| {
+        let features = Features::at(context.revision);
+        let has_told = matches!(rule, Rule::DeleteWorldLeaving | Rule::CommitRecord);
+        if features.records_restores && store.tables().len(WORLDS) < worlds && !has_told {
+            restores::note_forced(store, context.time)?;
+        }
         if features.directory_notes_departures {
             copies::note_departures(store)?;
         }
@@ -46,7 +63,8 @@ pub fn run(
     })
 }
 
-fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -> Ruled<Vec<u8>> {
+fn follow(rule: Rule, store: &mut Store, arguments: &[u8], context: Context) -> Ruled<Vec<u8>> {
+    let revision = context.revision;
     match rule {
         Rule::Found => nodes::found(store, unpack(arguments))?,
         Rule::Join => nodes::join(store, unpack(arguments))?,
@@ -91,10 +109,10 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments), revision)?,
         Rule::DeleteWorldWith => {
-            let (deletion @ (world, _), receipts) = unpack(arguments);
-            crate::final_receipts::keep(store, world, receipts)?;
-            worlds::delete_at(store, deletion, revision)?
+            let (deletion, receipts) = unpack(arguments);
+            worlds::delete_leaving(store, (deletion, Some(receipts), Vec::new()), revision)?
         }
+        Rule::DeleteWorldLeaving => worlds::delete_leaving(store, unpack(arguments), revision)?,
         Rule::DeleteUnmovedWorld => worlds::delete_unmoved(store, unpack(arguments), revision)?,
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
         Rule::BeginEra => eras::begin(store, unpack(arguments), revision),
@@ -103,6 +121,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::NoteMove => nodes::note_move(store, unpack(arguments))?,
         Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,
         Rule::RetireAndCall => nodes::retire_and_call(store, unpack(arguments))?,
+        _ => return restores::follow(rule, store, arguments, context),
     }
     Ok(Vec::new())
 }

@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use reprise_store::{Store, Tables};
 use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
 use reprise_types::probe::planted;
-use reprise_types::{Data, Features, NodeId, Revision, WorldId};
+use reprise_types::{Blob, Data, Features, NodeId, Revision, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies};
 use crate::limits::{MAX_PREDECESSORS, MAX_SHARED_POSITION};
 use crate::placer::Placer;
 use crate::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
 use crate::{
-    Burden, CRAMMED, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
-    copy_key, key, tokens,
+    Burden, CRAMMED, CopyRow, Deletion, Duty, Heard, PENDING, Placement, Predecessor, Seating,
+    Weight, WorldRow, copy_key, key, restores, tokens,
 };
 
 /// The most voters that any world is meant to have. That is the directory's number, unless the cluster is growing.
@@ -45,6 +45,9 @@ pub(super) fn create(
     let tables = store.tables();
     if let Some(world) = crate::find(tables, &name) {
         return Ok(world.id);
+    }
+    if crate::is_pending(tables, &name) {
+        return Err(Refusal(format!("`{name}` {PENDING}")));
     }
     if let Some(token) = token {
         tokens::check_room_for_world(tables, token)?;
@@ -121,28 +124,56 @@ pub(super) fn place(
     put(store, &placement)
 }
 
-pub(super) fn delete_at(
+/// A repeat finds the world gone, and adds nothing.
+pub(super) fn delete_leaving(
+    store: &mut Store,
+    (deletion @ (world, _), receipts, heard): ((WorldId, u64), Option<Blob>, Vec<Heard>),
+    revision: Revision,
+) -> Ruled {
+    if crate::world(store.tables(), world).is_none() {
+        return Ok(());
+    }
+    if let Some(receipts) = receipts {
+        crate::final_receipts::keep(store, world, receipts)?;
+    }
+    restores::hear(store, &heard)?;
+    delete_at(store, deletion, revision)
+}
+
+pub(crate) fn delete_at(
     store: &mut Store,
     (world, last): (WorldId, u64),
     revision: Revision,
 ) -> Ruled {
     if let Some(row) = crate::world(store.tables(), world) {
-        let own = crate::own_row(&row.name);
-        let has_room = Features::at(revision).directory_tells_names_apart
-            && (store.tables().len(PREDECESSORS) < MAX_PREDECESSORS
-                || crate::position_in(store.tables(), own).is_some());
-        let names = match has_room || last > MAX_SHARED_POSITION {
-            true => own,
-            false => crate::shared_row(&row.name),
-        };
-        let before = crate::position_in(store.tables(), names);
-        let predecessor = Predecessor {
-            names,
-            position: last.max(before.unwrap_or_default()),
-        };
-        store.upsert(PREDECESSORS, &predecessor.to_packed())?;
+        raise_floor(store, &row.name, last, revision)?;
     }
     delete(store, world)
+}
+
+/// Has the next world of this name begin beyond a position.
+pub(crate) fn raise_floor(
+    store: &mut Store,
+    name: &str,
+    position: u64,
+    revision: Revision,
+) -> Ruled {
+    let own = crate::own_row(name);
+    let has_room = Features::at(revision).directory_tells_names_apart
+        && (store.tables().len(PREDECESSORS) < MAX_PREDECESSORS
+            || crate::position_in(store.tables(), own).is_some());
+    let names = match has_room || position > MAX_SHARED_POSITION {
+        true => own,
+        false => crate::shared_row(name),
+    };
+    raise_floor_row(store, Predecessor { names, position })
+}
+
+pub(crate) fn raise_floor_row(store: &mut Store, mut row: Predecessor) -> Ruled {
+    let before = crate::position_in(store.tables(), row.names);
+    row.position = row.position.max(before.unwrap_or_default());
+    store.upsert(PREDECESSORS, &row.to_packed())?;
+    Ok(())
 }
 
 pub(super) fn delete_unmoved(
@@ -163,6 +194,7 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
     store.insert(DELETIONS, &Deletion { world }.to_packed())?;
     crate::closed::forget(store, world);
     crate::matches::forget(store, world);
+    restores::forget(store, world);
     take(store, world)?;
     for copy in crate::copies_of(store.tables(), world) {
         store.delete(COPIES, &copy_key(world, copy.node));

@@ -402,7 +402,10 @@ impl Game {
                 &mut self.store,
                 reducer,
                 arguments,
-                clock.revision,
+                directory::Context {
+                    revision: clock.revision,
+                    time: clock.time,
+                },
             )),
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };

@@ -1,0 +1,392 @@
+//! A restore's record. It may name tens of thousands of worlds, so it comes in parts, and then takes effect all at once.
+
+use std::collections::BTreeSet;
+
+use reprise_store::{Direction, KeyRange, Store, Tables};
+use reprise_types::input::Invocation;
+use reprise_types::{
+    Blob, Data, Field, Identity, IndexId, Malformed, Position, Reader, Revision, TableId, Type,
+    WorldId,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    Heard, KeptReceipts, Life, Line, PendingName, ReplacedCluster, Span, StagedPart, fence_of,
+    hear, life, line, listed, pending_name_of, put_life, receipts, summary, superseded,
+    unpack_life, update_summary,
+};
+use crate::limits::{
+    MAX_LIVES, MAX_RECORD_PARTS, MAX_STAGED_PARTS, MAX_TESTERS, MAX_TOKENS_RECORD_PARTS,
+    RECENT_RECORDS, RECORD_PART_BYTES,
+};
+use crate::rows::records;
+use crate::rules::{Refusal, Ruled, check_name, delete_at, raise_floor, raise_floor_row};
+use crate::schema::{BY_AGE, LINES, LIVES, PENDING_NAMES, Rule, STAGED_PARTS, WORLDS};
+use crate::{Grant, Predecessor, covers, key, tokens, unpack};
+
+records! {
+    /// All that one restore changes in the directory.
+    Record {
+        /// The generation that it was planned against. It is refused at any other.
+        after: u64,
+        /// It is set if the record takes the place of all that has counted. No world may then be live.
+        cut: Option<WholeCut>,
+        /// The life of each tip, and its forebears.
+        lives: Vec<Life>,
+        /// The new tips. None of these lines may be live.
+        lines: Vec<Line>,
+        /// The names to reserve, each for one of those lines.
+        pending: Vec<PendingName>,
+        /// For the deleted lives that count to their ends.
+        receipts: Vec<KeptReceipts>,
+        /// Another directory's [floors](crate::floors).
+        floors: Vec<Predecessor>,
+        /// Positions that worlds of these names have reached. The next of each name begins beyond that.
+        named_floors: Vec<(String, Position)>,
+        /// The live worlds that make way.
+        removals: Vec<Removal>,
+    }
+
+    /// What a cut of a whole cluster says of the lives that have no rows. The fields are as in a [`Ledger`](super::Ledger).
+    WholeCut {
+        /// Those that count.
+        spans: Vec<Span>,
+        /// Those that may have had rows.
+        forgotten: Vec<Span>,
+        /// The clusters whose place this one takes.
+        replaced: Vec<ReplacedCluster>,
+    }
+
+    /// A live world that a record deletes.
+    Removal {
+        /// Which.
+        world: WorldId,
+        /// The number of the fence that has held it since its log was read.
+        fence: u64,
+        /// How far it has come.
+        last: Position,
+        /// What it had heard by then.
+        heard: Vec<Heard>,
+    }
+}
+
+impl Record {
+    /// The packed record and its checksum, in pieces that each fit a call.
+    pub fn parts(&self) -> Vec<Vec<u8>> {
+        let mut bytes = self.to_packed();
+        bytes.extend(xxh3_128(&bytes).to_be_bytes());
+        bytes
+            .chunks(RECORD_PART_BYTES)
+            .map(<[u8]>::to_vec)
+            .collect()
+    }
+
+    fn from_parts(bytes: &[u8]) -> Option<Self> {
+        let (packed, checksum) = bytes.split_last_chunk()?;
+        (xxh3_128(packed).to_be_bytes() == *checksum).then(|| Self::from_packed(packed).ok())?
+    }
+}
+
+/// Keeps one of a record's [parts](Record::parts). The first drops any that its caller has left.
+pub fn stage_part(restore: u64, caller: Identity, index: u32, bytes: Vec<u8>) -> Invocation {
+    Rule::StagePart.call(&StagedPart {
+        caller,
+        index,
+        restore,
+        bytes: Blob(bytes),
+    })
+}
+
+/// Puts the record into effect that so many parts make up, unless this run of a restore has written one.
+pub fn commit_record(restore: u64, caller: Identity, parts: u32) -> Invocation {
+    Rule::CommitRecord.call(&(restore, caller, parts))
+}
+
+/// All the calls that write a record, in order.
+pub fn record_calls(restore: u64, caller: Identity, record: &Record) -> Vec<Invocation> {
+    let parts = record.parts();
+    let commit = commit_record(restore, caller, parts.len() as u32);
+    let staged = (0..).zip(parts);
+    let staged = staged.map(|(index, bytes)| stage_part(restore, caller, index, bytes));
+    staged.chain([commit]).collect()
+}
+
+pub(super) fn stage(store: &mut Store, part: StagedPart) -> Ruled {
+    let is_token = part.caller != Identity::OWNER;
+    let most = if is_token {
+        MAX_TOKENS_RECORD_PARTS
+    } else {
+        MAX_RECORD_PARTS
+    };
+    if part.index >= most || part.bytes.0.len() > RECORD_PART_BYTES {
+        let mib = (most as usize * RECORD_PART_BYTES) >> 20;
+        return Err(Refusal(format!(
+            "with this token a restore's record may take {mib} MiB; restore fewer worlds at once"
+        )));
+    }
+    if is_written(store.tables(), part.restore) {
+        return Ok(());
+    }
+    if part.index == 0 {
+        let others = parts_of(store.tables(), part.caller).filter(|it| it.restore != part.restore);
+        for index in Vec::from_iter(others.map(|it| it.index)) {
+            store.delete(STAGED_PARTS, &[key(&part.caller), key(&index)].concat());
+        }
+    }
+    // Tokens' abandoned parts must neither grow without bound nor keep a restore out.
+    if store.tables().len(STAGED_PARTS) >= MAX_STAGED_PARTS {
+        let is_spared = |it: &StagedPart| [Identity::OWNER, part.caller].contains(&it.caller);
+        clear(store, STAGED_PARTS, |it| {
+            Some(it).filter(|it| !is_spared(it)).map(part_key)
+        });
+    }
+    store.upsert(STAGED_PARTS, &part.to_packed())?;
+    Ok(())
+}
+
+pub(super) fn commit(
+    store: &mut Store,
+    (restore, caller, count): (u64, Identity, u32),
+    revision: Revision,
+) -> Ruled {
+    if is_written(store.tables(), restore) {
+        return Ok(());
+    }
+    let parts = parts_of(store.tables(), caller).take(count as usize);
+    let bytes = parts.map(|it| it.bytes.0).collect::<Vec<_>>().concat();
+    let record =
+        Record::from_parts(&bytes).filter(|it| it.after == summary(store.tables()).generation);
+    let mut record = record.ok_or_else(|| superseded("another restore has come between"))?;
+    let grant = (caller != Identity::OWNER).then(|| {
+        tokens::grant_to(store.tables(), caller)
+            .ok_or_else(|| Refusal("this token has been revoked".into()))
+    });
+    let grant = grant.transpose()?;
+    if let Some(grant) = &grant {
+        confine(&mut record, grant, store.tables())?;
+    }
+
+    // Every other record that is being staged was planned against this generation.
+    clear(store, STAGED_PARTS, |it| Some(part_key(it)));
+    update_summary(store, |it| {
+        it.generation += 1;
+        it.recent.insert(0, restore);
+        it.recent.truncate(RECENT_RECORDS);
+    })?;
+    apply(store, record, revision)?;
+    if let Some(grant) = &grant {
+        check_room(store.tables(), grant)?;
+    }
+    forget_oldest(store)
+}
+
+fn apply(store: &mut Store, record: Record, revision: Revision) -> Ruled {
+    for removal in &record.removals {
+        if fence_of(store.tables(), removal.world).is_none_or(|it| it.number != removal.fence) {
+            return Err(superseded("a world's fence has been lifted"));
+        }
+        hear(store, &removal.heard)?;
+        delete_at(store, (removal.world, removal.last.0), revision)?;
+    }
+    if let Some(cut) = record.cut {
+        start_afresh(store, cut)?;
+    }
+    check_not_live(store.tables(), &record.lives, &record.lines)?;
+
+    for life in record.lives {
+        put_life(store, life)?;
+    }
+    for tip in &record.lines {
+        if life(store.tables(), tip.life).is_none_or(|it| it.line != tip.line) {
+            return Err(Refusal(
+                "the record lacks the life in which a line ends".into(),
+            ));
+        }
+        if let Some(old) = pending_name_of(store.tables(), tip.line) {
+            store.delete(PENDING_NAMES, &key(&old.name));
+        }
+        store.upsert(LINES, &tip.to_packed())?;
+    }
+    let placed = record.lines.iter().filter(|it| it.place().is_some());
+    let placed = BTreeSet::from_iter(placed.map(|it| it.line));
+    for pending in &record.pending {
+        reserve(store, pending, &placed)?;
+    }
+
+    receipts::keep(store, record.receipts)?;
+    for floor in record.floors {
+        raise_floor_row(store, floor)?;
+    }
+    for (name, position) in &record.named_floors {
+        raise_floor(store, name, position.0, revision)?;
+    }
+    Ok(())
+}
+
+fn start_afresh(store: &mut Store, cut: WholeCut) -> Ruled {
+    if store.tables().len(WORLDS) > 0 {
+        return Err(superseded("the cluster has a live world"));
+    }
+    clear(store, LIVES, |it: (Life, u64)| Some(key(&it.0.nonce)));
+    clear(store, LINES, |it: Line| Some(key(&it.line)));
+    clear(store, PENDING_NAMES, |it: PendingName| Some(key(&it.name)));
+    let newest = crate::newest_world(store.tables());
+    update_summary(store, |it| {
+        (it.cut_at, it.spans, it.forgotten) = (newest, cut.spans, cut.forgotten);
+        it.replaced
+            .retain(|old| cut.replaced.iter().all(|new| new.cluster != old.cluster));
+        it.replaced.extend(cut.replaced);
+    })?;
+    Ok(())
+}
+
+fn check_not_live(tables: &Tables, lives: &[Life], lines: &[Line]) -> Ruled {
+    let lines = BTreeSet::from_iter(lines.iter().map(|it| it.line));
+    let brought = BTreeSet::from_iter(lives.iter().map(|it| it.nonce));
+    let is_touched = |nonce| {
+        brought.contains(&nonce) || lines.contains(&life(tables, nonce).map_or(nonce, |it| it.line))
+    };
+    match crate::worlds(tables).find(|it| is_touched(it.nonce)) {
+        Some(world) => Err(superseded(format_args!("`{}` is live", world.name))),
+        None => Ok(()),
+    }
+}
+
+fn reserve(store: &mut Store, pending: &PendingName, placed: &BTreeSet<u64>) -> Ruled {
+    let (tables, name) = (store.tables(), &pending.name);
+    check_name("world", name)?;
+    if crate::find(tables, name).is_some() || super::is_pending(tables, name) {
+        return Err(superseded(format_args!("the name `{name}` is taken")));
+    }
+    let has_place = line(tables, pending.line).is_some_and(|it| it.place().is_some());
+    let testers = pending.terms.0.testers.as_ref().map_or(0, Vec::len);
+    if !placed.contains(&pending.line) || !has_place || testers > MAX_TESTERS {
+        return Err(Refusal(format!(
+            "the record gives `{name}` no position, or too many testers"
+        )));
+    }
+    store.insert(PENDING_NAMES, &pending.to_packed())?;
+    Ok(())
+}
+
+/// Holds a token's record to the worlds that the token is for, and takes out what only the owner may give a world.
+fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
+    let is_covered = |name: &str| covers(&grant.worlds, name);
+    if !covers(&grant.worlds, "") && (record.cut.is_some() || !record.floors.is_empty()) {
+        return Err(Refusal(
+            "a restore of a whole cluster needs a token for every world".into(),
+        ));
+    }
+    // A row that is there already needs no second telling, and may have had its name hidden.
+    let is_whole = record.cut.is_some();
+    record
+        .lives
+        .retain(|it| is_whole || life(tables, it.nonce).is_none());
+    let brought = BTreeSet::from_iter(record.lives.iter().map(|it| it.nonce));
+
+    let old_tips = record
+        .lines
+        .iter()
+        .map(|it| it.line)
+        .chain(record.lives.iter().map(|it| it.line));
+    let old_tips = BTreeSet::from_iter(old_tips);
+    let tips = old_tips
+        .iter()
+        .filter_map(|&it| line(tables, it))
+        .map(|it| it.life);
+    let others =
+        (record.lines.iter().map(|it| it.life)).chain(record.receipts.iter().map(|it| it.life));
+    let recorded = tips.chain(others.filter(|it| !brought.contains(it)));
+    let mut names = (recorded.map(|it| life(tables, it).unwrap_or_default().name))
+        .chain(
+            old_tips
+                .iter()
+                .filter_map(|&it| Some(pending_name_of(tables, it)?.name)),
+        )
+        .chain(
+            record
+                .removals
+                .iter()
+                .filter_map(|it| Some(crate::world(tables, it.world)?.name)),
+        )
+        .chain(record.lives.iter().map(|it| it.name.clone()))
+        .chain(record.pending.iter().map(|it| it.name.clone()))
+        .chain(record.named_floors.iter().map(|it| it.0.clone()));
+    if !grant.may_write || names.any(|it| !is_covered(&it)) {
+        return Err(Refusal(
+            "this token is not for every world that the restore would change".into(),
+        ));
+    }
+    drop(names);
+    for PendingName { terms, .. } in &mut record.pending {
+        (terms.0.quota_bytes, terms.0.template, terms.0.match_of) = (None, None, None);
+    }
+    Ok(())
+}
+
+/// Pending names count against a token's limit on worlds.
+fn check_room(tables: &Tables, grant: &Grant) -> Ruled {
+    let pending = tables
+        .rows(PENDING_NAMES)
+        .map(|it| unpack::<PendingName>(it).name);
+    let names = crate::worlds(tables).map(|it| it.name).chain(pending);
+    match names.filter(|it| covers(&grant.worlds, it)).count() <= grant.max_worlds as usize {
+        true => Ok(()),
+        false => Err(tokens::too_many_worlds(grant)),
+    }
+}
+
+/// Drops the rows that records wrote longest ago, but for the tips of the lines that are live or pending.
+fn forget_oldest(store: &mut Store) -> Ruled {
+    let tables = store.tables();
+    let is_tip = |it: &Life| line(tables, it.line).is_some_and(|tip| tip.life == it.nonce);
+    let is_needed = |it: &Life| {
+        listed(tables, it).is_some() || is_tip(it) && pending_name_of(tables, it.line).is_some()
+    };
+    let oldest = tables.scan(LIVES, BY_AGE, &KeyRange::prefix(&[]), Direction::Forward);
+    let excess = tables.len(LIVES).saturating_sub(MAX_LIVES) as usize;
+    let dropped = oldest
+        .map(unpack_life)
+        .filter(|it| !is_needed(it))
+        .take(excess);
+    let dropped = Vec::from_iter(dropped.map(|it| (is_tip(&it), it)));
+
+    let mut forgotten = summary(tables).forgotten;
+    for (is_tip, life) in dropped {
+        store.delete(LIVES, &key(&life.nonce));
+        if is_tip {
+            store.delete(LINES, &key(&life.line));
+        }
+        match forgotten.iter_mut().find(|it| it.cluster == life.cluster) {
+            Some(span) => {
+                (span.first, span.last) = (span.first.min(life.id), span.last.max(life.id))
+            }
+            None => forgotten.push(Span {
+                cluster: life.cluster,
+                first: life.id,
+                last: life.id,
+            }),
+        }
+    }
+    Ok(update_summary(store, |it| it.forgotten = forgotten)?)
+}
+
+fn is_written(tables: &Tables, restore: u64) -> bool {
+    summary(tables).recent.contains(&restore)
+}
+
+fn parts_of(tables: &Tables, caller: Identity) -> impl Iterator<Item = StagedPart> {
+    let range = KeyRange::prefix(&key(&caller));
+    (tables.scan(STAGED_PARTS, IndexId::PRIMARY, &range, Direction::Forward)).map(unpack)
+}
+
+fn part_key(part: StagedPart) -> Vec<u8> {
+    [key(&part.caller), key(&part.index)].concat()
+}
+
+/// Deletes each row for which `key_of` gives a key.
+fn clear<Row: Data>(store: &mut Store, table: TableId, key_of: impl Fn(Row) -> Option<Vec<u8>>) {
+    for key in Vec::from_iter(store.tables().rows(table).map(unpack).filter_map(key_of)) {
+        store.delete(table, &key);
+    }
+}
