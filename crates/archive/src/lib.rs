@@ -45,9 +45,6 @@ use self::names::Name;
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;
 
-/// Stands for a world's name in the archive of a cluster's directory. No world can have this name.
-const DIRECTORY: &str = ".directory";
-
 /// The part of a bucket that belongs to one life of one world.
 #[derive(Clone)]
 pub struct Archive {
@@ -60,6 +57,9 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// Stands for a world's name in the archive of a cluster's directory. No world can have this name.
+    pub const DIRECTORY: &str = ".directory";
+
     /// Touches no file.
     pub fn new(bucket: Arc<dyn Bucket>, world: &str, life: Timeline) -> Self {
         Self {
@@ -73,17 +73,17 @@ impl Archive {
 
     /// The first life of a cluster's directory, whose nonce is the cluster's founding. Touches no file.
     pub fn directory(bucket: Arc<dyn Bucket>, cluster: FoundingId) -> Self {
-        Self::new(bucket, DIRECTORY, Timeline::first(cluster.0))
+        Self::new(bucket, Self::DIRECTORY, Timeline::first(cluster.0))
     }
 
     /// Every life of the directory of every cluster that has written to a bucket, in the order of [`Timeline`].
     pub fn directories(bucket: &Arc<dyn Bucket>) -> Result<Vec<Self>> {
-        Self::lives(bucket, DIRECTORY)
+        Self::lives(bucket, Self::DIRECTORY)
     }
 
     /// Whether this is the archive of a cluster's directory, and not of a game's world.
     pub fn is_directory(&self) -> bool {
-        self.place().0 == DIRECTORY
+        self.place().0 == Self::DIRECTORY
     }
 
     /// The names of the games' worlds in a bucket, in order. The directory is none of them, and nor is a folder that no

@@ -264,8 +264,6 @@ features! {
     archives_directory: 8,
     /// The archive records each world's cluster, settings and end, and each node's heartbeat.
     archives_facts: 7,
-    /// The directory is archived like any world.
-    archives_directory: 8,
     /// A copy that has lost its vote logs what it still owes the archive.
     logs_archive_debts: 7,
     /// A world that takes the place of a match becomes that match.
