@@ -112,8 +112,8 @@ impl DirectorySnapshot {
 
     /// What to tell a client that finds no module in a world, if that is a match and so will soon have one.
     pub fn unfilled(&self, world: WorldId) -> Option<Error> {
-        directory::match_of(self.tables(), world)
-            .map(|_| ErrorCode::Unavailable.because("this match is still being filled"))
+        directory::awaits_template(self.tables(), world)
+            .then(|| ErrorCode::Unavailable.because("this match is still being filled"))
     }
 
     /// Where the directory stood.

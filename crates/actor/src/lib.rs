@@ -70,11 +70,13 @@ pub use report::{
     WORLD_HAS_TWO_HISTORIES,
 };
 pub use request::{
-    FleetRequest, ImportOptions, Publication, RecoveryRequest, Request, RequestKind, TokenRequest,
-    Until,
+    FleetRequest, ImportOptions, Publication, RecoveryRequest, Request, RequestKind,
+    RestoreRequest, TokenRequest, Until,
 };
 pub use rope::Rope;
-pub use status::{ArchiveStatus, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Role, Status};
+pub use status::{
+    ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Role, Status,
+};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{DisconnectCosts, Stopwatch, Timing, Timings};

@@ -1,13 +1,13 @@
 //! What the actors of one process share.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use reprise_limits::MemoryPool;
 use reprise_sandbox::Runtime;
 use reprise_types::input::Origin;
 use reprise_types::membership::VoterId;
-use reprise_types::{BootId, DiskId, Identity, NodeId, WorldId};
+use reprise_types::{BootId, DiskId, FoundingId, Identity, NodeId, WorldId};
 use reprise_wal::Folder;
 use reprise_world::World;
 
@@ -26,6 +26,8 @@ pub struct Process {
     pub refusals: Refusals,
     pub pulse: Pulse,
     pub calendar: AgreedCalendar,
+    /// Which founding of the cluster this node belongs to, once it knows.
+    pub founding: OnceLock<FoundingId>,
     pub lost_disks: LostDisks,
     /// For all that waits to be sent to clients.
     pub unsent: MemoryPool,

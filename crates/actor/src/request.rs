@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use reprise_auth::Need;
-use reprise_directory::{Grant, Newcomer, Template};
+use reprise_directory::{Grant, Newcomer, Place, Template};
 use reprise_types::failed_timers::TimerOrder;
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
@@ -115,6 +115,36 @@ pub enum RequestKind {
     Tokens(TokenRequest),
     /// About machines and data that are gone.
     Recover(RecoveryRequest),
+    /// About the directory's record of restores.
+    Restores(RestoreRequest),
+}
+
+/// What a restore asks, beside giving each world its state. Each run of one has a random number, which is `restore`.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RestoreRequest {
+    /// `{"generation", "pending": [{"name", "from", "nonce", "position"}], "ledger"}`, for the lines that the token is for.
+    Ledger,
+    /// Keeps one part of a record. `{}`.
+    Stage {
+        restore: u64,
+        index: u32,
+        bytes: Bytes,
+    },
+    /// Puts the record into effect that so many parts make up. `{"generation"}`.
+    Commit { restore: u64, parts: u32 },
+    /// `{"archived"}`, once the archive has the directory as it is now. That is false if the cluster has no archive.
+    AwaitArchive,
+    /// Fences the request's world. `{"fence", "index"}`, once the archive has all of its log that can be run.
+    Fence(u64),
+    /// The same for a world that a rewind has already fenced in its own log. `{"fence"}`, without waiting for the archive.
+    ForceFence(u64),
+    /// Has a run's fences stand for longer. `{}`.
+    RenewFences(u64),
+    /// Lets those worlds go on. `{}`.
+    LiftFences(u64),
+    /// Frees the request's name, which is pending. `{"deleted"}`.
+    DeletePending,
 }
 
 /// What the owner can tell one node about a loss, even while the directory is down. The answer is
@@ -176,7 +206,7 @@ pub enum FleetRequest {
     /// See `DrainById`.
     RetireById(NodeId),
     /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s",
-    /// "closed", "testers"}]}`. This and those above ignore the request's world.
+    /// "closed", "testers"}], "pending"}`. This and those above ignore the request's world.
     Worlds,
     /// Creates the world if it is new, and answers with its part of `Worlds`.
     CreateWorld,
@@ -187,6 +217,15 @@ pub enum FleetRequest {
     /// As either of those, but a world that it creates is closed to players.
     CreateClosedWorld {
         /// The rows that it is about to be given.
+        bytes: u64,
+        /// Whether to go ahead on nodes that are full.
+        is_forced: bool,
+    },
+    /// Creates the world of a pending name, with the settings that its record gave it, and answers as `CreateWorld` does.
+    Fill {
+        /// The state that it is about to be given.
+        source: Place,
+        /// The rows of that.
         bytes: u64,
         /// Whether to go ahead on nodes that are full.
         is_forced: bool,
@@ -288,10 +327,14 @@ impl RequestKind {
             | Self::Write { .. }
             | Self::DisposeOfTimers { .. }
             | Self::Failover
+            | Self::Restores(RestoreRequest::Fence(_) | RestoreRequest::DeletePending)
             | Self::Fleet(
                 CreateWorld
                 | CreateWorldFor(_)
                 | CreateClosedWorld {
+                    is_forced: false, ..
+                }
+                | FleetRequest::Fill {
                     is_forced: false, ..
                 }
                 | SetAccess(_)
@@ -300,6 +343,8 @@ impl RequestKind {
                 | RemoveCopy(_),
             ) => Need::Manage,
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
+            Self::Restores(RestoreRequest::ForceFence(_)) => Need::Own,
+            Self::Restores(_) => Need::Administer,
             // Whoever can list a node can have clients sent to it, with their tokens.
             Self::Fleet(_) | Self::Tokens(_) | Self::Recover(_) => Need::Own,
             // It protects other worlds from this one's administrators.

@@ -97,6 +97,17 @@ pub enum Ending {
     CompleteWith(reprise_types::Bytes),
     /// The same for `Unarchived`.
     UnarchivedWith(String, reprise_types::Bytes),
+    /// The answer to a restore that awaits the archive, or why there is none yet. From revision 8.
+    Archived(Result<Archived, String>),
+}
+
+/// What a primary has just found its archive to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Archived {
+    /// If a restore has fenced the world, that fence's number and the last entry that can be run. It has them all.
+    pub fence: Option<(u64, reprise_types::LogIndex)>,
+    /// The log up to here. It is `None` if there is no archive.
+    pub position: Option<Position>,
 }
 
 /// Why a copy that knows of its world's end turns clients away.

@@ -107,6 +107,8 @@ pub enum ToReplicator {
     ForceEnd(Ticket),
     /// The same as an order, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Ticket, Position),
+    /// Asks the world's primary, wherever that is, to complete its archive and say how far that goes.
+    AwaitArchive(Ticket),
     /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
     Abandon {
         ticket: Ticket,

@@ -48,6 +48,7 @@ impl Api<'_> {
             FleetRequest::CreateWorld
             | FleetRequest::CreateWorldFor(_)
             | FleetRequest::CreateClosedWorld { .. }
+            | FleetRequest::Fill { .. }
             | FleetRequest::ForceWorld(_)
                 if is_logged =>
             {
@@ -57,6 +58,7 @@ impl Api<'_> {
             | FleetRequest::CreateWorldFor(_)
             | FleetRequest::CreateClosedWorld { .. }
             | FleetRequest::ForceWorld(_)
+            | FleetRequest::Fill { .. }
             | FleetRequest::SetTemplate(_)
             | FleetRequest::AdoptMatch(_)
             | FleetRequest::SetAccess(_) => self.describe_world(&self.listed_world(pending)?),
@@ -139,10 +141,14 @@ impl Api<'_> {
             RequestKind::Fleet(request) => self.change_for(request, pending).err(),
             _ => None,
         };
-        let code = match reason.ends_with(directory::CRAMMED) {
-            true => ErrorCode::TooLarge,
-            false => ErrorCode::Malformed,
-        };
+        let codes = [
+            (directory::CRAMMED, ErrorCode::TooLarge),
+            (directory::SUPERSEDED, ErrorCode::Superseded),
+            (directory::PENDING, ErrorCode::Superseded),
+            (directory::NOT_COVERED, ErrorCode::Forbidden),
+        ];
+        let code = codes.into_iter().find(|it| reason.ends_with(it.0));
+        let code = code.map_or(ErrorCode::Malformed, |it| it.1);
         checked_again.unwrap_or_else(|| code.because(reason))
     }
 
@@ -189,6 +195,11 @@ impl Api<'_> {
                 let world = (&*pending.name, nonce, pending.caller);
                 calls::create_closed_world(world, bytes, &self.process.lost_disks.all(), is_forced)
             }
+            &FleetRequest::Fill {
+                source,
+                bytes,
+                is_forced,
+            } => self.filling(pending, source, bytes, is_forced, nonce)?,
             FleetRequest::SetAccess(testers) => {
                 let world = id()?;
                 if testers.is_none() && directory::testers(self.directory.tables(), world).is_none()
@@ -277,7 +288,11 @@ impl Api<'_> {
 
     fn list_worlds(&self) -> Json {
         let worlds = directory::worlds(self.directory.tables());
-        json!({"worlds": worlds.map(|row| self.describe_world(&row)).collect::<Json>()})
+        let pending = directory::pending_names(self.directory.tables());
+        json!({
+            "worlds": worlds.map(|row| self.describe_world(&row)).collect::<Json>(),
+            "pending": pending.map(|it| it.name).collect::<Json>(),
+        })
     }
 
     fn describe_world(&self, row: &WorldRow) -> Json {

@@ -26,6 +26,7 @@ mod publish;
 mod quotas;
 mod reads;
 mod responses;
+mod restores;
 mod steps;
 mod surroundings;
 mod tokens;
@@ -39,7 +40,7 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Awaited, DirectorySnapshot, Done, Effect, FleetRequest, Process, Proposal, Request,
+    Awaited, DirectorySnapshot, Done, Effect, Ending, FleetRequest, Process, Proposal, Request,
     RequestKind, Reservation, StateGeneration, Ticket,
 };
 use reprise_auth::{Bearer, Need};
@@ -56,6 +57,7 @@ use serde_json::{Value as Json, json};
 use self::deletion::Deletion;
 use self::naming::Arrivals;
 use self::pool::RequestPools;
+use self::restores::ArchiveWait;
 use self::steps::Stepped;
 use crate::limits::{MAX_PENDING_REQUESTS, publish_timeout};
 
@@ -184,6 +186,8 @@ enum Wait {
     Start(WorldId),
     /// For the primary of a world that is to be deleted. It asks again at each sweep.
     Ending(Deletion),
+    /// For a primary to have archived enough. It asks again at each sweep.
+    Archive(ArchiveWait),
     /// For the moment by which no node can still be serving a token that is not listed.
     Leases {
         until: Moment,
@@ -412,6 +416,9 @@ impl Api<'_> {
             }
             (Done::Started, _) => self.on_started(&pending),
             (Done::Unfillable, _) => self.on_unfillable(&pending),
+            (Done::Ending(Ending::Archived(answer), _), _) => {
+                self.on_archived(ticket, pending, answer)
+            }
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
             (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
             (Done::Synced(_) | Done::Watching(_) | Done::Spoilt(..), _) => {
@@ -538,7 +545,7 @@ impl Api<'_> {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
-            Wait::Start(_) | Wait::Ending(_) | Wait::Leases { .. } => {
+            Wait::Start(_) | Wait::Ending(_) | Wait::Archive(_) | Wait::Leases { .. } => {
                 self.proceed_with(ticket);
                 Ok(())
             }

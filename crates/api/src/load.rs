@@ -143,7 +143,11 @@ impl Api<'_> {
             let problem = "this node does not know the rules that the module was metered by";
             return Err(ErrorCode::BadModule.because(problem));
         }
-        if matches!(step, Restoration::Begin { .. })
+        let is_opening = matches!(
+            step,
+            Restoration::Open { .. } | Restoration::OpenPaused { .. }
+        );
+        if (matches!(step, Restoration::Begin { .. }) || is_opening && self.awaits_restore(world))
             && let Some(step) = self.impose_quota(world, ticket, pending)
         {
             return step;

@@ -69,6 +69,9 @@ impl Api<'_> {
         pending: &PendingRequest,
         publication: &Publication,
     ) -> Stepped {
+        if self.awaits_restore(world) {
+            return Err(crate::restores::still_pending(&pending.name));
+        }
         let route = self.host.route(world);
         let (live, revision) = (
             route.catalog().cloned(),

@@ -6,12 +6,14 @@
 use reprise_actor::{RequestKind, Ticket};
 use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
-use reprise_types::input::{Action, Input};
-use reprise_types::{Error, ErrorCode, Type, WorldId};
+use reprise_types::input::{Action, Input, Restoration};
+use reprise_types::{Error, ErrorCode, Identity, Type, WorldId};
 
 use crate::Api;
 use crate::steps::Stepped;
 use crate::{PendingRequest, Wait};
+
+const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
 
 impl Api<'_> {
     /// Fails if the compiled module, or the ceiling that is asked for, is over the caller's ceiling.
@@ -60,10 +62,22 @@ impl Api<'_> {
         if pending.has_kept_quota || self.host.route(world).catalog().is_some() {
             return None;
         }
-        let bytes = match self.quota_of(pending) {
+        let mut bytes = match self.quota_of(pending) {
             Ok(bytes) => bytes?,
             Err(error) => return Some(Err(error)),
         };
+        // A world may have been over its own quota, and the owner brings all its rows back even so. It is
+        // told the true quota again before it opens.
+        let is_first_step = matches!(
+            pending.kind,
+            RequestKind::Restore {
+                step: Restoration::Begin { .. },
+                ..
+            }
+        );
+        if is_first_step && pending.caller == Identity::OWNER && self.awaits_restore(world) {
+            bytes = bytes.max(AMPLE_QUOTA_BYTES);
+        }
         let set = Action::SetQuota(Some(bytes));
         Some(self.propose(world, ticket, pending, set, Type::UNIT))
     }

@@ -19,7 +19,7 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Error, ErrorCode, Features, Identity, Trigger, Type, WorldId};
 use serde_json::json;
 
-use crate::{Api, describe};
+use crate::{Api, describe, restores};
 use crate::{PendingRequest, Requester, Step, Wait};
 
 pub(crate) type Stepped = Result<Step, Error>;
@@ -82,6 +82,7 @@ impl Api<'_> {
             RequestKind::Fleet(_) if self.must_ask_template(pending) => {}
             RequestKind::Fleet(request) => return self.manage(ticket, pending, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, pending, request),
+            RequestKind::Restores(request) => return self.serve_restore(ticket, pending, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, pending, request),
             // The directory keeps a quota by name, so the name must still be that world's.
             RequestKind::SetQuota { .. } if !self.knows_the_fleet(pending) => {
@@ -121,6 +122,11 @@ impl Api<'_> {
                 }
             }
             (None, _) if pending.nonce.is_some() => Err(pending.unknown_world()),
+            (None, RequestKind::Publish(_) | RequestKind::Restore { .. })
+                if directory::is_pending(self.directory.tables(), &pending.name) =>
+            {
+                Err(restores::still_pending(&pending.name))
+            }
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
                 pending.show_plan(None, &[], self.directory.revision(), None)
             }
@@ -184,7 +190,8 @@ impl Api<'_> {
             directory::check_entry(self.directory.tables(), world)?;
         }
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
-        let is_unfilled = is_match && self.host.route(world).catalog().is_none();
+        let is_unfilled = self.host.route(world).catalog().is_none()
+            && directory::awaits_template(self.directory.tables(), world);
         // Monitors ask for every copy's status, which is no use of a match. Nor is a change that must wait for the
         // filling, whose retries would keep alive a match that can never be filled.
         let is_use = !(matches!(kind, Status) || is_unfilled && needs_no_module(kind));
@@ -267,6 +274,7 @@ impl Api<'_> {
             | RequestKind::Permit(_)
             | RequestKind::Tokens(_)
             | RequestKind::Recover(_)
+            | RequestKind::Restores(_)
             | RequestKind::Fleet(_) => {
                 unreachable!("a copy that has synced has a status, and the others need no world")
             }

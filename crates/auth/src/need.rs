@@ -19,6 +19,8 @@ pub enum Need {
     Inspect,
     /// To create or delete it, or change its module or its copies.
     Manage,
+    /// To be an administrator of any world.
+    Administer,
     /// To inspect every world.
     Oversee,
     /// To be the cluster's owner.
@@ -67,6 +69,7 @@ impl Bearer {
                 }
             }
             (Own, _) => "that needs the cluster's own admin token".to_owned(),
+            (Need::Administer, _) => return Ok(()),
             (Oversee, _) if covers(worlds, "") => return Ok(()),
             (Oversee, _) => "that needs a token for every world".to_owned(),
             _ if !covers(worlds, world) => format!("this token is not for `{world:.64}`"),

@@ -41,19 +41,19 @@ pub use self::final_receipts::{
 pub use self::growth::{grow, hash, shrink};
 pub use self::limits::{FENCE_LEASE, MAX_TEMPLATE_BYTES, RECORD_PART_BYTES};
 pub use self::matches::{
-    adopt_match, check_entry, check_match, create_match, is_overdue, match_name, match_of,
-    match_quota, set_overdue, set_template, template,
+    adopt_match, awaits_template, check_entry, check_match, create_match, is_overdue, match_name,
+    match_of, match_quota, set_overdue, set_template, template,
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::placer::world_awaiting;
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::restores::{
-    Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line, PENDING, PendingName, Place,
-    Receiver, Record, Removal, ReplacedCluster, SUPERSEDED, Span, StagedPart, Summary, Terms,
-    WholeCut, commit_record, delete_pending, delete_world_leaving, fence, fence_of, fences, fill,
-    generation, heard_by_deleted, heard_of, is_pending, kept_receipts, lapse_fences,
-    last_forced_deletion, lift_fences, pending, receipts_of, receiver, record_calls, renew_fences,
-    source_of, stage_part,
+    Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line, NOT_COVERED, PENDING,
+    PendingName, Place, Receiver, Record, Removal, ReplacedCluster, SUPERSEDED, Span, StagedPart,
+    Summary, Terms, WholeCut, commit_record, delete_pending, delete_world_leaving, fence, fence_of,
+    fences, fill, generation, heard_by_deleted, heard_of, is_pending, kept_receipts, lapse_fences,
+    last_forced_deletion, lift_fences, pending, pending_names, receipts_of, receiver, record_calls,
+    renew_fences, source_of, stage_part,
 };
 pub use self::rows::*;
 pub use self::rules::{Context, run};

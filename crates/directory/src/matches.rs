@@ -59,6 +59,11 @@ pub fn adopt_match(row: &Match) -> Invocation {
     Rule::AdoptMatch.call(row)
 }
 
+/// Whether a world is a match that begins with its template's module and rows. One that is restored has its own.
+pub fn awaits_template(tables: &Tables, world: WorldId) -> bool {
+    match_of(tables, world).is_some() && super::source_of(tables, world).is_none()
+}
+
 impl Match {
     /// The row that makes a world a match on these terms.
     pub fn on_terms(tables: &Tables, world: WorldId, terms: &MatchTerms) -> Self {

@@ -148,7 +148,7 @@ impl Checks {
                     self.judge(place, world)?;
                 }
             }
-            Check::Fence | Check::Unfence | Check::End => {}
+            Check::Fence | Check::Unfence | Check::End | Check::Hold(_) | Check::Release => {}
         }
         Ok(())
     }

@@ -48,9 +48,9 @@ pub use reprise_actor::{
     Actor, AgreedCalendar, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId,
     CrashRecord, ENDED, Effect, ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent,
     GatewayId, ImportOptions, Job, Leads, Member, Now, OutsideRequest, Publication, Reach,
-    RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Rope, Severity,
-    Shortfall, Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
-    ViewEvent, WaitingWrites, date_of_key, dated_key, hash_of_key, metrics, survey,
+    RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, RestoreRequest, Role, Rope,
+    Severity, Shortfall, Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until,
+    ViewActorId, ViewEvent, WaitingWrites, date_of_key, dated_key, hash_of_key, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};
@@ -104,6 +104,7 @@ impl Node {
             pulse: reprise_actor::Pulse::default(),
             calendar: calendar.clone(),
             changes: reprise_actor::Tally::default(),
+            founding: Default::default(),
             lost_disks: reprise_actor::LostDisks::default(),
             config,
             boot,

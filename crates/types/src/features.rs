@@ -253,10 +253,9 @@ features! {
     resumed_readers_get_copies: 7,
     /// The directory notes that a founder has changed its peer address, which a new disk would make it forget.
     directory_notes_moves: 7,
-    /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state.
+    /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
+    /// live world can be held still for a restore that is to replace it.
     records_restores: 8,
-    /// A live world can be fenced while a restore that will replace it is checked.
-    fences_for_restores: 8,
 
     // The archive.
 

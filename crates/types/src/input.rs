@@ -68,6 +68,10 @@ pub enum Check {
     Unfence,
     /// The world is being deleted. No copy ever runs this entry or any after it.
     End,
+    /// As `Fence`, for the fence with this number that a restore has put in the directory. From revision 8.
+    Hold(u64),
+    /// Lifts that.
+    Release,
 }
 
 impl Check {

@@ -7,7 +7,7 @@ use reprise_types::{FoundingId, WorldId};
 use serde::{Deserialize, Serialize};
 
 use super::{Extent, Life, Line, PendingName, Place, ReplacedCluster, Span, summary, unpack_life};
-use crate::schema::{LINES, LIVES, PENDING_NAMES};
+use crate::schema::{LINES, LIVES};
 use crate::{WorldRow, covers, unpack};
 
 /// The same comes from a live directory as from one that is replayed.
@@ -54,7 +54,7 @@ impl Ledger {
             last: newest,
         };
         let own = Some(own).filter(|it| it.first <= it.last);
-        let pending = tables.rows(PENDING_NAMES).map(unpack::<PendingName>);
+        let pending = super::pending_names(tables);
         let lines = tables.rows(LINES).map(unpack::<Line>);
         Self {
             cluster,
@@ -104,10 +104,9 @@ impl Ledger {
     pub fn tip(&self, life: &Life) -> Option<Line> {
         let is_in = |spans: &[Span]| spans.iter().any(|it| it.contains(life));
         let is_live = self.worlds.contains_key(&life.nonce);
-        let is_forgotten = self.lives.contains_key(&life.nonce) || is_in(&self.forgotten);
         let (last, extent) = match self.lines.get(&life.line) {
             Some(&line) => return Some(line),
-            None if is_forgotten && !is_live => return None,
+            None if is_in(&self.forgotten) && !is_live => return None,
             None if is_live || is_in(&self.spans) => (life.nonce, Extent::Whole),
             None => (life.line, Extent::Undone),
         };

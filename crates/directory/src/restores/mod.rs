@@ -32,6 +32,8 @@ use crate::{WorldRow, get, key, unpack};
 
 /// How a refusal ends if the directory has changed since the restore was planned.
 pub const SUPERSEDED: &str = "run the restore again";
+/// The refusal of a record that goes beyond its token.
+pub const NOT_COVERED: &str = "this token is not for every world that the restore would change";
 /// How a refusal ends if a name is pending.
 pub const PENDING: &str = "is waiting to be restored; run `reprise restore` again to finish that, or give it up with \
     `reprise world delete`";
@@ -88,6 +90,11 @@ pub fn is_pending(tables: &Tables, name: &str) -> bool {
 /// That reservation.
 pub fn pending(tables: &Tables, name: &str) -> Option<PendingName> {
     tables.get(PENDING_NAMES, &key(name)).map(unpack)
+}
+
+/// Every such reservation, in order of name.
+pub fn pending_names(tables: &Tables) -> impl Iterator<Item = PendingName> {
+    tables.rows(PENDING_NAMES).map(unpack)
 }
 
 /// The state that a listed world is restored from. It is `None` if the world began empty.

@@ -1,6 +1,6 @@
 //! A restore's record. It may name tens of thousands of worlds, so it comes in parts, and then takes effect all at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::{Direction, KeyRange, Store, Tables};
 use reprise_types::input::Invocation;
@@ -11,8 +11,8 @@ use reprise_types::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    Heard, KeptReceipts, Life, Line, PendingName, ReplacedCluster, Span, StagedPart, fence_of,
-    hear, life, line, listed, pending_name_of, put_life, receipts, summary, superseded,
+    Heard, KeptReceipts, Life, Line, NOT_COVERED, PendingName, ReplacedCluster, Span, StagedPart,
+    fence_of, hear, life, line, listed, pending_name_of, put_life, receipts, summary, superseded,
     unpack_life, update_summary,
 };
 use crate::limits::{
@@ -29,7 +29,7 @@ records! {
     Record {
         /// The generation that it was planned against. It is refused at any other.
         after: u64,
-        /// It is set if the record takes the place of all that has counted. No world may then be live.
+        /// What it brings of a whole cluster, if anything.
         cut: Option<WholeCut>,
         /// The life of each tip, and its forebears.
         lives: Vec<Life>,
@@ -49,6 +49,8 @@ records! {
 
     /// What a cut of a whole cluster says of the lives that have no rows. The fields are as in a [`Ledger`](super::Ledger).
     WholeCut {
+        /// Whether it only adds to what counts. Otherwise it takes the place of all that, and no world may be live.
+        keeps: bool,
         /// Those that count.
         spans: Vec<Span>,
         /// Those that may have had rows.
@@ -189,12 +191,17 @@ fn apply(store: &mut Store, record: Record, revision: Revision) -> Ruled {
         delete_at(store, (removal.world, removal.last.0), revision)?;
     }
     if let Some(cut) = record.cut {
-        start_afresh(store, cut)?;
+        if !cut.keeps {
+            start_afresh(store)?;
+        }
+        take_over(store, cut)?;
     }
     check_not_live(store.tables(), &record.lives, &record.lines)?;
 
     for life in record.lives {
-        put_life(store, life)?;
+        if listed(store.tables(), &life).is_none() {
+            put_life(store, life)?;
+        }
     }
     for tip in &record.lines {
         if life(store.tables(), tip.life).is_none_or(|it| it.line != tip.line) {
@@ -223,7 +230,7 @@ fn apply(store: &mut Store, record: Record, revision: Revision) -> Ruled {
     Ok(())
 }
 
-fn start_afresh(store: &mut Store, cut: WholeCut) -> Ruled {
+fn start_afresh(store: &mut Store) -> Ruled {
     if store.tables().len(WORLDS) > 0 {
         return Err(superseded("the cluster has a live world"));
     }
@@ -232,7 +239,15 @@ fn start_afresh(store: &mut Store, cut: WholeCut) -> Ruled {
     clear(store, PENDING_NAMES, |it: PendingName| Some(key(&it.name)));
     let newest = crate::newest_world(store.tables());
     update_summary(store, |it| {
-        (it.cut_at, it.spans, it.forgotten) = (newest, cut.spans, cut.forgotten);
+        (it.cut_at, it.spans, it.forgotten) = (newest, Vec::new(), Vec::new());
+    })?;
+    Ok(())
+}
+
+fn take_over(store: &mut Store, cut: WholeCut) -> Ruled {
+    update_summary(store, |it| {
+        it.spans.extend(cut.spans);
+        it.forgotten.extend(cut.forgotten);
         it.replaced
             .retain(|old| cut.replaced.iter().all(|new| new.cluster != old.cluster));
         it.replaced.extend(cut.replaced);
@@ -242,9 +257,12 @@ fn start_afresh(store: &mut Store, cut: WholeCut) -> Ruled {
 
 fn check_not_live(tables: &Tables, lives: &[Life], lines: &[Line]) -> Ruled {
     let lines = BTreeSet::from_iter(lines.iter().map(|it| it.line));
-    let brought = BTreeSet::from_iter(lives.iter().map(|it| it.nonce));
+    let brought = BTreeMap::from_iter(lives.iter().map(|it| (it.nonce, it)));
+    // A record may tell of a live world, as a forebear, but may neither move its line nor give its nonce to another.
     let is_touched = |nonce| {
-        brought.contains(&nonce) || lines.contains(&life(tables, nonce).map_or(nonce, |it| it.line))
+        let is_misused = |it: &&Life| lines.contains(&it.line) || listed(tables, it).is_none();
+        brought.get(&nonce).is_some_and(is_misused)
+            || lines.contains(&life(tables, nonce).map_or(nonce, |it| it.line))
     };
     match crate::worlds(tables).find(|it| is_touched(it.nonce)) {
         Some(world) => Err(superseded(format_args!("`{}` is live", world.name))),
@@ -273,12 +291,10 @@ fn reserve(store: &mut Store, pending: &PendingName, placed: &BTreeSet<u64>) -> 
 fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
     let is_covered = |name: &str| covers(&grant.worlds, name);
     if !covers(&grant.worlds, "") && (record.cut.is_some() || !record.floors.is_empty()) {
-        return Err(Refusal(
-            "a restore of a whole cluster needs a token for every world".into(),
-        ));
+        return Err(Refusal(NOT_COVERED.into()));
     }
     // A row that is there already needs no second telling, and may have had its name hidden.
-    let is_whole = record.cut.is_some();
+    let is_whole = record.cut.as_ref().is_some_and(|it| !it.keeps);
     record
         .lives
         .retain(|it| is_whole || life(tables, it.nonce).is_none());
@@ -313,9 +329,7 @@ fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
         .chain(record.pending.iter().map(|it| it.name.clone()))
         .chain(record.named_floors.iter().map(|it| it.0.clone()));
     if !grant.may_write || names.any(|it| !is_covered(&it)) {
-        return Err(Refusal(
-            "this token is not for every world that the restore would change".into(),
-        ));
+        return Err(Refusal(NOT_COVERED.into()));
     }
     drop(names);
     for PendingName { terms, .. } in &mut record.pending {
@@ -326,9 +340,7 @@ fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
 
 /// Pending names count against a token's limit on worlds.
 fn check_room(tables: &Tables, grant: &Grant) -> Ruled {
-    let pending = tables
-        .rows(PENDING_NAMES)
-        .map(|it| unpack::<PendingName>(it).name);
+    let pending = super::pending_names(tables).map(|it| it.name);
     let names = crate::worlds(tables).map(|it| it.name).chain(pending);
     match names.filter(|it| covers(&grant.worlds, it)).count() <= grant.max_worlds as usize {
         true => Ok(()),
@@ -349,14 +361,20 @@ fn forget_oldest(store: &mut Store) -> Ruled {
         .map(unpack_life)
         .filter(|it| !is_needed(it))
         .take(excess);
-    let dropped = Vec::from_iter(dropped.map(|it| (is_tip(&it), it)));
+    let mut dropped = Vec::from_iter(dropped);
+    // A life is no use without its line's tip.
+    let lines = BTreeSet::from_iter(dropped.iter().filter(|it| is_tip(it)).map(|it| it.line));
+    if !lines.is_empty() {
+        let lives = tables.rows(LIVES).map(unpack_life);
+        dropped.extend(lives.filter(|it| lines.contains(&it.line)));
+    }
 
     let mut forgotten = summary(tables).forgotten;
-    for (is_tip, life) in dropped {
+    for line in lines {
+        store.delete(LINES, &key(&line));
+    }
+    for life in dropped {
         store.delete(LIVES, &key(&life.nonce));
-        if is_tip {
-            store.delete(LINES, &key(&life.line));
-        }
         match forgotten.iter_mut().find(|it| it.cluster == life.cluster) {
             Some(span) => {
                 (span.first, span.last) = (span.first.min(life.id), span.last.max(life.id))

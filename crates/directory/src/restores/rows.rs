@@ -78,6 +78,8 @@ records! {
         era: u64,
         /// The position there.
         position: Position,
+        /// Its last heartbeat by then. Its worlds may go on while its directory stands still.
+        heartbeat: Timestamp,
     }
 
     /// How far deleted worlds had heard from one that is listed.

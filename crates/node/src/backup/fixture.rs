@@ -36,6 +36,7 @@ pub(super) fn as_a_replica(turn: impl FnOnce(&Brief<'_>)) {
             epoch: Epoch(2),
             is_primary: false,
             last: None,
+            held: None,
             is_urgent: false,
             dispensable: last,
         },

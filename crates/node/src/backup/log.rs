@@ -181,7 +181,10 @@ impl LogSender {
             .cleared()
             .filter(|_| is_liable)
             .map_or(self.cleared, |it| it.max(self.cleared));
-        self.cleared.0 = self.cleared.0.max(copy.last.unwrap_or_default());
+        self.cleared.0 = self
+            .cleared
+            .0
+            .max(copy.last.or(copy.held).unwrap_or_default());
         self.forsake(self.base);
     }
 

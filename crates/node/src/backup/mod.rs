@@ -95,7 +95,9 @@ pub(crate) struct Holdings<'a> {
     pub is_primary: bool,
     /// The last entry that may have been run, if the world has ended.
     pub last: Option<LogIndex>,
-    /// Whether a deletion is waiting.
+    /// The same if it is held for a restore, and so may yet go on.
+    pub held: Option<LogIndex>,
+    /// Whether a deletion or a restore is waiting.
     pub is_urgent: bool,
     /// The last entry that nothing else needs the log for.
     pub dispensable: LogIndex,
@@ -408,6 +410,11 @@ impl Archiver {
     /// Whether the archive has yet to hear of a change to the world's settings.
     pub(crate) fn has_new_facts(&self) -> bool {
         self.is_on_duty && !self.recorder.has_settings(&self.facts)
+    }
+
+    /// Whether the archive needs no more of this copy to say that its world has ended.
+    pub(crate) fn has_marked_end(&self) -> bool {
+        !self.is_on_duty || self.facts.deletion.is_some() && self.recorder.has_recorded(&self.facts)
     }
 
     pub(crate) fn is_on_duty(&self) -> bool {

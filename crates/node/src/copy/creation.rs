@@ -95,7 +95,7 @@ impl WorldCopy {
         self.reads.abandon();
         context.host.world_clocks.remove(&context.world);
         (self.poison, self.archiver) = (Poison::new(context), Archiver::default());
-        (self.fence, self.finisher, self.nonce) = Default::default();
+        (self.fence, self.finisher, self.holder, self.nonce) = Default::default();
         (
             self.intake,
             self.system_inputs,

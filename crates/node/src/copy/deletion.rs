@@ -88,6 +88,7 @@ impl WorldCopy {
     /// Whether new inputs must wait, so that the state comes to the end of the log.
     pub(super) fn holds_inputs(&self) -> bool {
         self.finisher.is_closing() && self.delivery.progress().are_inboxes_agreed()
+            || self.fence.hold().is_some()
     }
 
     /// Whether the entries that have yet to run cannot leave it owing anything, so that a long call need not be waited for.
@@ -139,7 +140,11 @@ impl WorldCopy {
 
     /// The last entry that any copy may have run, if the world has ended. This one may be far behind.
     pub(super) fn last_entry(&self, context: &Context<'_>) -> Option<LogIndex> {
-        self.fence.has_ended().then_some(())?;
+        self.fence.has_ended().then(|| self.last_run_entry(context))
+    }
+
+    /// The same for a world whose log is held or has ended.
+    pub(super) fn last_run_entry(&self, context: &Context<'_>) -> LogIndex {
         let last = self.fence.limit(self.group.commit());
         let stop = poison::stop(&self.state_manager, &self.fence, &self.group, context);
         // A voter that could run the input would be leading, but any other copy may have gone on.
@@ -150,6 +155,6 @@ impl WorldCopy {
         let never_run = stop
             .filter(|it| is_sure && !it.may_have_run)
             .map(|it| it.entry);
-        Some(never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1))))
+        never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1)))
     }
 }

@@ -46,7 +46,7 @@ pub(crate) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> 
 }
 
 /// While an archive is being given to one node after another, only a primary that has it can answer for it.
-fn is_archived(
+pub(super) fn is_archived(
     last: LogIndex,
     has_ended: bool,
     archiver: &Archiver,
@@ -59,7 +59,7 @@ fn is_archived(
     archiver.holds(last, has_ended, context)
 }
 
-fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>) {
+pub(super) fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>) {
     match node == context.config().node {
         true => (context.host.deletions).answer(context.world, &ending, reach, context.effects),
         false => context.send(node, Message::Ending(ending, reach)),

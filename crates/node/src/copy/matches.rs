@@ -27,6 +27,8 @@ type Steps = Result<Vec<Action>, String>;
 pub(super) struct Matches {
     /// What the directory says, if this world is a match.
     row: Option<Match>,
+    /// Whether it is to be filled from its template, and not by a restore.
+    awaits_template: bool,
     /// Whether the directory has said either way. A restarted copy runs before it has.
     is_listed: bool,
     /// The epoch in which this copy last led it, and how far it has come with filling it.
@@ -145,8 +147,8 @@ impl Matches {
 
 impl WorldCopy {
     /// The directory lists the world, as a match or not. Returns whether the copy needs a turn.
-    pub(crate) fn on_match_listed(&mut self, row: Option<Match>) -> bool {
-        self.matches.row = row;
+    pub(crate) fn on_match_listed(&mut self, row: Option<Match>, awaits_template: bool) -> bool {
+        (self.matches.row, self.matches.awaits_template) = (row, awaits_template);
         !std::mem::replace(&mut self.matches.is_listed, true)
     }
 
@@ -221,7 +223,10 @@ impl WorldCopy {
         }
         // The first primary is sure to need the template, which can be on its way while the world begins.
         let is_first = self.group.is_primary() && self.group.commit() == LogIndex(0);
-        if is_first && matches!(self.matches.filling.1, Filling::NotBegun) {
+        if is_first
+            && self.matches.awaits_template
+            && matches!(self.matches.filling.1, Filling::NotBegun)
+        {
             self.matches.ask(template, context);
         }
         self.matches.due_at = self
@@ -232,6 +237,7 @@ impl WorldCopy {
             if self.is_serving()
                 && !self.delivery.progress().is_published
                 && self.beginner.has_begun()
+                && self.matches.awaits_template
             {
                 self.fill(template, context);
             }
@@ -291,8 +297,11 @@ impl WorldCopy {
         if after.is_zero() || has_players {
             return;
         }
-        // One that cannot be filled goes too, once no request can still be waiting for it.
+        // One that cannot be filled goes too, once no request can still be waiting for it. One that a restore is to fill stays.
         let is_unfilled = self.is_serving() && !progress.is_published;
+        if is_unfilled && !self.matches.awaits_template {
+            return self.matches.empty_since = None;
+        }
         let grace = context.tuning().request_timeout * u32::from(is_unfilled);
         let since = *self.matches.empty_since.get_or_insert(context.now());
         // No player could come during a freeze, and a copy that has gone may have had no time to tell of a request.

@@ -22,6 +22,7 @@ fn needs_state(message: &Message) -> bool {
         Message::Forward { .. }
             | Message::End { .. }
             | Message::ForceEnd
+            | Message::AwaitArchive
             | Message::EndIfIdle(_)
             | Message::Abandon { .. }
             | Message::Snapshot(SnapshotMessage::Want { .. })
@@ -63,6 +64,7 @@ impl WorldCopy {
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &self.group, context)
             }
+            Message::AwaitArchive => self.on_archive_awaited(from, context),
             Message::ForceEnd => self.finisher.on_forced(from, &self.group, context),
             Message::EndIfIdle(position) => {
                 let progress = self.delivery.progress();

@@ -5,6 +5,7 @@ mod creation;
 mod deletion;
 pub(crate) mod ending;
 mod extent;
+pub(crate) mod holding;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
 mod making_room;
@@ -37,6 +38,7 @@ use crate::commit::scheduling::is_thread_behind;
 use crate::commit::standby::Standby;
 use crate::commit::system_inputs::SystemInputs;
 use crate::copy::ending::Finisher;
+use crate::copy::holding::Holder;
 use crate::copy::lifecycle::{Lifecycle, Transition};
 use crate::copy::matches::Matches;
 use crate::copy::moves::Moves;
@@ -65,6 +67,7 @@ pub(crate) struct WorldCopy {
     poison: Poison,
     fence: Fence,
     finisher: Finisher,
+    holder: Holder,
     apply_lag: ApplyLag,
     reads: Reads,
     standby: Standby,
@@ -118,6 +121,7 @@ impl WorldCopy {
             poison: Poison::new(context),
             fence,
             finisher: Finisher::default(),
+            holder: Holder::default(),
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             standby: Standby::default(),
@@ -206,6 +210,7 @@ impl WorldCopy {
             | ToReplicator::End { .. }
             | ToReplicator::ForceEnd(_)
             | ToReplicator::EndIfIdle(..)
+            | ToReplicator::AwaitArchive(_)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Deleting
             | ToReplicator::Survey(_)
@@ -274,6 +279,9 @@ impl WorldCopy {
         let is_awake = has_part && !self.sleep.is_asleep();
         if is_awake {
             self.take_part(context);
+        }
+        if has_part {
+            self.keep_hold(context);
         }
         self.review_service(context);
         if is_awake {
@@ -445,9 +453,12 @@ impl WorldCopy {
     /// Returns how much of what is otherwise dispensable the archive has no more need of.
     fn archive(&mut self, dispensable: LogIndex, context: &mut Context<'_>) -> LogIndex {
         let last = self.last_entry(context);
+        let is_awaited =
+            last.is_some() || self.finisher.is_asked() || self.is_archive_awaited(context);
         let holdings = Holdings {
             last,
-            is_urgent: self.group.is_primary() && (last.is_some() || self.finisher.is_asked()),
+            held: self.held_through(context),
+            is_urgent: self.group.is_primary() && is_awaited,
             log: self.group.log(),
             commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),

@@ -40,7 +40,11 @@ impl WorldCopy {
     }
 
     /// Returns whether the copy needs a turn.
-    pub(crate) fn on_deleted(&mut self) -> bool {
+    pub(crate) fn on_deleted(&mut self, forced_at: Option<reprise_types::Timestamp>) -> bool {
+        self.stays_to_mark_its_end(forced_at) || self.on_deleted_for_good()
+    }
+
+    pub(super) fn on_deleted_for_good(&mut self) -> bool {
         let was_held = self.is_held();
         self.lifecycle.drop_now();
         self.lifecycle.want(false) || was_held || self.is_vacant()

@@ -27,6 +27,7 @@ use crate::host::context::Context;
 use crate::state::fence::Fence;
 use crate::state::{StateManager, poison};
 
+const HELD: &str = "the world is fenced by `reprise restore --replace`, and will go on by itself unless it is replaced";
 const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
 const UNFOUNDED: &str = "this node is empty, and has heard from no node that has a cluster; if the cluster is new, run `reprise cluster init`";
 
@@ -384,6 +385,7 @@ fn trouble(
     match (stopped, hindrance) {
         _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
         _ if fence.is_up() => Some(FENCED.to_owned()),
+        _ if fence.hold().is_some() => Some(HELD.to_owned()),
         (Some(reason), _) => Some(format!("this copy has stopped: {reason}")),
         (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
         _ if cut_off.is_some() => cut_off.cloned(),

@@ -130,6 +130,7 @@ impl WorldCopy {
             && !self.is_split(context)
             && !self.fence.is_up()
             && !self.fence.has_ended()
+            && self.fence.hold().is_none()
             && !self.finisher.is_asked()
             && !self.state_manager.awaits_flush()
             && !self.delivery.progress().checks.is_disputed;

@@ -247,6 +247,8 @@ pub(crate) enum Message {
     },
     /// An order to end, which gives up whatever the world has yet to deliver. From revision 7.
     ForceEnd,
+    /// A restore waits for the primary to complete its archive. The answer is an `Ending`. From revision 8.
+    AwaitArchive,
 }
 
 impl Message {

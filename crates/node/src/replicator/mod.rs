@@ -301,6 +301,9 @@ impl Replicator {
             ToReplicator::End { ticket, is_order } => {
                 self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
             }
+            ToReplicator::AwaitArchive(ticket) => {
+                self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
+            }
             ToReplicator::Deleting => self.disk_room.ballast.on_asked(now.steady),
             ToReplicator::ForceEnd(ticket) => {
                 self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);

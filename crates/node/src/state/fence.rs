@@ -7,7 +7,8 @@
 //! - A copy that starts, on any node, serves only once it has run all that is committed, and none runs the fence.
 //! - A copy that has stopped takes no new state, and so answers none of the requests that it still holds.
 //!
-//! A world's [end](crate::copy::ending) is kept here too. It is like a fence that nothing lifts.
+//! A world's [end](crate::copy::ending) is kept here too. It is like a fence that nothing lifts. So is a
+//! restore's [hold](crate::copy::holding), which comes and goes apart from a rewind's fence.
 
 use reprise_replication::Group;
 use reprise_types::LogIndex;
@@ -18,6 +19,10 @@ use reprise_types::probe::reached;
 pub(crate) struct Fence {
     /// The first committed fence that has not been lifted.
     at: Option<LogIndex>,
+    /// The committed hold that has not been released, and its number.
+    held: Option<(LogIndex, u64)>,
+    /// Whether a searched entry is a release, so that no earlier hold matters.
+    has_been_released: bool,
     /// The first committed end.
     end: Option<LogIndex>,
     /// The write by which this copy has [abandoned](crate::replicator::fleet::abandoning) its world.
@@ -44,6 +49,11 @@ impl Fence {
             earlier.search(group, base, after);
             if earlier.end.is_some() {
                 (self.end, self.at, self.has_been_lifted) = (earlier.end, None, false);
+                (self.held, self.has_been_released) = (None, false);
+            }
+            if !self.has_been_released {
+                self.held = earlier.held.or(self.held);
+                self.has_been_released = earlier.has_been_released;
             }
             if !self.has_been_lifted {
                 self.at = earlier.at.or(self.at);
@@ -64,6 +74,8 @@ impl Fence {
                     self.at = Some(index);
                 }
                 Check::Unfence => (self.at, self.has_been_lifted) = (None, true),
+                Check::Hold(number) => self.held = self.held.or(Some((index, number))),
+                Check::Release => (self.held, self.has_been_released) = (None, true),
                 _ => {}
             }
         }
@@ -77,6 +89,7 @@ impl Fence {
     /// Some copy has run the log up to here, so any fence there has been lifted.
     pub(crate) fn on_snapshot(&mut self, index: LogIndex) {
         self.at.take_if(|at| *at <= index);
+        self.held.take_if(|held| held.0 <= index);
     }
 
     /// Whether a copy that has stopped must take no new state. One that is too far behind may: either the
@@ -96,13 +109,35 @@ impl Fence {
                 .all(|it| it.1 != Check::Unfence)
     }
 
+    /// The number of the hold that is in force.
+    pub(crate) fn hold(&self) -> Option<u64> {
+        self.held.map(|it| it.1)
+    }
+
+    /// The same once the whole log has been committed.
+    pub(crate) fn last_hold(&self, group: &Group) -> Option<u64> {
+        let later = checks(group, self.searched.1, group.log().last().index);
+        later.fold(self.hold(), |hold, (_, check)| match check {
+            Check::Hold(number) => hold.or(Some(number)),
+            Check::Release => None,
+            _ => hold,
+        })
+    }
+
+    /// The world has been replaced, so its hold is its end. Returns whether it has one.
+    pub(crate) fn end_at_hold(&mut self) -> bool {
+        self.end = self.end.or(self.held.map(|it| it.0));
+        self.held.is_some()
+    }
+
     pub(crate) fn has_ended(&self) -> bool {
         self.end.is_some()
     }
 
     /// The last entry that may be run.
     pub(crate) fn limit(&self, commit: LogIndex) -> LogIndex {
-        (self.at.or(self.end)).map_or(commit, |at| LogIndex(at.0 - 1))
+        let stops = [self.at, self.held.map(|it| it.0), self.end];
+        (stops.into_iter().flatten().min()).map_or(commit, |at| LogIndex(at.0 - 1))
     }
 }
 

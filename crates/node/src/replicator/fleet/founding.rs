@@ -213,6 +213,7 @@ impl Replicator {
         effects.push(Effect::Report(Report::Founding(id)));
         self.founding = Bootstrap::Known;
         self.host.peers.set_founding(id);
+        self.host.process.founding.get_or_init(|| id);
         self.woken.insert(WorldId::DIRECTORY);
     }
 }

@@ -255,12 +255,18 @@ impl Replicator {
                     directory::settings(directory.tables(), world),
                 );
             let is_first = placement.is_some()
-                && copy.on_match_listed(directory::match_of(directory.tables(), world));
+                && copy.on_match_listed(
+                    directory::match_of(directory.tables(), world),
+                    directory::awaits_template(directory.tables(), world),
+                );
             let is_news = match directory::is_deleted(directory.tables(), world) {
-                true => copy.on_deleted(),
+                true => copy.on_deleted(directory::last_forced_deletion(directory.tables())),
                 false => copy.on_listed(placement, is_wanted),
             };
             let has_departure = copy.on_departure(directory::departure(directory.tables(), world));
+            let is_news = is_news
+                || copy.has_hold()
+                || directory::fence_of(directory.tables(), world).is_some();
             self.woken.extend(
                 (is_first || is_news || has_departure || has_new_settings).then_some(world),
             );

@@ -16,6 +16,7 @@ mod outside;
 mod probes;
 mod reader_tokens;
 mod restoration;
+mod restores;
 mod routes;
 mod seats;
 pub(crate) mod stream;

@@ -5,7 +5,7 @@ use hyper::body::Body;
 use reprise_auth::Need;
 use reprise_node::{
     Duty, FleetRequest, Grant, ImportOptions, Newcomer, Publication, RecoveryRequest, RequestKind,
-    TokenRequest, Until,
+    RestoreRequest, TokenRequest, Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::input::Staging;
@@ -63,6 +63,7 @@ pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
             Some((world.to_owned(), Need::Manage))
         }
         ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Call)),
+        ["v1", "restores", ..] => Some((String::new(), Need::Administer)),
         ["v1", "nodes" | "tokens", _] => Some((String::new(), Need::Own)),
         _ => None,
     }
@@ -136,6 +137,7 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             RequestKind::Recover(RecoveryRequest::CutBack(world, last))
         }
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
+        (_, ["restores", rest @ ..]) => super::restores::request(http, rest).await?,
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
             let grant = grant(http, name).await?;
@@ -222,9 +224,15 @@ async fn of_world(
             ),
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
-        (method @ ("PUT" | "DELETE"), ["fence"]) => {
-            RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
-        }
+        ("PUT", ["fence"]) => match parameter(http, "restore")? {
+            Some(restore) if flag(http, "force")? => {
+                RequestKind::Restores(RestoreRequest::ForceFence(restore))
+            }
+            Some(restore) => RequestKind::Restores(RestoreRequest::Fence(restore)),
+            None => RequestKind::Recover(RecoveryRequest::Fence(true)),
+        },
+        ("DELETE", ["fence"]) => RequestKind::Recover(RecoveryRequest::Fence(false)),
+        ("DELETE", ["pending"]) => RequestKind::Restores(RestoreRequest::DeletePending),
         (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => super::outside::request(http, steps).await?,
@@ -284,6 +292,9 @@ fn staging(http: &HttpRequest, step: &str) -> Result<(u128, Staging), Error> {
 }
 
 fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
+    if let Some(filling) = super::restores::filling(http)? {
+        return Ok(filling);
+    }
     let is_forced = flag(http, "force")?;
     Ok(RequestKind::Fleet(match parameter(http, "bytes")? {
         bytes if flag(http, "closed")? => FleetRequest::CreateClosedWorld {
