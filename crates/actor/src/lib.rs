@@ -75,7 +75,7 @@ pub use request::{
 };
 pub use rope::Rope;
 pub use status::{
-    ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Role, Status,
+    ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Remains, Role, Status,
 };
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use reprise_archive::Timeline;
-use reprise_types::Position;
+use reprise_directory::{Heard, delete_world_leaving, delete_world_with};
+use reprise_types::input::Invocation;
+use reprise_types::limits::MAX_ARGUMENT_BYTES;
 use reprise_types::whereabouts::Stop;
-use reprise_types::{Epoch, Error, NodeId, Revision};
+use reprise_types::{Epoch, Error, NodeId, Position, Revision, WorldId};
 use serde::{Deserialize, Serialize};
 
 /// A copy's part in its world.
@@ -99,6 +101,51 @@ pub enum Ending {
     UnarchivedWith(String, reprise_types::Bytes),
     /// The answer to a restore that awaits the archive, or why there is none yet. From revision 8.
     Archived(Result<Archived, String>),
+    /// As `Complete`, or with a reason as `Unarchived`, for a world that can say what it had heard. From revision 8.
+    Leaving(Option<String>, Remains),
+}
+
+/// What a world that has ended hands the directory, as far as its primary can tell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remains {
+    /// What it had taken of its senders' messages.
+    pub receipts: Option<reprise_types::Bytes>,
+    /// How far it had heard from the worlds that are listed.
+    pub heard: Option<Vec<Heard>>,
+}
+
+impl Remains {
+    /// The news of an end that is committed. If there is a `problem`, the archive may lack some of what came before.
+    pub fn ending(&self, problem: Option<String>) -> Ending {
+        match (self.receipts.clone(), problem) {
+            (_, problem) if self.heard.is_some() => Ending::Leaving(problem, self.clone()),
+            (Some(receipts), None) => Ending::CompleteWith(receipts),
+            (Some(receipts), Some(reason)) => Ending::UnarchivedWith(reason, receipts),
+            (None, problem) => problem.map_or(Ending::Complete, Ending::Unarchived),
+        }
+    }
+
+    /// Adds what has come with some news, and returns the news without that.
+    pub fn take_from(&mut self, ending: Ending) -> Ending {
+        let (problem, receipts, heard) = match ending {
+            Ending::Leaving(problem, it) => (problem, it.receipts, it.heard),
+            Ending::CompleteWith(receipts) => (None, Some(receipts), None),
+            Ending::UnarchivedWith(reason, receipts) => (Some(reason), Some(receipts), None),
+            ending => return ending,
+        };
+        self.receipts = receipts.or(self.receipts.take());
+        self.heard = heard.or(self.heard.take());
+        Self::default().ending(problem)
+    }
+
+    /// The call that deletes the world. If all this does not fit in one, the directory is not told what the world had
+    /// heard. It then notes a deletion without state, which only holds up the restores to about that moment.
+    pub fn deletion(&self, world: WorldId, last: Position) -> Invocation {
+        let receipts = self.receipts.as_deref();
+        let whole = (self.heard.clone()).map(|it| delete_world_leaving(world, last, receipts, it));
+        (whole.filter(|it| it.arguments.len() <= MAX_ARGUMENT_BYTES))
+            .unwrap_or_else(|| delete_world_with(world, last, receipts))
+    }
 }
 
 /// What a primary has just found its archive to have.

@@ -2,7 +2,7 @@
 //! complete is the directory told, which frees the name and has the copies dropped. If it is
 //! forced, the end need not be archived, and if there is none the copies are asked to abandon the world.
 
-use reprise_actor::{Ending, Ticket, ToReplicator};
+use reprise_actor::{Ending, Remains, Ticket, ToReplicator};
 use reprise_directory as directory;
 use reprise_types::input::Action;
 use reprise_types::probe::{planted, reached};
@@ -28,8 +28,7 @@ pub(crate) struct Deletion {
     abandoning: Option<Ending>,
     /// How far the world may have come.
     reach: Position,
-    /// What it had taken of its senders' messages, if its primary could tell.
-    receipts: Option<Bytes>,
+    remains: Remains,
 }
 
 impl Api<'_> {
@@ -83,11 +82,8 @@ impl Api<'_> {
         let seen = self.host.known_route(world).map(|it| it.position());
         let reach = deletion.reach.max(seen.unwrap_or_default());
         if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
-            let delete = Action::Invoke(directory::delete_world_with(
-                world,
-                reach,
-                deletion.receipts.or(receipts).as_deref(),
-            ));
+            deletion.remains.receipts = deletion.remains.receipts.or(receipts);
+            let delete = Action::Invoke(deletion.remains.deletion(world, reach));
             return self.propose(WorldId::DIRECTORY, ticket, pending, delete, Type::UNIT);
         }
         // The directory has as long again to answer.
@@ -133,17 +129,7 @@ impl Api<'_> {
         reach: Position,
     ) {
         if let Wait::Ending(deletion) = &mut pending.wait {
-            let ending = match ending {
-                Ending::CompleteWith(receipts) => {
-                    deletion.receipts = Some(receipts);
-                    Ending::Complete
-                }
-                Ending::UnarchivedWith(reason, receipts) => {
-                    deletion.receipts = Some(receipts);
-                    Ending::Unarchived(reason)
-                }
-                ending => ending,
-            };
+            let ending = deletion.remains.take_from(ending);
             let is_complete = ending == Ending::Complete;
             (deletion.heard, deletion.reach) = (Some(ending), deletion.reach.max(reach));
             if is_complete || deletion.is_ready() && !deletion.is_ordered {

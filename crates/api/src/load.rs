@@ -126,6 +126,7 @@ impl Api<'_> {
         // Some copy could not read the step, and the world opens without it.
         let is_readable = |features: reprise_types::Features| match step {
             Restoration::Accounts(_) => features.sessions_keep_accounts,
+            Restoration::Provenance(_) => features.knows_provenance,
             Restoration::Ancestors(_) => features.knows_ancestors,
             Restoration::Conversions(_) => features.restores_conversions,
             _ => true,

@@ -50,10 +50,10 @@ pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::restores::{
     Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line, NOT_COVERED, PENDING,
     PendingName, Place, Receiver, Record, Removal, ReplacedCluster, SUPERSEDED, Span, StagedPart,
-    Summary, Terms, WholeCut, commit_record, delete_pending, delete_world_leaving, fence, fence_of,
-    fences, fill, generation, heard_by_deleted, heard_of, is_pending, kept_receipts, lapse_fences,
-    last_forced_deletion, lift_fences, pending, pending_names, receipts_of, receiver, record_calls,
-    renew_fences, source_of, stage_part,
+    Summary, Terms, WholeCut, cluster_of, commit_record, delete_pending, delete_world_leaving,
+    fence, fence_of, fences, fill, generation, heard_by_deleted, heard_of, is_pending,
+    kept_receipts, lapse_fences, last_forced_deletion, lift_fences, pending, pending_names,
+    receipts_of, receiver, record_calls, renew_fences, source_of, stage_part,
 };
 pub use self::rows::*;
 pub use self::rules::{Context, run};

@@ -210,6 +210,10 @@ features! {
     caps_count_ruled_indexes: 7,
     /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
     keeps_final_receipts: 7,
+    /// A world hears a receiver's birth when it binds a message, and keeps the highest id that it has heard from.
+    hears_births: 8,
+    /// A world knows whether it is a fork, and which of the messages that a restore has brought it have never left.
+    knows_provenance: 8,
     /// A session keeps its account through a restore, and through a resume unless `connect` admits another.
     sessions_keep_accounts: 7,
     /// `disconnect` sees a blank account for a signed-in player whose session has none.

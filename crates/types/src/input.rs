@@ -540,6 +540,8 @@ pub enum Restoration {
     Ancestors(Vec<Ancestor>),
     /// Carries over the migration functions that have left the module, and that clients must hear of. From revision 7.
     Conversions(Vec<crate::Reducer>),
+    /// Says where the new world comes from. It follows the steps for the outside. From revision 8.
+    Provenance(crate::outside::Provenance),
 }
 
 /// A world from which another was made, by a restore or a rewind.

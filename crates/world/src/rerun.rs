@@ -8,6 +8,7 @@ use reprise_types::upgrade::Plan;
 use reprise_types::{Bytes, Position};
 
 use crate::World;
+use crate::outside::Dealings;
 
 impl World {
     /// Cuts short the tick that comes to `position`, so that the world can be seen just there.
@@ -23,19 +24,21 @@ impl World {
         self.game.substitute(module, &self.clock)
     }
 
-    /// Readies the world to be restored together with another, whose history had `old_nonce`.
-    pub fn rebind(&mut self, old_nonce: u64, new: &reprise_types::outside::Address) {
-        self.game.outside_mut().rebind(old_nonce, new);
+    /// Readies the world to be restored as the next life of its line. Without this, the new world is a fork.
+    /// `has_accepted_loss` says whether any restore of the line has left a peer with its side of an undone message.
+    pub fn prepare_successor(&mut self, has_accepted_loss: bool) {
+        let is_fork = self.is_fork();
+        (self.game.outside_mut()).prepare_successor(is_fork, has_accepted_loss);
     }
 
-    /// Says which unfinished restore a state is about to be part of, if any.
-    pub fn mark_restore(&mut self, mark: Option<String>) {
-        self.game.outside_mut().mark_restore(mark);
+    /// Has it note which histories its inputs deal with from now on.
+    pub fn watch_dealings(&mut self) {
+        self.game.dealings = Some(Box::default());
     }
 
-    /// Readies the world to go on under another name, with the messages that it has sent to itself.
-    pub fn follow_rename(&mut self, new: &reprise_types::outside::Address) {
-        self.game.outside_mut().follow_rename(new);
+    /// Those since it was last asked, if it [watches](Self::watch_dealings) for them.
+    pub fn take_dealings(&mut self) -> Dealings {
+        (self.game.dealings.as_deref_mut()).map_or_else(Dealings::new, std::mem::take)
     }
 
     /// Readies the world to be copied beside its original, which alone delivers the messages that wait.

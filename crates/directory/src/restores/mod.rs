@@ -77,6 +77,11 @@ pub fn receiver(tables: &Tables, to: &Address) -> Option<Receiver> {
     })
 }
 
+/// The cluster that made a life which a restore has touched.
+pub fn cluster_of(tables: &Tables, nonce: u64) -> Option<reprise_types::FoundingId> {
+    life(tables, nonce).map(|it| it.cluster)
+}
+
 /// The final receipts that may be those of a life with no row, as when it was deleted in an earlier cluster.
 pub fn receipts_of(tables: &Tables, life: &Address) -> Option<Vec<u8>> {
     receipts::of(tables, life.id, life.nonce)

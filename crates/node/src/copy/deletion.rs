@@ -1,7 +1,9 @@
 //! What a copy's parts know of its world's [end](crate::copy::ending).
 
+use reprise_actor::Remains;
 use reprise_directory as directory;
 use reprise_types::input::{Action, Batch, Input};
+use reprise_types::probe::planted;
 use reprise_types::{Features, LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, RecordBody};
 
@@ -56,25 +58,49 @@ impl WorldCopy {
         let last =
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
-        let progress = self.delivery.progress();
-        let has_last_inboxes =
-            || self.delivery.is_running() && (progress.index >= limit || self.is_self_contained());
-        let keeps = |revision| Features::at(revision).keeps_final_receipts;
-        let are_kept = keeps(context.host.directory.revision());
-        // This node's directory may be behind, as after a restart. No world's revision is ahead of the true one.
-        let may_be_kept = || are_kept || keeps(progress.revision) || !has_last_inboxes();
-        let lacks_receipts = self.fence.has_ended()
-            && !self.fence.is_up()
-            && self.finisher.receipts.is_none()
-            && may_be_kept();
-        let mut debt = self.debt();
-        if lacks_receipts && are_kept && has_last_inboxes() {
-            self.finisher.receipts =
-                (progress.are_inboxes_agreed()).then(|| progress.outside.final_receipts());
-        } else if lacks_receipts && stop.is_none() {
-            debt = Debt::FinalReceipts;
-        }
+        let has_ended = self.fence.has_ended() && !self.fence.is_up();
+        let debt = match has_ended && !self.gather_remains(limit, context) && stop.is_none() {
+            true => Debt::FinalReceipts,
+            false => self.debt(),
+        };
         (self.finisher).advance(&mut self.group, debt, last, reach, &self.archiver, context);
+    }
+
+    /// Takes from the last state of a world that has ended what the directory is to keep. Returns false while it lacks
+    /// something that may yet come.
+    fn gather_remains(&mut self, limit: LogIndex, context: &Context<'_>) -> bool {
+        let (progress, listing) = (self.delivery.progress(), &context.host.directory);
+        // This node's directory may be behind, as after a restart. No world's revision is ahead of the true one.
+        let known = Features::at(listing.revision());
+        let least = Features::at(listing.revision().max(progress.revision));
+        let Remains { receipts, heard } = &self.finisher.remains;
+        if receipts.is_some() && (heard.is_some() || !least.records_restores) {
+            return true;
+        }
+        if !self.delivery.is_running() || progress.index < limit && !self.is_self_contained() {
+            return false;
+        }
+
+        let (outside, tables) = (&progress.outside, listing.tables());
+        let remains = &mut self.finisher.remains;
+        // A successor that never opened has none of its line's inboxes.
+        let has_inboxes = progress.is_published
+            || directory::world(tables, context.world).is_some()
+                && directory::source_of(tables, context.world).is_none();
+        if known.keeps_final_receipts && has_inboxes && progress.are_inboxes_agreed() {
+            (remains.receipts).get_or_insert_with(|| outside.final_receipts());
+        }
+        // A view that lacks a world which this one has heard from would leave that out.
+        let is_recent =
+            directory::newest_world(tables) >= outside.newest_heard().max(context.world);
+        if known.records_restores && is_recent && remains.heard.is_none() {
+            let peers = outside.correspondents();
+            let peers = peers.filter(|_| !planted("deletions-hand-over-nothing"));
+            let peers = peers.map(|(&nonce, it)| (&*it.name, nonce, it.position));
+            remains.heard = Some(directory::heard_of(tables, peers));
+        }
+        (known.keeps_final_receipts || !least.keeps_final_receipts)
+            && (remains.heard.is_some() || !least.records_restores)
     }
 
     /// For a copy that is about to be dropped. Only a deletion does that to one that is in debt to its own archive.

@@ -17,14 +17,13 @@
 
 use std::collections::BTreeMap;
 
-use reprise_actor::{Ending, Progress};
-use reprise_directory::delete_world_with;
+use reprise_actor::{Ending, Progress, Remains};
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Stop;
-use reprise_types::{Bytes, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use crate::backup::Archiver;
 use crate::host::context::Context;
@@ -75,7 +74,7 @@ pub(crate) enum Debt {
     Outbox,
     /// Only other worlds have yet to be told what became of their messages.
     Receipts,
-    /// It has ended, and this copy cannot yet say what it has taken of other worlds' messages.
+    /// It has ended, and this copy cannot yet say what it has taken of other worlds' messages, or heard from them.
     FinalReceipts,
     /// There is nothing so far, but some entries have yet to run, or to be borne out by a second copy.
     NoneYet,
@@ -116,8 +115,8 @@ pub(crate) struct Finisher {
     forced_by: Option<Moment>,
     /// When this copy first lacked the state that gives the receipts, after the end.
     replaying_since: Option<Moment>,
-    /// What the world had taken of its senders' messages at its end, once this copy knows.
-    pub(crate) receipts: Option<Bytes>,
+    /// What the world had taken and heard at its end, once this copy knows.
+    pub(crate) remains: Remains,
 }
 
 impl Finisher {
@@ -238,11 +237,7 @@ impl Finisher {
                     .fire(context.tuning().input_retry, context)
             {
                 reached("node: a world finishes its own deletion");
-                context.host.call_directory(delete_world_with(
-                    context.world,
-                    reach,
-                    self.receipts.as_deref(),
-                ));
+                (context.host).call_directory(self.remains.deletion(context.world, reach));
             }
             return;
         }
@@ -254,14 +249,7 @@ impl Finisher {
             false => Some("too few of its voters can write"),
         };
         let ending = match (last, obstacle, archived) {
-            (Some(_), _, Ok(())) => self
-                .receipts
-                .clone()
-                .map_or(Ending::Complete, Ending::CompleteWith),
-            (Some(_), _, Err(reason)) => match self.receipts.clone() {
-                Some(receipts) => Ending::UnarchivedWith(reason, receipts),
-                None => Ending::Unarchived(reason),
-            },
+            (Some(_), _, archived) => self.remains.ending(archived.err()),
             (None, Some(obstacle), _) => Ending::Unready(obstacle.to_owned()),
             (None, None, Ok(())) => Ending::Ready,
             (None, None, Err(reason)) => Ending::Unready(reason),

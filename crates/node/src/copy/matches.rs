@@ -338,9 +338,10 @@ impl WorldCopy {
     /// Whether the world has begun something that it must finish before it sleeps or expires.
     pub(super) fn has_work_pending(&self) -> bool {
         let progress = self.delivery.progress();
-        // A held outbox and failed outcomes can wait on disk, but would be lost with a match.
+        // A held outbox and failed outcomes can wait on disk, but would be lost with a match. A fork's was never to leave.
+        let outside = &progress.outside;
         let has_outbox = progress.has_outbox()
-            || self.matches.is_match() && !progress.outside.outbox.is_settled();
+            || self.matches.is_match() && !outside.outbox.is_settled() && !outside.is_fork();
         progress.upgrade.is_some() || has_outbox || self.courier.owes_receipts()
     }
 }

@@ -10,14 +10,14 @@ use std::ops::RangeInclusive;
 use reprise_actor::Proposal;
 use reprise_directory as directory;
 use reprise_limits::Retry;
-use reprise_store::Tables;
 use reprise_types::input::Input;
-use reprise_types::outside::{Address, OutsideInput, Parcel, Receipt, StreamId};
+use reprise_types::outside::{Address, OutsideInput, Parcel, Receipt, Settlement, StreamId};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Features, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::limits::ROUTE_LIFETIME;
-use reprise_world::outside::{Outgoing, final_receipt};
+use reprise_world::outside::Outgoing;
 
+use super::receivers::{Whereabouts, follow, goes_on, is_listed, whereabouts};
 use super::{Pass, Repeated, input_of, mail_of, post};
 use crate::commit::beginning::address_of;
 use crate::host::context::Context;
@@ -65,10 +65,6 @@ struct Redirect {
     primary: Option<NodeId>,
 }
 
-fn is_listed(directory: &Tables, history: &Address) -> bool {
-    directory::world(directory, history.id).is_some_and(|it| it.nonce == history.nonce)
-}
-
 impl Channel {
     pub(super) fn on_redirect(
         &mut self,
@@ -80,12 +76,12 @@ impl Channel {
         }
     }
 
-    pub(super) fn on_receipt(&mut self, receipt: &Receipt, proposal: &Proposal) {
+    pub(super) fn on_receipt(&mut self, receipt: &Receipt, proposal: impl FnOnce() -> Proposal) {
         let last = receipt.outcomes.last;
         let is_awaited = self.subject == Some((receipt.from.id, receipt.stream));
         self.has_answered |= is_awaited;
         if is_awaited && self.receipt.as_ref().map_or(0, |it| it.0) < last {
-            self.receipt = Some((last, proposal.clone()));
+            self.receipt = Some((last, proposal()));
         }
     }
 
@@ -114,6 +110,10 @@ impl Channel {
         if let Some(to) = head.bound_to.as_ref().or(silent.as_ref()) {
             if self.subject.replace((to.id, head.stream)) != Some((to.id, head.stream)) {
                 (self.node, self.receipt, self.in_flight) = Default::default();
+                self.settling = Repeated::default();
+                if to.name != name {
+                    pass.renamed.insert(head.stream, name.to_owned());
+                }
             }
             match head.bound_to {
                 Some(_) => self.deliver(name, head, to, pass),
@@ -144,20 +144,20 @@ impl Channel {
                 after: 0,
                 messages: Vec::new(),
             };
-            self.send(node, to, greeting, pass);
+            self.send((node, to.id), &to.name, greeting, pass);
         }
     }
 
-    fn send(&mut self, node: NodeId, to: &Address, parcel: Parcel, pass: &mut Pass<'_, '_>) {
+    fn send(&mut self, to: (NodeId, WorldId), name: &str, parcel: Parcel, pass: &mut Pass<'_, '_>) {
         if self.in_flight.is_empty() {
             self.repeats.on_attempt(pass.context.now());
             pass.context.wake_after(pass.context.tuning().peer_retry);
         }
         self.in_flight
             .push_back(parcel.messages.last().map_or(0, |it| it.number));
-        let timers_of = pass.latest.timers_behind(&to.name, &parcel);
+        let timers_of = pass.latest.timers_behind(name, &parcel);
         let input = input_of(parcel, timers_of, pass.context.host.directory.revision());
-        post((node, to.id), mail_of(input), pass.context);
+        post(to, mail_of(input), pass.context);
     }
 
     fn on_answered(&mut self, through: u64, now: Moment) {
@@ -175,8 +175,8 @@ impl Channel {
         let tables = context.host.agreed_directory.tables();
         self.sought.take_if(|it| it.1 < first.number);
         let (to, through) = match (&self.sought, directory::find(tables, name).map(address_of)) {
-            // They were not meant for a later world of the name.
-            (Some((sought, through)), _) if !is_listed(tables, sought) => (None, Some(*through)),
+            // They were not meant for a later world of the name, unless a restore makes that.
+            (Some((sought, through)), _) if !goes_on(tables, sought) => (None, Some(*through)),
             (_, Some(to)) => {
                 (self.nameless_since, self.unfound) = (None, None);
                 self.sought = Some((to.clone(), last));
@@ -184,6 +184,13 @@ impl Channel {
                     return Some(to);
                 }
                 (Some(to), Some(last))
+            }
+            (_, None)
+                if directory::is_pending(tables, name) && !planted("pending-names-refuse") =>
+            {
+                reached("node: a message waits for a pending name");
+                (self.nameless_since, self.unfound) = (None, None);
+                return None;
             }
             (_, None) => (None, self.refusable(first.number..=last, context)),
         };
@@ -255,15 +262,7 @@ impl Channel {
             if self.settling.is_due(head.number, pass.context) {
                 pass.settle(receipt.clone(), head);
             }
-        } else if self.is_gone(to, pass.context) {
-            if self.settling.is_due(head.number, pass.context) {
-                reached("node: a receiver is gone");
-                let receipts =
-                    directory::final_receipts(pass.context.host.agreed_directory.tables(), to.id);
-                let input = receipts.and_then(|it| final_receipt(&it, to, head.stream));
-                let input = input.unwrap_or_else(|| OutsideInput::Gone(to.clone()));
-                pass.settle(Input::from(input).into(), head);
-            }
+        } else if !self.may_send(name, head, to, pass) {
             return;
         }
 
@@ -290,24 +289,56 @@ impl Channel {
             let Some(parcel) = pass.latest.parcel(name, range, pass.position) else {
                 break;
             };
-            self.send(node, to, parcel, pass);
+            self.send((node, to.id), name, parcel, pass);
         }
     }
 
-    /// A world whose id the directory has passed is certainly deleted. Any other may only be new to this
-    /// node, unless the message has come with a restore from another cluster.
-    fn is_gone(&mut self, to: &Address, context: &mut Context<'_>) -> bool {
-        let tables = context.host.agreed_directory.tables();
-        if is_listed(tables, to) {
-            self.unlisted_since = None;
-            return false;
-        }
-        let (is_passed, is_known) = (
-            to.id <= directory::newest_world(tables),
-            directory::world(tables, context.world).is_some(),
+    /// Whether the history that the first message is bound to may yet take it. If not, this has the message follow its
+    /// receiver's line, or settles it.
+    fn may_send(
+        &mut self,
+        name: &str,
+        head: &Outgoing,
+        to: &Address,
+        pass: &mut Pass<'_, '_>,
+    ) -> bool {
+        let context = &mut *pass.context;
+        let (tables, cluster) = (
+            context.host.agreed_directory.tables(),
+            context.host.peers.founding(),
         );
-        let due = *self.unlisted_since.get_or_insert(context.now()) + UNLISTED_RECEIVER_TIMEOUT;
-        is_passed || is_known && context.has_come(due) && context.knows_directory_at(due)
+        let is_listed = directory::world(tables, context.world).is_some();
+        let settlement = match whereabouts(tables, cluster, to, head.stream) {
+            Whereabouts::Listed => {
+                self.unlisted_since = None;
+                return true;
+            }
+            _ if !is_listed && !planted("stale-directories-settle") => return true,
+            Whereabouts::Pending => {
+                reached("node: a bound message waits for its receiver's line");
+                return false;
+            }
+            Whereabouts::Succeeded(successor) => {
+                if self.settling.is_due(head.number, context) {
+                    pass.log(follow(name, to, successor));
+                }
+                return false;
+            }
+            Whereabouts::Ended(settlement) => settlement,
+            Whereabouts::Unknown => {
+                let since = *self.unlisted_since.get_or_insert(context.now());
+                let due = since + UNLISTED_RECEIVER_TIMEOUT;
+                if !(context.has_come(due) && context.knows_directory_at(due)) {
+                    return true;
+                }
+                Settlement::Gone(to.clone())
+            }
+        };
+        if self.settling.is_due(head.number, context) {
+            reached("node: a receiver is gone");
+            pass.settle(Input::from(settlement.into_input(name)).into(), head);
+        }
+        false
     }
 
     /// Gives up on what is in flight if its node is down or silent, and turns to the next voter.

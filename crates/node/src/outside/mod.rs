@@ -5,6 +5,7 @@
 
 mod calls;
 mod channel;
+mod receivers;
 pub(crate) mod relay;
 mod shares;
 mod witnesses;
@@ -18,7 +19,9 @@ use reprise_auth::Seal;
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
-use reprise_types::outside::{Address, Outcomes, OutsideInput, Parcel, Receipt, StreamId};
+use reprise_types::outside::{
+    Address, Outcomes, OutsideInput, Parcel, Receipt, Settlement, StreamId,
+};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, Features, Moment, NodeId, Position, Revision, Schema, WorldId, wire};
 use reprise_world::outside::{Outgoing, Outside};
@@ -51,6 +54,8 @@ pub(crate) struct Courier {
 struct Traffic {
     /// By the names of their receivers.
     channels: BTreeMap<String, Channel>,
+    /// The channel of each stream whose receiver has been restored under another name, and answers by that.
+    renamed: BTreeMap<StreamId, String>,
     calls: Calls,
     owed: BTreeMap<StreamId, OwedReceipt>,
     witnesses: Witnesses,
@@ -83,6 +88,7 @@ struct Pass<'a, 'b> {
     witnessed_through: u64,
     schema: Option<&'a Schema>,
     unscheduled: &'a mut Retry,
+    renamed: &'a mut BTreeMap<StreamId, String>,
     intake: &'a mut Intake,
     context: &'a mut Context<'b>,
 }
@@ -279,11 +285,8 @@ impl Courier {
                     && parcel.from.id != context.world;
             }
             OutsideInput::Receipt(receipt) => {
-                if let Some(traffic) = &mut self.traffic
-                    && let Some(channel) = traffic.channels.get_mut(&receipt.from.name)
-                {
-                    channel.on_receipt(receipt, &proposal);
-                    traffic.seen = None;
+                if let Some(traffic) = &mut self.traffic {
+                    traffic.on_receipt(receipt, &proposal);
                 }
             }
             _ => {}
@@ -393,6 +396,18 @@ impl Traffic {
             && self.unfinished.is_none()
     }
 
+    fn on_receipt(&mut self, receipt: &Receipt, proposal: &Proposal) {
+        let name = (self.renamed.get(&receipt.stream)).unwrap_or(&receipt.from.name);
+        let Some(channel) = self.channels.get_mut(name) else {
+            return;
+        };
+        channel.on_receipt(receipt, || match *name == receipt.from.name {
+            true => proposal.clone(),
+            false => Input::from(Settlement::Receipt(receipt.clone()).into_input(name)).into(),
+        });
+        self.seen = None;
+    }
+
     /// If the parcel is to be logged, returns the last number of its stream that has been taken.
     fn on_parcel(
         &mut self,
@@ -483,7 +498,7 @@ impl Traffic {
         let latest = &*progress.outside;
         let start = self.unfinished.take().map(|it| it.0).unwrap_or_default();
         if latest.is_held || progress.is_paused || !progress.is_published {
-            (self.channels, self.calls) = Default::default();
+            (self.channels, self.renamed, self.calls) = Default::default();
             return;
         }
         let agreed = progress.checks.agreed_outside.as_ref();
@@ -494,6 +509,7 @@ impl Traffic {
             witnessed_through: self.witnesses.agreed_through,
             schema: progress.schema.as_deref(),
             unscheduled: &mut self.unscheduled,
+            renamed: &mut self.renamed,
             intake,
             context,
         };
@@ -512,6 +528,7 @@ impl Traffic {
             let channel = self.channels.entry(name.clone()).or_default();
             if !channel.advance(name, may_linger, &mut pass) {
                 self.channels.remove(name);
+                pass.renamed.retain(|_, it| it != name);
             }
         }
         // One that began in the middle is followed by another, since the first destinations may have had news.

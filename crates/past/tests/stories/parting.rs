@@ -88,7 +88,8 @@ impl Pair {
     /// The west reads the east's final receipts, and plays on.
     fn part(&mut self) {
         let receipts = self.east.world.outside().final_receipts();
-        let ended = final_receipt(&receipts, &address(&self.east), self.stream);
+        let ended = final_receipt(&receipts, &address(&self.east), self.stream)
+            .map(|it| it.into_input("east"));
         hear(&mut self.west, ended.unwrap());
         self.west.call("stock", (0u64, 0u64));
     }
@@ -167,7 +168,8 @@ fn a_sender_goes_back_if_its_receiver_has_what_the_final_receipts_deny() {
         pair.east.world.outside().final_receipts(),
     );
     pair.deliver(2);
-    let ended = final_receipt(&receipts, &address(&pair.east), pair.stream);
+    let ended =
+        final_receipt(&receipts, &address(&pair.east), pair.stream).map(|it| it.into_input("east"));
     hear(&mut pair.west, ended.unwrap());
 
     assert_eq!(pair.west_beside_the_end(), before);

@@ -76,6 +76,58 @@ pub enum OutsideInput {
     },
     /// As `Parcel`, for messages that the named world's timers have caused, however many worlds lie between. From revision 7.
     Routine(Parcel, WorldId),
+    /// Binds to a later life of their receiver's line the messages for a name that are bound to the history with this
+    /// nonce. That life may have another name. If it ended in an earlier cluster, it has the directory's id. From revision 8.
+    Follow {
+        name: String,
+        from: u64,
+        to: Address,
+    },
+    /// Settles messages for this name, whose receiver has been restored under another. From revision 8.
+    Renamed(String, Settlement),
+}
+
+/// What a sender learns of the messages that are bound to one history. Each is as the [`OutsideInput`] of its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Settlement {
+    Receipt(Receipt),
+    Ended {
+        receipt: Receipt,
+        doubtful_through: Option<Timestamp>,
+    },
+    Gone(Address),
+}
+
+impl Settlement {
+    /// The input for the messages that were sent to this name.
+    pub fn into_input(self, name: &str) -> OutsideInput {
+        let receiver = match &self {
+            Self::Receipt(receipt) | Self::Ended { receipt, .. } => &receipt.from,
+            Self::Gone(address) => address,
+        };
+        match self {
+            _ if receiver.name != name => OutsideInput::Renamed(name.to_owned(), self),
+            Self::Receipt(receipt) => OutsideInput::Receipt(receipt),
+            Self::Ended {
+                receipt,
+                doubtful_through,
+            } => OutsideInput::Ended {
+                receipt,
+                doubtful_through,
+            },
+            Self::Gone(address) => OutsideInput::Gone(address),
+        }
+    }
+}
+
+/// What a restore tells a new world of where it comes from. One that is told nothing takes itself for a fork.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// Whether it is a fork after all, as when it takes a fork's place or is a fork's match.
+    pub is_fork: bool,
+    /// The unbound messages with higher numbers have left in no history that counts. With `None`, any may have.
+    pub unsent_after: Option<u64>,
 }
 
 impl OutsideInput {

@@ -144,6 +144,7 @@ impl World {
                 // They may be large, so they have their own checksum and are added below.
                 failed_timers: Arc::default(),
                 outside: Arc::default(),
+                lineage: self.game.outside.lineage,
                 former: self.game.former.clone(),
                 allowance_bytes: self.game.limits.allowance_bytes,
                 trace: self.game.trace,
@@ -189,6 +190,7 @@ impl World {
             .ok_or_else(|| inconsistent("its failed timers contradict their hashes"))?;
         world.game.former = header.sections.former;
         world.game.outside = header.sections.outside;
+        world.game.outside_mut().lineage = header.sections.lineage;
         world.game.limits.allowance_bytes = header.sections.allowance_bytes;
         world.game.trace = header.sections.trace;
         (world.game.upgrades).set_room(header.sections.upgrade_room);

@@ -81,6 +81,8 @@ sections! {
 
     /// The outbox, the inboxes and the settings.
     "outside" => outside: Arc<crate::outside::Outside>,
+    /// What those know of the world's place among the others.
+    "lineage" => lineage: crate::outside::Lineage,
 
     /// The hash of every write, event and result so far.
     "trace" => trace: Trace,

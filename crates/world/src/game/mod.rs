@@ -71,6 +71,8 @@ pub(crate) struct Game {
     firing: Option<Firing>,
     /// The world whose timer has caused the message or the outcome whose reducer is running.
     timer_of: Option<reprise_types::WorldId>,
+    /// Only a replay asks for these, and they are no part of the state.
+    pub(crate) dealings: Option<Box<crate::outside::Dealings>>,
     /// The largest result that the present input may have. It is taken if one is undone for being larger.
     pub(crate) result_room: Option<usize>,
     /// The packed `Option<Account>` that the present input has brought.
@@ -157,6 +159,7 @@ impl Game {
             scratch: Cell::default(),
             firing: None,
             timer_of: None,
+            dealings: None,
             result_room: None,
             account: None,
             assumes_accounts: false,

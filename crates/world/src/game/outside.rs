@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
-use reprise_sandbox::{Finished, HostFault, Module, OutsideCall};
+use reprise_sandbox::{Finished, HostFault, OutsideCall};
 use reprise_types::outside::{
-    Address, Message, Order, Outcome, OutsideInput, Parcel, Payload, Receipt, Response, StreamId,
+    Address, Message, Order, Outcome, OutsideInput, Parcel, Payload, Receipt, Response, Settlement,
     Target,
 };
 use reprise_types::probe::{planted, reached};
 use reprise_types::{
     Answer, Bytes, Data, ErrorCode, Failure, Features, Identity, LogLevel, LogLine, Position,
-    ReducerId, Revision, Timestamp, Trigger, WorldId, wire,
+    ReducerId, Revision, Timestamp, Trigger, WorldId,
 };
 
 use super::{Game, Rules, never_runs};
@@ -21,7 +21,9 @@ use crate::limits::{
     MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_OUTCOMES_PER_INPUT, MAX_REASON_BYTES,
     OUTCOME_WORK_PER_INPUT_US,
 };
-use crate::outside::{Correspondent, FailedOutcome, Outgoing, Outside};
+use crate::outside::{
+    BIRTH, Correspondent, Dealing, END, FailedOutcome, Outgoing, Outside, draw_stream, stream_to,
+};
 
 type Done = Result<(), HostFault>;
 /// The metered work that was done, in microseconds.
@@ -76,6 +78,7 @@ impl Game {
                 self.emitted.logs.push(warning(advice, clock));
             }
             let bound_to = self.outside.binding_for(destination, clock.time);
+            bound_to.iter().for_each(|it| self.hear_birth(it, clock));
             let Outside {
                 outbox, address, ..
             } = self.outside_mut();
@@ -107,14 +110,23 @@ impl Game {
                     self.obey(&Order::Secret(name.clone(), Some(new.clone())), clock, out)?;
                 }
             }
-            OutsideInput::CloseRoute(to) => self.outside_mut().close_route(to),
+            OutsideInput::CloseRoute(to) => self.outside_mut().close_route(&to.name),
             _ if self.check_running().is_err() => {}
             OutsideInput::Bind {
                 name,
                 through,
                 to: Some(to),
             } => {
-                self.outside_mut().outbox.bind(name, *through, to);
+                if self.outside_mut().outbox.bind(name, *through, to) && !name.contains('/') {
+                    self.hear_birth(to, clock);
+                }
+            }
+            OutsideInput::Follow { name, from, to } => {
+                if self.outside_mut().outbox.rebind(name, *from, to) {
+                    reached("world: messages follow their receiver's line");
+                    self.outside_mut().close_route(name);
+                    self.hear_birth(to, clock);
+                }
             }
             OutsideInput::Bind {
                 name,
@@ -122,14 +134,25 @@ impl Game {
                 to: None,
             } => self.turn_back(name, *through, clock, out)?,
             OutsideInput::Route(to) => self.outside_mut().open_route(to, clock.time),
-            OutsideInput::Gone(address) => self.give_up_on(address, clock, out)?,
+            OutsideInput::Gone(from) | OutsideInput::Renamed(_, Settlement::Gone(from)) => {
+                self.give_up_on(queue_of(input, from), from, clock, out)?
+            }
             OutsideInput::Ended {
                 receipt,
                 doubtful_through,
-            } => {
-                self.outside_mut().close_route(&receipt.from);
+            }
+            | OutsideInput::Renamed(
+                _,
+                Settlement::Ended {
+                    receipt,
+                    doubtful_through,
+                },
+            ) => {
+                let name = queue_of(input, &receipt.from);
+                self.outside_mut().close_route(name);
                 let outcome = |it: &Outgoing| final_outcome(it, receipt, *doubtful_through);
-                self.settle_bound((&receipt.from, receipt.position), outcome, clock, out)?;
+                let heard = (&receipt.from, receipt.position);
+                self.settle_bound(name, heard, outcome, clock, out)?;
             }
             OutsideInput::Unaccepted(parcel) if self.outside.accepts(&parcel.from) => {
                 reached("world: a stranger has been accepted meanwhile");
@@ -140,15 +163,13 @@ impl Game {
             OutsideInput::Routine(parcel, world) => {
                 self.with_cause(Some(*world), |game| game.take_parcel(parcel, clock, out))?
             }
-            OutsideInput::Receipt(Receipt {
-                from,
-                position,
-                stream,
-                outcomes,
-            }) => {
+            OutsideInput::Receipt(receipt)
+            | OutsideInput::Renamed(_, Settlement::Receipt(receipt)) => {
+                let is_in_stream = |it: &Outgoing| it.stream == receipt.stream;
                 let outcome =
-                    |it: &Outgoing| outcomes.of(it.number).filter(|_| it.stream == *stream);
-                self.settle_bound((from, *position), outcome, clock, out)?;
+                    |it: &Outgoing| receipt.outcomes.of(it.number).filter(|_| is_in_stream(it));
+                let heard = (&receipt.from, receipt.position);
+                self.settle_bound(queue_of(input, &receipt.from), heard, outcome, clock, out)?;
             }
             OutsideInput::Fetched {
                 destination,
@@ -172,22 +193,21 @@ impl Game {
     }
 
     /// Settles the messages for a history that will never say what became of them.
-    fn give_up_on(&mut self, address: &Address, clock: &mut Clock, out: &mut Output) -> Done {
-        self.outside_mut().close_route(address);
+    fn give_up_on(
+        &mut self,
+        name: &str,
+        address: &Address,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        self.outside_mut().close_route(name);
         let is_original = *address == Address::nowhere(&address.name)
             && Features::at(clock.revision).keeps_final_receipts;
         let unknown = match is_original {
             true => Outcome::Unknown("it is left to the world that this is a copy of".into()),
             false => unanswered(&address.name),
         };
-        // No position of the deleted history is consistent with having given up on it.
-        self.settle_bound(
-            (address, Position(u64::MAX)),
-            |_| Some(unknown.clone()),
-            clock,
-            out,
-        )?;
-        Ok(())
+        self.settle_bound(name, (address, END), |_| Some(unknown.clone()), clock, out)
     }
 
     fn take_parcel(&mut self, parcel: &Parcel, clock: &mut Clock, out: &mut Output) -> Done {
@@ -290,6 +310,26 @@ impl Game {
         self.run(reducer, arguments, (Identity::WORLD, None), clock, out)
     }
 
+    /// A message that has just been bound needs its receiver to exist.
+    fn hear_birth(&mut self, to: &Address, clock: &Clock) {
+        let is_heard = Features::at(clock.revision).hears_births;
+        match self.outside.correspondent(to.nonce) {
+            _ if planted("binding-hears-nothing") => {}
+            None if is_heard => self.depend_on((to, BIRTH), (0, 0), clock),
+            _ => self.note_dealing(to, BIRTH),
+        }
+    }
+
+    fn note_dealing(&mut self, with: &Address, position: Position) {
+        if let Some(dealings) = &mut self.dealings
+            && *with != Address::nowhere(&with.name)
+        {
+            let name = with.name.clone();
+            let dealing = (dealings.entry(with.nonce)).or_insert(Dealing { name, position });
+            dealing.position = dealing.position.max(position);
+        }
+    }
+
     /// Notes that an input has brought news of another history.
     fn depend_on(
         &mut self,
@@ -297,6 +337,17 @@ impl Game {
         (received, delivered): (u64, u64),
         clock: &Clock,
     ) {
+        self.note_dealing(from, position);
+        if Features::at(clock.revision).hears_births {
+            if *from == Address::nowhere(&from.name) {
+                return;
+            }
+            // One that has ended may be of an earlier cluster. If not, it was heard of at the binding, or is older than this world.
+            if position != END && !planted("ids-are-not-heard") {
+                let lineage = &mut self.outside_mut().lineage;
+                lineage.newest_heard = lineage.newest_heard.max(from.id);
+            }
+        }
         let (name, heard_at) = (from.name.clone(), clock.time);
         self.outside_mut().hear(
             from.nonce,
@@ -324,9 +375,7 @@ impl Game {
                     format!("{name} is not allowed; start the nodes with `--allow-http {name}`")
                 }
             };
-            let own = self.outside.outbox.stream.map(|it| stream_to(it, name));
-            // The history that wrote a request of another stream went on, and may have sent it.
-            let outcome: Outcome = match Some(outgoing.stream) == own {
+            let outcome: Outcome = match self.outside.has_never_left(outgoing) {
                 true => Outcome::Refused(reason),
                 false => Outcome::Unknown(reason),
             };
@@ -338,6 +387,7 @@ impl Game {
     /// Settles the first requests of a queue, for as long as they are bound to a history and have outcomes.
     fn settle_bound(
         &mut self,
+        name: &str,
         (from, position): (&Address, Position),
         outcome: impl Fn(&Outgoing) -> Option<Outcome>,
         clock: &mut Clock,
@@ -346,13 +396,9 @@ impl Game {
         let queue = self
             .outside
             .outbox
-            .after(&from.name, 0)
+            .after(name, 0)
             .take(MAX_OUTCOMES_PER_INPUT);
-        let bound = queue.take_while(|it| {
-            it.bound_to
-                .as_ref()
-                .is_some_and(|it| it.nonce == from.nonce)
-        });
+        let bound = queue.take_while(|it| it.is_bound_to(from.nonce));
         let settled = Vec::from_iter(bound.map_while(|it| Some((outcome(it)?, it.clone()))));
         if !settled.is_empty() {
             let delivered = self.settle_first(settled, clock, out)?;
@@ -561,14 +607,12 @@ fn final_outcome(
     })
 }
 
-fn draw_stream(from: &impl serde::Serialize) -> StreamId {
-    let hash = Module::hash_of(&wire::encode(from));
-    StreamId(*hash.first_chunk().expect("a hash is 32 bytes"))
-}
-
-/// Whoever knows a stream can speak for it. So each destination has its own, which tells nothing of another's.
-fn stream_to(root: StreamId, destination: &str) -> StreamId {
-    draw_stream(&(root, destination))
+/// The name under which the messages wait that an input settles.
+fn queue_of<'a>(input: &'a OutsideInput, receiver: &'a Address) -> &'a str {
+    match input {
+        OutsideInput::Renamed(name, _) => name,
+        _ => &receiver.name,
+    }
 }
 
 fn ran(result: Result<(), Failure>, clock: &Clock) -> Answer {

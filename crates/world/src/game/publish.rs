@@ -95,7 +95,7 @@ impl Game {
         next.trace = self.trace;
         next.outside = match self.rules {
             // What a restore that never opened has brought is not this module's.
-            Rules::Restoring(_) => Arc::new(self.outside.cleared(false)),
+            Rules::Restoring(_) => Arc::new(self.outside.cleared()),
             _ => self.outside.clone(),
         };
         next.limits.cap_bytes = self.limits.cap_bytes;

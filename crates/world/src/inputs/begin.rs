@@ -47,7 +47,8 @@ impl World {
         self.clock.skip(UNKNOWN_POSITIONS.saturating_mul(eras - 1));
         out.has_leapt = true;
         // The requests that were given up may have left, so their numbers must not be used again.
-        self.game.outside_mut().outbox.stream = None;
+        let outside = self.game.outside_mut();
+        (outside.outbox.stream, outside.lineage.unsent_after) = (None, None);
         self.end_every_session(out);
     }
 

@@ -80,6 +80,18 @@ impl World {
         &self.ancestors
     }
 
+    /// As [`Outside::is_fork`](crate::outside::Outside::is_fork). Before revision 8 no world was told, so any whose
+    /// outbox is held is taken for one, unless it has taken another's place or is a match.
+    pub(crate) fn is_fork(&self) -> bool {
+        if Features::at(self.revision()).knows_provenance {
+            return self.game.outside.is_fork();
+        }
+        let has_succeeded = |it: &Ancestor| it.succession != Succession::Copy;
+        self.game.outside.is_held
+            && !self.ancestors.last().is_some_and(has_succeeded)
+            && self.keys.match_opening().is_none()
+    }
+
     /// Prepares a replayed state for a world that is restored from the one with this name and nonce. With `None` it
     /// is for a fork, which has no ancestors.
     pub fn bequeath(&mut self, from: Option<(&str, u64)>, succession: Succession) {
@@ -111,7 +123,8 @@ impl World {
             true => self.game.failed_timer_steps(step_bytes),
             false => Vec::new(),
         };
-        let outside = self.game.outside.template(step_bytes);
+        let is_fork = self.is_fork() && !probe::planted("matches-of-forks-send");
+        let outside = (self.game.outside).template(step_bytes, is_fork, self.revision());
         let rows = self.game.filling(step_bytes)?;
         let is_readable = Features::at(self.revision()).restores_conversions;
         Some(
@@ -182,8 +195,7 @@ impl World {
                 Ok(()) => {
                     self.forget_carried_receipts();
                     self.ancestors.clear();
-                    let is_held = Features::at(self.revision()).reaches_outside;
-                    self.game.outside = self.game.outside.cleared(is_held).into();
+                    self.game.outside = self.game.outside.before_restore(revision).into();
                     Ok(())
                 }
                 Err(LoadError::Invalid(problem)) => Err(problem),
@@ -197,6 +209,9 @@ impl World {
             } => self
                 .game
                 .restore_failed_timers(form, timers, *discarded, revision),
+            &Restoration::Provenance(it) => {
+                (self.game.check_restoring()).map(|()| self.game.outside_mut().take_provenance(it))
+            }
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
@@ -317,9 +332,12 @@ impl World {
             .map(|&(who, id)| (id, who));
         let sessions: BTreeMap<_, _> = sessions.collect();
         let accounts = std::mem::take(&mut self.carried_accounts);
-        // Only a match opens with an outbox that is not held.
+        // Only a match comes to its opening with an outbox that is not held.
         let is_match =
             Features::at(self.revision()).template_players_leave && !self.game.outside.is_held;
+        if self.game.outside.is_fork() {
+            self.game.outside_mut().is_held = true;
+        }
         if is_match && Features::at(self.revision()).matches_refuse_earlier_sessions {
             self.keys.note_match_opening(self.clock.position);
         }

@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Pledge, Revision};
+use reprise_types::{Features, Pledge, Revision};
 
 use crate::World;
 use reprise_directory as directory;
@@ -25,8 +25,11 @@ impl World {
             reached("world: a node has joined since the pledges were gathered");
             return Ok(());
         }
-        let before = self.revision();
+        let (before, is_fork) = (self.revision(), self.is_fork());
         self.clock.revision = Revision::common_to(pledges).max(before);
+        if is_fork && Features::at(self.revision()).knows_provenance {
+            self.game.outside_mut().lineage.is_fork = true;
+        }
         self.game.allow_for_indexes(before, self.clock.revision);
         self.game.begin_recording_forms(before, self.clock.revision);
         known(self.revision()).map(drop)

@@ -5,11 +5,11 @@
 use std::cmp::Reverse;
 
 use reprise_sandbox::Module;
-use reprise_types::outside::{Address, Outcome, Outcomes, OutsideInput, Receipt, StreamId};
-use reprise_types::{Bytes, Position, Timestamp, wire};
+use reprise_types::outside::{Address, Outcome, Outcomes, Receipt, Settlement, StreamId};
+use reprise_types::{Bytes, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
-use super::Outside;
+use super::{END, Outside};
 use crate::limits::{FINAL_RECEIPTS_HEADER_BYTES, MAX_FINAL_RECEIPTS_BYTES};
 
 type StreamHash = [u8; 8];
@@ -57,18 +57,22 @@ impl Outside {
     }
 }
 
-/// The input that settles a stream's messages to a deleted history, if these [final receipts](Outside::final_receipts) are its.
-pub fn final_receipt(receipts: &[u8], from: &Address, stream: StreamId) -> Option<OutsideInput> {
+/// The nonce of the history that has left these [final receipts](Outside::final_receipts).
+pub fn final_receipts_nonce(mut receipts: &[u8]) -> Option<u64> {
+    wire::take(&mut receipts).ok()
+}
+
+/// What settles a stream's messages to a deleted history, if these [final receipts](Outside::final_receipts) are its.
+pub fn final_receipt(receipts: &[u8], from: &Address, stream: StreamId) -> Option<Settlement> {
     let kept = wire::decode::<FinalReceipts>(receipts)
         .ok()
         .filter(|it| it.nonce == from.nonce)?;
     let hash = hash(stream);
     let own = kept.streams.into_iter().find(|it| it.0 == hash);
-    Some(OutsideInput::Ended {
+    Some(Settlement::Ended {
         receipt: Receipt {
             from: from.clone(),
-            // No position of the deleted history is consistent with having given up on it.
-            position: Position(u64::MAX),
+            position: END,
             stream,
             outcomes: own.map(|it| it.1).unwrap_or_default(),
         },

@@ -130,6 +130,11 @@ impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
         aged.pop().map(|it| it.0)
     }
 
+    /// Whether a map that loses entries only by [`evict`](Self::evict) is large enough to have lost some.
+    pub(crate) fn may_have_evicted(&self, limit: usize) -> bool {
+        self.len() >= limit - limit / 16
+    }
+
     /// Whether one entry is still what was hashed.
     pub(crate) fn is_intact(&self, key: &K) -> bool {
         self.entries

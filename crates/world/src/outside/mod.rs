@@ -3,6 +3,7 @@
 
 mod final_receipts;
 mod hashed_map;
+mod hearing;
 mod inbox;
 mod outbox;
 mod parcels;
@@ -10,20 +11,20 @@ mod restoring;
 mod webhooks;
 
 use reprise_sandbox::Surroundings;
-use reprise_types::outside::{Address, Order, Webhook};
-use reprise_types::{Bytes, Position, Timestamp, wire};
+use reprise_types::outside::{Address, Order, Provenance, Webhook};
+use reprise_types::{Bytes, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::final_receipts::final_receipt;
+pub use self::final_receipts::{final_receipt, final_receipts_nonce};
 use self::hashed_map::HashedMap;
+pub use self::hearing::{BIRTH, Correspondent, Dealing, Dealings, END};
 pub use self::inbox::Inboxes;
 pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};
+pub(crate) use self::outbox::{draw_stream, stream_to};
 pub use self::restoring::RESTORE_SETTING;
 use self::webhooks::Deliveries;
-use crate::limits::{
-    MAX_CORRESPONDENTS, MAX_ROUTES, MAX_SETTING_BYTES, MAX_SETTINGS, ROUTE_LIFETIME,
-};
+use crate::limits::{MAX_ROUTES, MAX_SETTING_BYTES, MAX_SETTINGS, ROUTE_LIFETIME};
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +50,22 @@ pub struct Outside {
     routes: HashedMap<String, (Address, Timestamp)>,
     /// During a restore that brings an outbox, the nonce of the history that it comes from.
     predecessor: Option<u64>,
+    /// A snapshot has this in a section of its own.
+    #[serde(skip)]
+    pub(crate) lineage: Lineage,
+    /// What a replayed state is to tell its successor. It is no part of the state.
+    #[serde(skip)]
+    bequest: Option<Provenance>,
+}
+
+/// What a world knows of its place among the others, from revision 8.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    pub(crate) newest_heard: WorldId,
+    /// See [`Outside::is_fork`].
+    pub(crate) is_fork: bool,
+    /// As in [`Provenance`].
+    pub(crate) unsent_after: Option<u64>,
 }
 
 /// How much has passed between a world and the outside.
@@ -61,21 +78,6 @@ pub struct Totals {
     /// The messages of other worlds that have been run or refused here.
     pub received: u64,
     pub webhooks: u64,
-}
-
-/// Another world's history, on which this world's state depends.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Correspondent {
-    /// That world's name.
-    pub name: String,
-    /// This state is consistent with that history only from this position on.
-    pub position: Position,
-    /// When it was last heard from.
-    pub heard_at: Timestamp,
-    /// How many of its messages have committed here.
-    pub received: u64,
-    /// How many of this world's messages are known to have committed there.
-    pub delivered: u64,
 }
 
 impl Outside {
@@ -94,10 +96,20 @@ impl Outside {
             self.predecessor.map_or(0, u128::from),
         ];
         let rest = (&self.address, self.is_held, self.totals);
-        match maps == [0; 10] && rest == (&Address::default(), false, Totals::default()) {
+        let hash = match maps == [0; 10] && rest == (&Address::default(), false, Totals::default())
+        {
             true => 0,
             false => xxh3_128(&wire::encode(&(maps, rest))),
+        };
+        match self.lineage == Lineage::default() {
+            true => hash,
+            false => xxh3_128(&wire::encode(&(hash, self.lineage))),
         }
+    }
+
+    /// Whether the world is a fork or another copy, or a match of one, whose outbox has never been released.
+    pub fn is_fork(&self) -> bool {
+        self.lineage.is_fork
     }
 
     /// Whether everything is still what was hashed.
@@ -136,8 +148,8 @@ impl Outside {
         self.routes.evict(MAX_ROUTES, |it| it.1);
     }
 
-    pub(crate) fn close_route(&mut self, to: &Address) {
-        self.routes.remove(&to.name);
+    pub(crate) fn close_route(&mut self, name: &str) {
+        self.routes.remove(&name.to_owned());
     }
 
     /// What a message that is made now is bound to. It may not overtake one that has yet to be bound.
@@ -191,28 +203,6 @@ impl Outside {
         self.deliveries.has(delivery)
     }
 
-    /// The histories that this one has heard from, by their nonces.
-    pub fn correspondents(&self) -> impl Iterator<Item = (&u64, &Correspondent)> {
-        self.correspondents.iter()
-    }
-
-    /// One of them.
-    pub fn correspondent(&self, nonce: u64) -> Option<&Correspondent> {
-        self.correspondents.get(&nonce)
-    }
-
-    /// Adds what one input has brought from a history.
-    pub(crate) fn hear(&mut self, nonce: u64, mut news: Correspondent) {
-        if let Some(earlier) = self.correspondent(nonce) {
-            news.position = news.position.max(earlier.position);
-            news.received += earlier.received;
-            news.delivered += earlier.delivered;
-        }
-        self.correspondents.insert(nonce, news);
-        self.correspondents
-            .evict(MAX_CORRESPONDENTS, |it| it.heard_at);
-    }
-
     /// The state after an order that runs no reducer.
     pub(crate) fn configured(&self, order: &Order) -> Result<Self, String> {
         let mut next = self.clone();
@@ -224,7 +214,10 @@ impl Outside {
                     .set(name, sealed.as_deref().map(Bytes::copy_from_slice));
             }
             Order::Webhook(reducer, webhook) => next.webhooks.set(reducer, webhook),
-            Order::Hold(is_held) => next.is_held = is_held,
+            Order::Hold(is_held) => {
+                next.is_held = is_held;
+                next.lineage.is_fork &= is_held;
+            }
             Order::RetryFailed(_) | Order::DropFailed(_) | Order::Deliver(..) => {}
         }
         let count =

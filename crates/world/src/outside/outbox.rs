@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use reprise_sandbox::Module;
 use reprise_types::outside::{Address, Request, StreamId};
 use reprise_types::{Bytes, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,10 @@ pub struct FailedOutcome {
 }
 
 impl Outgoing {
+    pub(crate) fn is_bound_to(&self, nonce: u64) -> bool {
+        self.bound_to.as_ref().is_some_and(|it| it.nonce == nonce)
+    }
+
     fn key(&self) -> (String, u64) {
         (self.request.target.destination().to_owned(), self.number)
     }
@@ -98,6 +103,11 @@ impl Outbox {
     /// Whether a request is still what was hashed. One that is not must not leave.
     pub fn is_intact(&self, outgoing: &Outgoing) -> bool {
         self.entries.is_intact(&outgoing.key())
+    }
+
+    /// The stream of the requests for a destination that are made in this life and era, once there has been a request.
+    pub(crate) fn own_stream(&self, destination: &str) -> Option<StreamId> {
+        self.stream.map(|root| stream_to(root, destination))
     }
 
     /// The number of the latest request.
@@ -211,16 +221,31 @@ impl Outbox {
             .take_while(move |it| it.number <= through)
     }
 
-    pub(crate) fn bind(&mut self, destination: &str, through: u64, to: &Address) {
+    /// Returns whether there were any to bind.
+    pub(crate) fn bind(&mut self, destination: &str, through: u64, to: &Address) -> bool {
         let Some(mut queue) = self.queue(destination).copied() else {
-            return;
+            return false;
         };
+        let before = queue.bound;
         for mut outgoing in Vec::from_iter(self.unbound(destination, through).cloned()) {
             queue.bound = outgoing.number;
             outgoing.bound_to = Some(to.clone());
             self.entries.insert(outgoing.key(), outgoing);
         }
         self.queues.insert(destination.to_owned(), queue);
+        queue.bound != before
+    }
+
+    /// Binds to another history a destination's requests for the one with this nonce. Returns whether there were any.
+    pub(crate) fn rebind(&mut self, destination: &str, nonce: u64, to: &Address) -> bool {
+        let is_bound = |it: &&Outgoing| it.is_bound_to(nonce);
+        let bound = Vec::from_iter(self.after(destination, 0).filter(is_bound).cloned());
+        let has_any = !bound.is_empty();
+        for mut outgoing in bound {
+            outgoing.bound_to = Some(to.clone());
+            self.entries.insert(outgoing.key(), outgoing);
+        }
+        has_any
     }
 
     /// The same for all of a destination's requests, whatever they were bound to.
@@ -252,4 +277,14 @@ impl Outbox {
         self.bytes -= failed.weight();
         Some(failed)
     }
+}
+
+pub(crate) fn draw_stream(from: &impl Serialize) -> StreamId {
+    let hash = Module::hash_of(&wire::encode(from));
+    StreamId(*hash.first_chunk().expect("a hash is 32 bytes"))
+}
+
+/// Whoever knows a stream can speak for it. So each destination has its own, which tells nothing of another's.
+pub(crate) fn stream_to(root: StreamId, destination: &str) -> StreamId {
+    draw_stream(&(root, destination))
 }

@@ -1,19 +1,17 @@
 //! Carrying a world's dealings with the outside into a restored world, whose outbox is then held.
 
-use std::sync::Arc;
-
 use reprise_types::input::Restoration;
-use reprise_types::outside::{Address, Order, StreamId, Target};
+use reprise_types::outside::{Address, Order, Provenance, StreamId, Target};
 use reprise_types::{Bytes, Digest, Features, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::inbox::Inbox;
 use super::webhooks::DeliveryId;
-use super::{FailedOutcome, Outgoing, Outside};
+use super::{FailedOutcome, Lineage, Outgoing, Outside};
 use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_REASON_BYTES, MAX_RESTORE_MARK_BYTES};
 
-/// The setting that a world has until all that are restored with it are open.
+/// The setting by which revision 7 marked a world until all that were restored with it were open.
 pub const RESTORE_SETTING: &str = "reprise-restore";
 
 /// One piece of the state. These are in logs, so add variants last.
@@ -73,7 +71,7 @@ impl Outside {
     /// Ends a restore. The messages that the old world had for itself are now for this one, if it has the same name.
     pub(crate) fn succeed(&mut self) {
         if let Some(nonce) = self.predecessor.take() {
-            self.rebind(nonce, &self.address.clone());
+            self.outbox.rebind(&self.address.name, nonce, &self.address);
         }
     }
 
@@ -86,10 +84,23 @@ impl Outside {
         accepted.chain(settings)
     }
 
-    /// The steps that give a match only those. It has sent nothing that it could repeat, so its outbox is not held.
-    pub(crate) fn template(&self, step_bytes: usize) -> Vec<Restoration> {
-        let orders = self.plain_orders().chain([Order::Hold(false)]);
-        steps(orders.map(Piece::Order), step_bytes)
+    /// The steps that give a match only those. It has sent nothing that it could repeat, so its outbox is not held,
+    /// unless this world is a fork. A match of one is told so if it can be, and is otherwise just never released.
+    pub(crate) fn template(
+        &self,
+        step_bytes: usize,
+        is_fork: bool,
+        revision: Revision,
+    ) -> Vec<Restoration> {
+        let is_told = is_fork && Features::at(revision).knows_provenance;
+        let release = (is_told || !is_fork).then_some(Order::Hold(false));
+        let orders = self.plain_orders().chain(release);
+        let mut steps = steps(orders.map(Piece::Order), step_bytes);
+        steps.extend(is_told.then_some(Restoration::Provenance(Provenance {
+            is_fork,
+            unsent_after: None,
+        })));
+        steps
     }
 
     /// The steps that give a new world all this. A request keeps its stream and number, and so its key.
@@ -131,7 +142,9 @@ impl Outside {
                 .iter()
                 .map(|(it, ())| Piece::Delivery(it.0, it.1)),
         );
-        steps(pieces, step_bytes)
+        let mut steps = steps(pieces, step_bytes);
+        steps.extend(self.bequest.map(Restoration::Provenance));
+        steps
     }
 
     /// Takes one of those steps. It is its sender's word, so it is held to the usual bounds.
@@ -143,7 +156,7 @@ impl Outside {
                         && mark.len() <= MAX_RESTORE_MARK_BYTES
                         && Features::at(revision).guards_unfinished_restores =>
                 {
-                    self.mark_restore(Some(mark));
+                    self.settings.insert(name, mark);
                 }
                 Piece::Order(order) => *self = self.configured(&order)?,
                 Piece::Outgoing(outgoing) => {
@@ -179,56 +192,90 @@ impl Outside {
         outgoing.request.check()
     }
 
-    /// Binds the requests for one history to the one that is restored from it.
-    pub(crate) fn rebind(&mut self, old_nonce: u64, new: &Address) {
-        let is_bound =
-            |it: &&Outgoing| it.bound_to.as_ref().is_some_and(|it| it.nonce == old_nonce);
-        for mut outgoing in
-            Vec::from_iter(self.outbox.after(&new.name, 0).filter(is_bound).cloned())
-        {
-            outgoing.bound_to = Some(new.clone());
-            self.outbox
-                .entries
-                .insert((new.name.clone(), outgoing.number), outgoing);
-        }
+    /// Whether a request that is not bound is known to have left in no history that counts. The history that made one
+    /// of another stream went on. No restore undoes what it then sent to a service.
+    pub(crate) fn has_never_left(&self, unbound: &Outgoing) -> bool {
+        let target = &unbound.request.target;
+        let is_vouched_for = (self.lineage.unsent_after).is_some_and(|it| unbound.number > it);
+        Some(unbound.stream) == self.outbox.own_stream(target.destination())
+            || is_vouched_for && matches!(target, Target::World { .. })
+    }
+
+    /// Readies a replayed state for the next life of its line.
+    pub(crate) fn prepare_successor(&mut self, is_fork: bool, has_accepted_loss: bool) {
+        self.forget_restore_mark();
+        // Its messages to itself then follow the line, whatever name that gets.
+        self.outbox
+            .bind(&self.address.name, u64::MAX, &self.address);
+
+        let worlds = self.outbox.queues().filter(|it| !it.0.contains('/'));
+        let unbound = worlds.flat_map(|it| self.outbox.unbound(it.0, u64::MAX));
+        let doubtful = unbound.filter(|it| !self.has_never_left(it));
+        let last_doubtful = doubtful.map(|it| it.number).max().unwrap_or(0);
+        self.bequest = Some(Provenance {
+            is_fork,
+            unsent_after: (!has_accepted_loss).then_some(last_doubtful),
+        });
+    }
+
+    pub(crate) fn take_provenance(&mut self, provenance: Provenance) {
+        self.lineage.is_fork = provenance.is_fork;
+        self.lineage.unsent_after = provenance.unsent_after;
     }
 
     /// Makes sure that none of the waiting messages leaves. Their streams and numbers are another world's, whose own
     /// attempts the receivers would then take for repeats.
     pub(crate) fn disown_messages(&mut self) {
+        self.forget_restore_mark();
         let queues = self.outbox.queues().map(|it| it.0.clone());
         for name in Vec::from_iter(queues.filter(|it| !it.contains('/'))) {
             self.outbox.bind_all(&name, &Address::nowhere(&name));
         }
     }
 
-    pub(crate) fn mark_restore(&mut self, mark: Option<String>) {
-        self.settings.set(RESTORE_SETTING.to_owned(), mark);
-    }
-
-    /// Has the messages that the world had for itself go to its successor, which has another name.
-    pub(crate) fn follow_rename(&mut self, new: &Address) {
-        let own = Vec::from_iter(self.outbox.after(&self.address.name, 0).cloned());
-        // A queue is in the order of its numbers, so two cannot be joined.
-        if self.outbox.queue(&new.name).is_some() {
-            return;
-        }
-        for mut outgoing in own {
-            self.outbox.remove(&outgoing);
-            if let Target::World { name, .. } = &mut Arc::make_mut(&mut outgoing.request).target {
-                name.clone_from(&new.name);
-            }
-            outgoing.bound_to = Some(new.clone());
-            self.outbox.push(outgoing);
-        }
+    fn forget_restore_mark(&mut self) {
+        self.settings.remove(&RESTORE_SETTING.to_owned());
     }
 
     /// A state with nothing but the same address.
-    pub(crate) fn cleared(&self, is_held: bool) -> Self {
+    pub(crate) fn cleared(&self) -> Self {
         Self {
             address: self.address.clone(),
-            is_held,
             ..Self::default()
         }
+    }
+
+    /// The state in which a restore begins.
+    pub(crate) fn before_restore(&self, revision: Revision) -> Self {
+        let features = Features::at(revision);
+        Self {
+            is_held: features.reaches_outside,
+            lineage: Lineage {
+                is_fork: features.knows_provenance,
+                ..Lineage::default()
+            },
+            ..self.cleared()
+        }
+    }
+}
+
+// TEMPORARY: only the command that goes by no record calls these.
+impl crate::World {
+    /// Readies the world to be restored together with another, whose history had `old_nonce`.
+    pub fn rebind(&mut self, old_nonce: u64, new: &Address) {
+        (self.game.outside_mut().outbox).rebind(&new.name, old_nonce, new);
+    }
+
+    /// Says which unfinished restore a state is about to be part of, if any.
+    pub fn mark_restore(&mut self, mark: Option<String>) {
+        (self.game.outside_mut().settings).set(RESTORE_SETTING.to_owned(), mark);
+    }
+
+    /// Readies the world to go on under another name, with the messages that it has sent to itself.
+    pub fn follow_rename(&mut self, new: &Address) {
+        let Outside {
+            outbox, address, ..
+        } = self.game.outside_mut();
+        outbox.bind_all(&address.name, new);
     }
 }

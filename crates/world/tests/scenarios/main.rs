@@ -13,6 +13,7 @@ mod hoarding;
 mod importing;
 mod keyed;
 mod late_retries;
+mod lines;
 mod memory;
 mod messages;
 mod mischief;

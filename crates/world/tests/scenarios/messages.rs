@@ -14,7 +14,7 @@ use crate::stage::*;
 static CARAVAN: LazyLock<Bytes> =
     LazyLock::new(|| reprise_builder::bundled_module("caravan").unwrap().into());
 
-fn empty(name: &str, nonce: u64) -> Stage {
+pub(crate) fn empty(name: &str, nonce: u64) -> Stage {
     let mut stage = Stage::over(World::new(runtime()).at_newest_revision());
     let address = Address {
         name: name.into(),
@@ -26,7 +26,7 @@ fn empty(name: &str, nonce: u64) -> Stage {
 }
 
 /// The west has five crates, and the east takes its messages.
-fn pair() -> (Stage, Stage) {
+pub(crate) fn pair() -> (Stage, Stage) {
     let (mut west, mut east) = (empty("west", 1), empty("east", 2));
     for stage in [&mut west, &mut east] {
         value(stage.ask(publish(CARAVAN.clone(), None)));
@@ -36,7 +36,7 @@ fn pair() -> (Stage, Stage) {
     (west, east)
 }
 
-fn restored(old: &Stage, nonce: u64) -> Stage {
+pub(crate) fn restored(old: &Stage, nonce: u64) -> Stage {
     let mut new = empty(&old.world.outside().address.name, nonce);
     for step in old.world.restoration(50).unwrap() {
         value(take_step(&mut new, step));
@@ -44,7 +44,7 @@ fn restored(old: &Stage, nonce: u64) -> Stage {
     new
 }
 
-fn take_step(new: &mut Stage, step: Restoration) -> Answer {
+pub(crate) fn take_step(new: &mut Stage, step: Restoration) -> Answer {
     let key =
         u128::from(new.world.outside().address.nonce) << 100 | u128::from(new.world.position().0);
     new.answer(keyed(Identity::OWNER, key, Action::Restore(step)))
@@ -67,12 +67,12 @@ fn webhook(number: u128) -> Action {
     ))
 }
 
-fn ship(from: &mut Stage) {
+pub(crate) fn ship(from: &mut Stage) {
     value(from.ask(invoke("ship", "east".to_owned())));
 }
 
 /// The messages after a number, as a primary would send them.
-fn parcel(from: &mut Stage, to: &Stage, after: u64) -> Parcel {
+pub(crate) fn parcel(from: &mut Stage, to: &Stage, after: u64) -> Parcel {
     let to = Some(to.world.outside().address.clone());
     from.apply([OutsideInput::Bind {
         name: "east".into(),
@@ -86,7 +86,7 @@ fn parcel(from: &mut Stage, to: &Stage, after: u64) -> Parcel {
         .unwrap()
 }
 
-fn exchange(from: &mut Stage, to: &mut Stage) -> [Input; 2] {
+pub(crate) fn exchange(from: &mut Stage, to: &mut Stage) -> [Input; 2] {
     let parcel = parcel(from, to, 0);
     let (stream, parcel) = (parcel.stream, Input::from(OutsideInput::Parcel(parcel)));
     to.apply([parcel.clone()]);
@@ -100,7 +100,7 @@ fn exchange(from: &mut Stage, to: &mut Stage) -> [Input; 2] {
     [parcel, receipt]
 }
 
-fn ids(stage: &Stage, table: &str) -> Vec<u64> {
+pub(crate) fn ids(stage: &Stage, table: &str) -> Vec<u64> {
     stage.rows(stage.world.tables().schema().table_id(table).unwrap())
 }
 
@@ -496,7 +496,7 @@ fn a_deleted_receivers_final_receipts_bring_back_just_the_crates_that_it_never_t
     let east = east.world.outside();
     let input =
         |from| reprise_world::outside::final_receipt(&east.final_receipts(), from, taken.stream);
-    west.apply([input(&east.address).unwrap().into()]);
+    west.apply([input(&east.address).unwrap().into_input("east").into()]);
 
     assert_eq!(
         (ids(&west, "cargo"), ids(&west, "doubt")),
@@ -523,7 +523,7 @@ fn doubts_behind_other_senders(last: u64) -> Vec<u64> {
     let east = east.world.outside();
     let input =
         reprise_world::outside::final_receipt(&east.final_receipts(), &east.address, taken.stream);
-    west.apply([input.unwrap().into()]);
+    west.apply([input.unwrap().into_input("east").into()]);
 
     ids(&west, "doubt")
 }
