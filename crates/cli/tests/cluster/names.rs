@@ -402,3 +402,21 @@ fn a_publish_that_makes_its_world_on_other_nodes_is_passed_on_to_them() {
     };
     assert!((0..12).any(is_placed_elsewhere));
 }
+
+#[test]
+fn a_node_that_was_away_does_not_give_a_deleted_namesakes_nonce() {
+    let mut stage = Stage::with("bank");
+    let old = stage.copy(2, "bank")["nonce"].take();
+    stage.kill(2).unwrap();
+    replace_bank(&stage, &[0, 1]);
+    let new = stage.copy(0, "bank")["nonce"].take();
+
+    [0, 1].into_iter().for_each(|it| stage.pause(it).unwrap());
+    stage.restart(2).unwrap();
+    let alone = find("its old copy", || stage.status(2, "bank").ok());
+    assert_eq!((&alone["nonce"], &alone["unconfirmed_nonce"]), (&Json::Null, &old));
+
+    [0, 1].into_iter().for_each(|it| stage.resume(it).unwrap());
+    let nonce = || Some(stage.status(2, "bank").ok()?["nonce"].take());
+    assert_eq!(find("a nonce", || nonce().filter(Json::is_string)), new);
+}

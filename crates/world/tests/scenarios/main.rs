@@ -21,6 +21,7 @@ mod placement;
 mod publishing;
 mod quota;
 mod recorder;
+mod restore_records;
 mod restoring;
 mod revisions;
 mod sessions;

@@ -1,0 +1,117 @@
+//! The routes by which a restore fences live worlds and writes its record.
+
+use reprise_directory::{Extent, Ledger, Line, PendingName, Record, Removal, Terms};
+use reprise_types::{Position, WorldNonce, wire};
+use serde_json::{Value as Json, json};
+
+use crate::backups::with_folder;
+use crate::restore_sequels::life_in;
+use crate::rig::{NODES, Stage, assert_says, wait_until};
+
+const NOTES: &str = "SELECT text FROM note";
+
+fn ask(stage: &Stage, method: &str, path: &str, body: &[u8]) -> Result<Json, String> {
+    let send = |node| stage.http(node, method, path, &stage.token, body);
+    (stage.insist(stage.running(), send).success()).map_err(|it| it.to_string())
+}
+
+fn fence(stage: &Stage) -> Json {
+    ask(stage, "PUT", "worlds/mischief/fence?restore=7", b"").unwrap()
+}
+
+fn wait_until_fenced(stage: &Stage) {
+    for node in stage.running() {
+        wait_until("the copy to turn clients away", || {
+            let refusal = stage.status(node, "mischief").unwrap_or_default()["refusal"].take();
+            refusal.as_str().is_some_and(|it| it.contains("fenced"))
+        });
+    }
+}
+
+/// Replaces the world by its state at position 3, and returns its nonce.
+fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
+    let answer = ask(stage, "GET", "restores", b"").unwrap();
+    let bytes = hex::decode(answer["ledger"].as_str().unwrap()).unwrap();
+    let mut ledger: Ledger = wire::decode(&bytes).unwrap();
+    let (line, life) = ledger.worlds.pop_first().unwrap();
+    let record = Record {
+        after: ledger.generation,
+        lines: vec![Line {
+            line,
+            life: line,
+            extent: Extent::Through(Position(3)),
+        }],
+        pending: vec![PendingName {
+            name: life.name.clone(),
+            line,
+            terms: Terms::default(),
+        }],
+        removals: vec![Removal {
+            world: life.id,
+            fence: fence["fence"].as_u64().unwrap(),
+            ..Removal::default()
+        }],
+        lives: vec![life],
+        ..Record::default()
+    };
+    ask(stage, "PUT", "restores/7/parts/0", &record.parts()[0]).unwrap();
+    ask(stage, "POST", "restores/7?parts=1", b"").map(|_| line)
+}
+
+#[test]
+fn a_fenced_world_stands_still_through_a_failover_and_goes_on_once_the_fence_is_lifted() {
+    let (folder, _, mut stage) = with_folder("mischief");
+    stage.run("write", json!({"text": "before"}));
+    let (life, primary) = (life_in(folder.path(), &stage, "mischief"), stage.leader());
+
+    let first = fence(&stage);
+    assert!(life.end().unwrap().0 >= first["index"].as_u64().unwrap());
+    stage.kill(primary).unwrap();
+    assert_eq!(fence(&stage), first);
+    wait_until_fenced(&stage);
+
+    ask(&stage, "DELETE", "restores/7", b"").unwrap();
+    stage.run("write", json!({"text": "after"}));
+    assert_says(replace(&stage, &first).unwrap_err(), "fence has been lifted");
+    assert_eq!(stage.rows(NOTES).as_array().unwrap().len(), 2);
+    assert_eq!(life.deletion().unwrap(), None);
+}
+
+#[test]
+fn the_fence_of_a_command_that_has_died_lapses() {
+    let stage = Stage::alone("mischief");
+    fence(&stage);
+    wait_until_fenced(&stage);
+
+    wait_until("the world to go on", || stage.copy(0, "mischief")["serving"] == true);
+
+    stage.run("write", json!({"text": "after"}));
+}
+
+#[test]
+fn a_replaced_world_ends_at_its_fence_and_its_name_takes_no_publish_until_it_is_filled() {
+    let (folder, _, stage) = with_folder("mischief");
+    stage.run("write", json!({"text": "before"}));
+    let life = life_in(folder.path(), &stage, "mischief");
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    let publish = || ask(&stage, "POST", "worlds/mischief/publish", &module);
+    let fence = fence(&stage);
+
+    let nonce = WorldNonce(replace(&stage, &fence).unwrap());
+
+    let archived = ask(&stage, "POST", "restores/archived", b"").unwrap();
+    assert_eq!(archived["archived"], true);
+    wait_until("the archive to have its end", || life.deletion().unwrap().is_some());
+    assert_eq!(life.deletion().unwrap().unwrap().last.0, fence["index"]);
+    for node in NODES {
+        wait_until("its copy to go", || stage.status(node, "mischief").is_err());
+    }
+    assert_says(publish().unwrap_err(), "409: ");
+    let fill = format!("worlds/mischief?fill={nonce}&position=3");
+    let made = ask(&stage, "PUT", &fill, b"").unwrap();
+    assert_eq!(ask(&stage, "PUT", &fill, b"").unwrap()["nonce"], made["nonce"]);
+    assert_says(publish().unwrap_err(), "is waiting to be restored");
+
+    stage.order("world delete mischief --yes");
+    publish().unwrap();
+}

@@ -1,0 +1,423 @@
+//! The directory's record of restores.
+
+use std::time::Duration;
+
+use reprise_directory::{
+    self as directory, Extent, FENCE_LEASE, Filling, Grant, Heard, KeptReceipts, Ledger, Life, Line,
+    PendingName, Place, Receiver, Record, Removal, Span, Terms, WholeCut, calls,
+};
+use reprise_store::Tables;
+use reprise_types::input::{Action, Invocation};
+use reprise_types::outside::Address;
+use reprise_types::settings::{MatchTerms, TemplateTerms, WorldSettings};
+use reprise_types::{Blob, Data, FoundingId, Identity, Position, WorldId};
+use reprise_world::World;
+
+use crate::directory::founded;
+use crate::stage::*;
+
+const HERE: FoundingId = FoundingId(1);
+const LOST: FoundingId = FoundingId(2);
+const TENANT: Identity = Identity::administrator(5);
+const AT: Position = Position(40);
+
+struct Cluster {
+    stage: Stage,
+    /// The last nonce or restore's id.
+    number: u64,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let stage = founded();
+        Self { stage, number: 1000 }
+    }
+
+    fn tables(&self) -> &Tables {
+        self.stage.world.tables()
+    }
+
+    fn ledger(&self) -> Ledger {
+        Ledger::of(self.tables(), HERE)
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.number += 1;
+        self.number
+    }
+
+    fn call(&mut self, call: Invocation) -> Result<WorldId, String> {
+        let value = result(self.stage.ask(Action::Invoke(call))).map_err(|it| it.message)?;
+        Ok(WorldId::from_packed(&value).unwrap_or_default())
+    }
+
+    fn create(&mut self, name: &str) -> Result<Life, String> {
+        let nonce = self.draw();
+        let id = self.call(calls::create_world(name, nonce, Identity::OWNER))?;
+        Ok(Life::first(name, nonce, HERE, id))
+    }
+
+    fn delete(&mut self, life: &Life, heard: Vec<Heard>) {
+        let call = directory::delete_world_leaving(life.id, Position(90), Some(b"receipts"), heard);
+        self.call(call).unwrap();
+    }
+
+    fn deleted(&mut self, name: &str) -> Life {
+        let life = self.create(name).unwrap();
+        self.delete(&life, Vec::new());
+        life
+    }
+
+    /// The record that takes each life back, under its own name.
+    fn plan(&self, lives: &[Life]) -> Record {
+        let line = |it: &Life| Line {
+            line: it.line,
+            life: it.nonce,
+            extent: Extent::Through(AT),
+        };
+        let pending = |it: &Life| PendingName {
+            name: it.name.clone(),
+            line: it.line,
+            terms: Terms::default(),
+        };
+        Record {
+            after: directory::generation(self.tables()),
+            lives: lives.to_vec(),
+            lines: lives.iter().map(line).collect(),
+            pending: lives.iter().map(pending).collect(),
+            ..Record::default()
+        }
+    }
+
+    fn write_as(&mut self, caller: Identity, record: &Record) -> Result<(), String> {
+        let calls = directory::record_calls(self.draw(), caller, record);
+        calls.into_iter().try_for_each(|it| self.call(it).map(drop))
+    }
+
+    fn write(&mut self, record: &Record) -> Result<(), String> {
+        self.write_as(Identity::OWNER, record)
+    }
+
+    fn fill(&mut self, name: &str, from: &Life) -> Result<WorldId, String> {
+        let filling = Filling {
+            name: name.to_owned(),
+            source: Place {
+                life: from.nonce,
+                position: AT,
+            },
+            nonce: self.draw(),
+            cluster: HERE,
+            caller: Identity::OWNER,
+            ..Filling::default()
+        };
+        self.call(directory::fill(&filling))
+    }
+
+    fn receiver(&self, life: &Life) -> Option<Receiver> {
+        directory::receiver(self.tables(), &address(life))
+    }
+
+    fn extent(&self, life: &Life) -> Option<Extent> {
+        self.ledger().tip(life).map(|it| it.extent)
+    }
+
+    fn admit_tenant(&mut self) {
+        let grant = Grant {
+            name: "eu".into(),
+            worlds: vec!["eu-*".into()],
+            may_write: true,
+            reducers: Vec::new(),
+            ceiling_us: reprise_types::budget::DEFAULT_BUDGET_US,
+            quota_bytes: None,
+            max_worlds: 2,
+        };
+        self.call(directory::issue_token(5, &grant)).unwrap();
+    }
+}
+
+fn address(life: &Life) -> Address {
+    Address {
+        name: life.name.clone(),
+        id: life.id,
+        nonce: life.nonce,
+    }
+}
+
+/// Worlds of a cluster that has been lost, with ids from `first`.
+fn lost_lives(first: u64, count: u64) -> Vec<Life> {
+    let life = |id| Life::first(format!("realm-{id}"), 1 << 40 | id, LOST, WorldId(id));
+    (first..first + count).map(life).collect()
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(outcome: Result<T, String>, words: &str) {
+    let refusal = outcome.unwrap_err();
+    assert!(refusal.contains(words), "{refusal}");
+}
+
+#[test]
+fn a_pending_name_is_kept_for_its_line_and_messages_follow_that_under_any_name() {
+    let mut cluster = Cluster::new();
+    let old = cluster.deleted("vale");
+    assert_eq!(cluster.receiver(&old), None);
+    let mut record = cluster.plan(std::slice::from_ref(&old));
+    record.pending[0].name = "dale".into();
+
+    cluster.write(&record).unwrap();
+    assert_eq!(cluster.receiver(&old), Some(Receiver::Pending));
+    assert_refused(cluster.create("dale"), directory::PENDING);
+    assert_refused(cluster.fill("dale", &lost_lives(1, 1)[0]), directory::SUPERSEDED);
+
+    let id = cluster.fill("dale", &old).unwrap();
+    assert_eq!(cluster.fill("dale", &old), Ok(id));
+    let row = directory::world(cluster.tables(), id).unwrap();
+    assert_eq!(cluster.receiver(&old), Some(Receiver::Live(row.clone())));
+    assert!(cluster.ledger().is_live(old.line));
+
+    let new = cluster.ledger().worlds[&row.nonce].clone();
+    cluster.delete(&new, Vec::new());
+    let (last, receipts) = (address(&new), Some(b"receipts".to_vec()));
+    assert_eq!(cluster.receiver(&old), Some(Receiver::Ended { last, receipts }));
+}
+
+#[test]
+fn a_pending_name_that_is_given_up_is_free_and_its_old_final_receipts_no_longer_speak_for_it() {
+    let mut cluster = Cluster::new();
+    let old = [cluster.deleted("vale")];
+    cluster.write(&cluster.plan(&old)).unwrap();
+
+    cluster.call(directory::delete_pending("vale", old[0].line)).unwrap();
+
+    let (last, receipts) = (address(&old[0]), None);
+    assert_eq!(cluster.receiver(&old[0]), Some(Receiver::Ended { last, receipts }));
+    cluster.create("vale").unwrap();
+}
+
+#[test]
+fn a_record_is_refused_whole_if_anything_has_come_between() {
+    let mut cluster = Cluster::new();
+    let [a, b, c] = ["a", "b", "c"].map(|it| [cluster.deleted(it)]);
+    let early = cluster.plan(&b);
+    cluster.write(&cluster.plan(&a)).unwrap();
+    assert_refused(cluster.write(&early), "another restore has come between");
+
+    let early = cluster.plan(&b);
+    cluster.fill("a", &a[0]).unwrap();
+    assert_refused(cluster.write(&early), "another restore has come between");
+
+    let both = cluster.plan(&[b[0].clone(), c[0].clone()]);
+    let squatter = cluster.create("c").unwrap();
+    let before = cluster.ledger();
+    assert_refused(cluster.write(&both), "the name `c` is taken");
+    assert_refused(cluster.write(&cluster.plan(&a)), "`a` is live");
+    assert_refused(cluster.write(&cluster.plan(&[squatter])), "`c` is live");
+    assert_eq!(cluster.ledger(), before);
+}
+
+#[test]
+fn a_record_that_is_sent_again_changes_nothing_and_parts_of_two_are_never_mixed() {
+    let mut cluster = Cluster::new();
+    let lives = lost_lives(1, 4000);
+    let calls = directory::record_calls(7, Identity::OWNER, &cluster.plan(&lives));
+    let other = directory::record_calls(7, Identity::OWNER, &cluster.plan(&lives[1..]));
+    for call in [&calls[0], &other[1]] {
+        cluster.call(call.clone()).unwrap();
+    }
+    assert_refused(cluster.call(calls[2].clone()), directory::SUPERSEDED);
+
+    calls.iter().for_each(|it| _ = cluster.call(it.clone()).unwrap());
+    cluster.fill("realm-1", &lives[0]).unwrap();
+    let before = cluster.tables().hash();
+    calls.iter().for_each(|it| _ = cluster.call(it.clone()).unwrap());
+
+    assert_eq!(cluster.tables().hash(), before);
+}
+
+#[test]
+fn a_world_is_created_with_its_terms_and_a_template_takes_its_matches_back_in_either_order() {
+    for order in [[0, 1], [1, 0]] {
+        let mut cluster = Cluster::new();
+        let lives = ["arena", "arena--7"].map(|it| cluster.deleted(it));
+        let template = WorldSettings {
+            testers: Some(vec![Identity::guest(3)]),
+            quota_bytes: Some(5 << 20),
+            template: Some(TemplateTerms {
+                max_matches: 9,
+                per_player: 2,
+                guests: true,
+                expire_after_s: 60,
+            }),
+            match_of: None,
+        };
+        let a_match = WorldSettings {
+            match_of: Some(MatchTerms {
+                template: Some("arena".into()),
+                creator: Identity::guest(3),
+                expire_after_s: 60,
+            }),
+            ..WorldSettings::default()
+        };
+        let mut record = cluster.plan(&lives);
+        record.pending[0].terms = Terms(template.clone());
+        record.pending[1].terms = Terms(a_match.clone());
+        cluster.write(&record).unwrap();
+
+        for place in order {
+            cluster.fill(&lives[place].name, &lives[place]).unwrap();
+        }
+
+        let tables = cluster.tables();
+        let ids = lives.map(|it| directory::find(tables, &it.name).unwrap().id);
+        assert_eq!(ids.map(|it| directory::settings(tables, it)), [template, a_match]);
+        assert!(!directory::awaits_template(tables, ids[1]));
+    }
+}
+
+#[test]
+fn a_whole_cut_of_twenty_thousand_worlds_takes_the_place_of_all_that_counted() {
+    let mut cluster = Cluster::new();
+    let (own, live) = (cluster.deleted("own"), cluster.create("live").unwrap());
+    let all = lost_lives(1, 20_002);
+    let (lives, [ended, unborn]) = all.split_last_chunk().unwrap();
+    let mut source = Cluster::new();
+    source.deleted("gone");
+    let span = Span {
+        cluster: LOST,
+        first: WorldId(1),
+        last: ended.id,
+    };
+    let record = Record {
+        cut: Some(WholeCut {
+            spans: vec![span],
+            ..WholeCut::default()
+        }),
+        receipts: vec![KeptReceipts {
+            life: ended.nonce,
+            receipts: Blob(b"theirs".to_vec()),
+        }],
+        floors: directory::floors(source.tables()).collect(),
+        named_floors: vec![("realm-1".into(), Position(777))],
+        ..cluster.plan(lives)
+    };
+    assert_refused(cluster.write(&record), "the cluster has a live world");
+    cluster.delete(&live, Vec::new());
+
+    cluster.write(&record).unwrap();
+    cluster.stage.world = World::restore(runtime(), cluster.stage.world.freeze()).unwrap();
+
+    assert_eq!(cluster.ledger().pending.len(), 20_000);
+    let later = cluster.deleted("later");
+    let extents = [&lives[0], ended, unborn, &own, &later].map(|it| cluster.extent(it).unwrap());
+    use Extent::{Through, Undone, Whole};
+    assert_eq!(extents, [Through(AT), Whole, Undone, Undone, Whole]);
+    let floors = ["gone", "realm-1"].map(|it| directory::last_position(cluster.tables(), it));
+    assert_eq!(floors, [Some(Position(90)), Some(Position(777))]);
+    let receipts = directory::receipts_of(cluster.tables(), &address(ended));
+    assert_eq!(receipts.unwrap(), b"theirs");
+}
+
+#[test]
+fn past_the_bound_the_oldest_lines_are_forgotten_and_never_one_that_is_pending() {
+    let mut cluster = Cluster::new();
+    let (kept, old, new) = (lost_lives(1, 1), lost_lives(10, 1000), lost_lives(5000, 131_071));
+    cluster.write(&cluster.plan(&kept)).unwrap();
+    for lives in [&old, &new] {
+        let pending = Vec::new();
+        cluster.write(&Record { pending, ..cluster.plan(lives) }).unwrap();
+    }
+
+    let ledger = cluster.ledger();
+    assert_eq!((ledger.lives.len(), ledger.lines.len()), (131_072, 131_072));
+    assert!(old.iter().all(|it| ledger.tip(it).is_none()));
+    cluster.fill("realm-1", &kept[0]).unwrap();
+}
+
+#[test]
+fn the_directory_keeps_what_deleted_worlds_had_heard_and_when_one_could_not_say() {
+    let mut cluster = Cluster::new();
+    let [hub, a, b, c] = ["hub", "a", "b", "c"].map(|it| cluster.create(it).unwrap());
+    let heard = |life: &Life, position| Heard {
+        world: life.id,
+        position: Position(position),
+    };
+    cluster.delete(&a, vec![heard(&hub, 9), heard(&b, 3)]);
+    cluster.delete(&b, vec![heard(&hub, 4), heard(&a, 1)]);
+    cluster.call(calls::delete_world(b.id, AT)).unwrap();
+
+    assert!(directory::heard_by_deleted(cluster.tables()).eq([heard(&hub, 9)]));
+    assert_eq!(directory::last_forced_deletion(cluster.tables()), None);
+
+    cluster.call(calls::delete_world(c.id, AT)).unwrap();
+    let time = cluster.stage.world.time();
+    assert_eq!(directory::last_forced_deletion(cluster.tables()), Some(time));
+}
+
+#[test]
+fn a_world_is_replaced_only_under_the_fence_that_has_held_it_all_along() {
+    let mut cluster = Cluster::new();
+    let lives = [cluster.create("vale").unwrap()];
+    let world = lives[0].id;
+    let fence = |cluster: &mut Cluster| {
+        cluster.call(directory::fence(world, 7)).unwrap();
+        let fence = directory::fence_of(cluster.tables(), world).unwrap().number;
+        let removal = Removal {
+            world,
+            fence,
+            last: Position(90),
+            heard: Vec::new(),
+        };
+        Record {
+            removals: vec![removal],
+            ..cluster.plan(&lives)
+        }
+    };
+    let wait = |cluster: &mut Cluster, time: Duration| {
+        cluster.stage.now = cluster.stage.now + time;
+        cluster.call(directory::lapse_fences()).unwrap();
+    };
+    let lapsed = fence(&mut cluster);
+    assert_refused(cluster.call(directory::fence(world, 8)), "another restore has fenced");
+    wait(&mut cluster, FENCE_LEASE);
+    let renewed = fence(&mut cluster);
+    assert_refused(cluster.write(&lapsed), "fence has been lifted");
+
+    for _ in 0..3 {
+        wait(&mut cluster, FENCE_LEASE / 2);
+        cluster.call(directory::renew_fences(7)).unwrap();
+    }
+    cluster.call(directory::lift_fences(8)).unwrap();
+    cluster.write(&renewed).unwrap();
+
+    let tables = cluster.tables();
+    assert!(directory::is_deleted(tables, world) && directory::is_pending(tables, "vale"));
+    assert_eq!(directory::last_position(tables, "vale"), Some(Position(90)));
+    assert_eq!(directory::last_forced_deletion(tables), None);
+    assert_eq!(directory::fences(tables).count(), 0);
+}
+
+#[test]
+fn a_token_sees_and_moves_only_its_own_lines_and_gains_no_terms() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let [own, other] = ["eu-a", "us-a"].map(|it| [cluster.deleted(it)]);
+    let live = cluster.create("us-b").unwrap();
+    cluster.write(&cluster.plan(&other)).unwrap();
+    let renamed = |life: &Life| Life {
+        name: "eu-x".into(),
+        ..life.clone()
+    };
+
+    for life in [other[0].clone(), renamed(&other[0])] {
+        assert_refused(cluster.write_as(TENANT, &cluster.plan(&[life])), directory::NOT_COVERED);
+    }
+    assert_refused(cluster.write_as(TENANT, &cluster.plan(&[renamed(&live)])), "is live");
+    let many = ["eu-1", "eu-2", "eu-3"].map(|it| cluster.deleted(it));
+    assert_refused(cluster.write_as(TENANT, &cluster.plan(&many)), "limit on worlds");
+
+    let mut record = cluster.plan(&own);
+    record.pending[0].terms.0.quota_bytes = Some(1 << 40);
+    cluster.write_as(TENANT, &record).unwrap();
+    let seen = cluster.ledger().narrowed_to(vec!["eu-*".into()]);
+    assert_eq!(seen.pending["eu-a"].terms, Terms::default());
+    assert_eq!((seen.pending.len(), seen.lives.len(), seen.worlds.len()), (1, 1, 0));
+}
