@@ -414,7 +414,10 @@ fn a_node_that_was_away_does_not_give_a_deleted_namesakes_nonce() {
     [0, 1].into_iter().for_each(|it| stage.pause(it).unwrap());
     stage.restart(2).unwrap();
     let alone = find("its old copy", || stage.status(2, "bank").ok());
-    assert_eq!((&alone["nonce"], &alone["unconfirmed_nonce"]), (&Json::Null, &old));
+    assert_eq!(
+        (&alone["nonce"], &alone["unconfirmed_nonce"]),
+        (&Json::Null, &old)
+    );
 
     [0, 1].into_iter().for_each(|it| stage.resume(it).unwrap());
     let nonce = || Some(stage.status(2, "bank").ok()?["nonce"].take());

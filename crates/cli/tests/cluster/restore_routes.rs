@@ -62,7 +62,7 @@ fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
 fn a_fenced_world_stands_still_through_a_failover_and_goes_on_once_the_fence_is_lifted() {
     let (folder, _, mut stage) = with_folder("mischief");
     stage.run("write", json!({"text": "before"}));
-    let (life, primary) = (life_in(folder.path(), &stage, "mischief"), stage.leader());
+    let (life, primary) = (life_in(&folder, &stage, "mischief"), stage.leader());
 
     let first = fence(&stage);
     assert!(life.end().unwrap().0 >= first["index"].as_u64().unwrap());
@@ -72,7 +72,10 @@ fn a_fenced_world_stands_still_through_a_failover_and_goes_on_once_the_fence_is_
 
     ask(&stage, "DELETE", "restores/7", b"").unwrap();
     stage.run("write", json!({"text": "after"}));
-    assert_says(replace(&stage, &first).unwrap_err(), "fence has been lifted");
+    assert_says(
+        replace(&stage, &first).unwrap_err(),
+        "fence has been lifted",
+    );
     assert_eq!(stage.rows(NOTES).as_array().unwrap().len(), 2);
     assert_eq!(life.deletion().unwrap(), None);
 }
@@ -83,7 +86,9 @@ fn the_fence_of_a_command_that_has_died_lapses() {
     fence(&stage);
     wait_until_fenced(&stage);
 
-    wait_until("the world to go on", || stage.copy(0, "mischief")["serving"] == true);
+    wait_until("the world to go on", || {
+        stage.copy(0, "mischief")["serving"] == true
+    });
 
     stage.run("write", json!({"text": "after"}));
 }
@@ -92,7 +97,7 @@ fn the_fence_of_a_command_that_has_died_lapses() {
 fn a_replaced_world_ends_at_its_fence_and_its_name_takes_no_publish_until_it_is_filled() {
     let (folder, _, stage) = with_folder("mischief");
     stage.run("write", json!({"text": "before"}));
-    let life = life_in(folder.path(), &stage, "mischief");
+    let life = life_in(&folder, &stage, "mischief");
     let module = reprise_builder::bundled_module("mischief").unwrap();
     let publish = || ask(&stage, "POST", "worlds/mischief/publish", &module);
     let fence = fence(&stage);
@@ -101,7 +106,9 @@ fn a_replaced_world_ends_at_its_fence_and_its_name_takes_no_publish_until_it_is_
 
     let archived = ask(&stage, "POST", "restores/archived", b"").unwrap();
     assert_eq!(archived["archived"], true);
-    wait_until("the archive to have its end", || life.deletion().unwrap().is_some());
+    wait_until("the archive to have its end", || {
+        life.deletion().unwrap().is_some()
+    });
     assert_eq!(life.deletion().unwrap().unwrap().last.0, fence["index"]);
     for node in NODES {
         wait_until("its copy to go", || stage.status(node, "mischief").is_err());
@@ -109,7 +116,10 @@ fn a_replaced_world_ends_at_its_fence_and_its_name_takes_no_publish_until_it_is_
     assert_says(publish().unwrap_err(), "409: ");
     let fill = format!("worlds/mischief?fill={nonce}&position=3");
     let made = ask(&stage, "PUT", &fill, b"").unwrap();
-    assert_eq!(ask(&stage, "PUT", &fill, b"").unwrap()["nonce"], made["nonce"]);
+    assert_eq!(
+        ask(&stage, "PUT", &fill, b"").unwrap()["nonce"],
+        made["nonce"]
+    );
     assert_says(publish().unwrap_err(), "is waiting to be restored");
 
     stage.order("world delete mischief --yes");

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use reprise_directory::{
-    self as directory, Extent, FENCE_LEASE, Filling, Grant, Heard, KeptReceipts, Ledger, Life, Line,
-    PendingName, Place, Receiver, Record, Removal, Span, Terms, WholeCut, calls,
+    self as directory, Extent, FENCE_LEASE, Filling, Grant, Heard, KeptReceipts, Ledger, Life,
+    Line, PendingName, Place, Receiver, Record, Removal, Span, Terms, WholeCut, calls,
 };
 use reprise_store::Tables;
-use reprise_types::input::{Action, Invocation};
+use reprise_types::input::{Action, Input, Invocation};
 use reprise_types::outside::Address;
 use reprise_types::settings::{MatchTerms, TemplateTerms, WorldSettings};
-use reprise_types::{Blob, Data, FoundingId, Identity, Position, WorldId};
+use reprise_types::{
+    Blob, Data, FoundingId, Identity, NodeId, Pledge, Position, Revision, WorldId,
+};
 use reprise_world::World;
 
 use crate::directory::founded;
@@ -29,8 +31,13 @@ struct Cluster {
 
 impl Cluster {
     fn new() -> Self {
-        let stage = founded();
-        Self { stage, number: 1000 }
+        let (mut stage, revision) = (founded(), Revision::NEWEST);
+        let pledges = [1, 2, 3].map(NodeId).map(|node| Pledge { node, revision });
+        stage.apply([Input::Revise(pledges.into())]);
+        Self {
+            stage,
+            number: 1000,
+        }
     }
 
     fn tables(&self) -> &Tables {
@@ -166,7 +173,10 @@ fn a_pending_name_is_kept_for_its_line_and_messages_follow_that_under_any_name()
     cluster.write(&record).unwrap();
     assert_eq!(cluster.receiver(&old), Some(Receiver::Pending));
     assert_refused(cluster.create("dale"), directory::PENDING);
-    assert_refused(cluster.fill("dale", &lost_lives(1, 1)[0]), directory::SUPERSEDED);
+    assert_refused(
+        cluster.fill("dale", &lost_lives(1, 1)[0]),
+        directory::SUPERSEDED,
+    );
 
     let id = cluster.fill("dale", &old).unwrap();
     assert_eq!(cluster.fill("dale", &old), Ok(id));
@@ -177,7 +187,10 @@ fn a_pending_name_is_kept_for_its_line_and_messages_follow_that_under_any_name()
     let new = cluster.ledger().worlds[&row.nonce].clone();
     cluster.delete(&new, Vec::new());
     let (last, receipts) = (address(&new), Some(b"receipts".to_vec()));
-    assert_eq!(cluster.receiver(&old), Some(Receiver::Ended { last, receipts }));
+    assert_eq!(
+        cluster.receiver(&old),
+        Some(Receiver::Ended { last, receipts })
+    );
 }
 
 #[test]
@@ -186,10 +199,15 @@ fn a_pending_name_that_is_given_up_is_free_and_its_old_final_receipts_no_longer_
     let old = [cluster.deleted("vale")];
     cluster.write(&cluster.plan(&old)).unwrap();
 
-    cluster.call(directory::delete_pending("vale", old[0].line)).unwrap();
+    cluster
+        .call(directory::delete_pending("vale", old[0].line))
+        .unwrap();
 
     let (last, receipts) = (address(&old[0]), None);
-    assert_eq!(cluster.receiver(&old[0]), Some(Receiver::Ended { last, receipts }));
+    assert_eq!(
+        cluster.receiver(&old[0]),
+        Some(Receiver::Ended { last, receipts })
+    );
     cluster.create("vale").unwrap();
 }
 
@@ -225,10 +243,14 @@ fn a_record_that_is_sent_again_changes_nothing_and_parts_of_two_are_never_mixed(
     }
     assert_refused(cluster.call(calls[2].clone()), directory::SUPERSEDED);
 
-    calls.iter().for_each(|it| _ = cluster.call(it.clone()).unwrap());
+    calls
+        .iter()
+        .for_each(|it| _ = cluster.call(it.clone()).unwrap());
     cluster.fill("realm-1", &lives[0]).unwrap();
     let before = cluster.tables().hash();
-    calls.iter().for_each(|it| _ = cluster.call(it.clone()).unwrap());
+    calls
+        .iter()
+        .for_each(|it| _ = cluster.call(it.clone()).unwrap());
 
     assert_eq!(cluster.tables().hash(), before);
 }
@@ -268,7 +290,10 @@ fn a_world_is_created_with_its_terms_and_a_template_takes_its_matches_back_in_ei
 
         let tables = cluster.tables();
         let ids = lives.map(|it| directory::find(tables, &it.name).unwrap().id);
-        assert_eq!(ids.map(|it| directory::settings(tables, it)), [template, a_match]);
+        assert_eq!(
+            ids.map(|it| directory::settings(tables, it)),
+            [template, a_match]
+        );
         assert!(!directory::awaits_template(tables, ids[1]));
     }
 }
@@ -319,11 +344,20 @@ fn a_whole_cut_of_twenty_thousand_worlds_takes_the_place_of_all_that_counted() {
 #[test]
 fn past_the_bound_the_oldest_lines_are_forgotten_and_never_one_that_is_pending() {
     let mut cluster = Cluster::new();
-    let (kept, old, new) = (lost_lives(1, 1), lost_lives(10, 1000), lost_lives(5000, 131_071));
+    let (kept, old, new) = (
+        lost_lives(1, 1),
+        lost_lives(10, 1000),
+        lost_lives(5000, 131_071),
+    );
     cluster.write(&cluster.plan(&kept)).unwrap();
     for lives in [&old, &new] {
         let pending = Vec::new();
-        cluster.write(&Record { pending, ..cluster.plan(lives) }).unwrap();
+        cluster
+            .write(&Record {
+                pending,
+                ..cluster.plan(lives)
+            })
+            .unwrap();
     }
 
     let ledger = cluster.ledger();
@@ -349,7 +383,10 @@ fn the_directory_keeps_what_deleted_worlds_had_heard_and_when_one_could_not_say(
 
     cluster.call(calls::delete_world(c.id, AT)).unwrap();
     let time = cluster.stage.world.time();
-    assert_eq!(directory::last_forced_deletion(cluster.tables()), Some(time));
+    assert_eq!(
+        directory::last_forced_deletion(cluster.tables()),
+        Some(time)
+    );
 }
 
 #[test]
@@ -376,7 +413,10 @@ fn a_world_is_replaced_only_under_the_fence_that_has_held_it_all_along() {
         cluster.call(directory::lapse_fences()).unwrap();
     };
     let lapsed = fence(&mut cluster);
-    assert_refused(cluster.call(directory::fence(world, 8)), "another restore has fenced");
+    assert_refused(
+        cluster.call(directory::fence(world, 8)),
+        "another restore has fenced",
+    );
     wait(&mut cluster, FENCE_LEASE);
     let renewed = fence(&mut cluster);
     assert_refused(cluster.write(&lapsed), "fence has been lifted");
@@ -408,16 +448,28 @@ fn a_token_sees_and_moves_only_its_own_lines_and_gains_no_terms() {
     };
 
     for life in [other[0].clone(), renamed(&other[0])] {
-        assert_refused(cluster.write_as(TENANT, &cluster.plan(&[life])), directory::NOT_COVERED);
+        assert_refused(
+            cluster.write_as(TENANT, &cluster.plan(&[life])),
+            directory::NOT_COVERED,
+        );
     }
-    assert_refused(cluster.write_as(TENANT, &cluster.plan(&[renamed(&live)])), "is live");
+    assert_refused(
+        cluster.write_as(TENANT, &cluster.plan(&[renamed(&live)])),
+        "is live",
+    );
     let many = ["eu-1", "eu-2", "eu-3"].map(|it| cluster.deleted(it));
-    assert_refused(cluster.write_as(TENANT, &cluster.plan(&many)), "limit on worlds");
+    assert_refused(
+        cluster.write_as(TENANT, &cluster.plan(&many)),
+        "limit on worlds",
+    );
 
     let mut record = cluster.plan(&own);
     record.pending[0].terms.0.quota_bytes = Some(1 << 40);
     cluster.write_as(TENANT, &record).unwrap();
     let seen = cluster.ledger().narrowed_to(vec!["eu-*".into()]);
     assert_eq!(seen.pending["eu-a"].terms, Terms::default());
-    assert_eq!((seen.pending.len(), seen.lives.len(), seen.worlds.len()), (1, 1, 0));
+    assert_eq!(
+        (seen.pending.len(), seen.lives.len(), seen.worlds.len()),
+        (1, 1, 0)
+    );
 }
