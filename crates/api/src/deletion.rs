@@ -132,6 +132,9 @@ impl Api<'_> {
         ending: Ending,
         reach: Position,
     ) {
+        if let Ending::Archived(answer) = ending {
+            return self.on_archived(ticket, pending, answer);
+        }
         if let Wait::Ending(deletion) = &mut pending.wait {
             let ending = match ending {
                 Ending::CompleteWith(receipts) => {

@@ -4,8 +4,8 @@ use reprise_directory as directory;
 use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
-    Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
-    WorldId, WorldNonce, json,
+    Answer, Error, ErrorCode, Field, LogLine, Position, Reducer, Schema, Table, Type, WorldId,
+    WorldNonce, json,
 };
 use reprise_world::edit::Counts;
 use reprise_world::{Hashes, QuotaUsage};
@@ -92,11 +92,15 @@ impl Api<'_> {
     /// A copy that has stopped has no position or hashes to show.
     pub(crate) fn describe_copy(
         &mut self,
-        world: Option<WorldId>,
-        requester: Identity,
+        pending: &crate::PendingRequest,
         state: Option<(Position, Hashes, QuotaUsage)>,
     ) -> Json {
+        let (world, requester) = (pending.world, pending.caller);
         let nonce = world.and_then(|it| self.nonce_of(it));
+        let (nonce, unconfirmed_nonce) = match pending.is_name_confirmed() {
+            true => (nonce, None),
+            false => (None, nonce),
+        };
         let route = &*self.host.route(world.expect("only a copy is described"));
         let status = (route.status()).expect("only a copy with a status is described");
         let catalog = route.catalog().filter(|_| requester.is_owner());
@@ -107,6 +111,7 @@ impl Api<'_> {
         let config = &self.process.config;
         json!({
             "nonce": nonce,
+            "unconfirmed_nonce": unconfirmed_nonce,
             "role": status.role.name(),
             "epoch": status.epoch,
             "position": state.map(|(position, ..)| position),

@@ -40,7 +40,7 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Awaited, DirectorySnapshot, Done, Effect, Ending, FleetRequest, Process, Proposal, Request,
+    Awaited, DirectorySnapshot, Done, Effect, FleetRequest, Process, Proposal, Request,
     RequestKind, Reservation, StateGeneration, Ticket,
 };
 use reprise_auth::{Bearer, Need};
@@ -55,7 +55,7 @@ use reprise_types::{
 use serde_json::{Value as Json, json};
 
 use self::deletion::Deletion;
-use self::naming::Arrivals;
+use self::naming::{Arrivals, Witness};
 use self::pool::RequestPools;
 use self::restores::ArchiveWait;
 use self::steps::Stepped;
@@ -105,6 +105,7 @@ struct PendingRequest {
     is_admitted: bool,
     name: String,
     nonce: Option<WorldNonce>,
+    witness: Witness,
     /// When the process was paused, if the request may have waited through that.
     paused_at: Option<Moment>,
     /// `None` until the name has been looked up.
@@ -286,6 +287,7 @@ impl Api<'_> {
             is_admitted: caller.is_owner() || matches!(requester, Requester::Client(..)),
             name,
             nonce,
+            witness: Witness::default(),
             paused_at: self.process.pulse.recent_pause(self.now),
             world,
             kind,
@@ -385,7 +387,7 @@ impl Api<'_> {
             (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
             (Done::Inspected(position, hashes, room, clients), _) => {
                 let state = Some((position, hashes, room));
-                let mut status = self.describe_copy(pending.world, pending.caller, state);
+                let mut status = self.describe_copy(&pending, state);
                 status["clients"] = pending.caller.is_owner().then_some(clients).into();
                 self.respond(pending.requester, Ok(status));
             }
@@ -416,9 +418,6 @@ impl Api<'_> {
             }
             (Done::Started, _) => self.on_started(&pending),
             (Done::Unfillable, _) => self.on_unfillable(&pending),
-            (Done::Ending(Ending::Archived(answer), _), _) => {
-                self.on_archived(ticket, pending, answer)
-            }
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
             (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
             (Done::Synced(_) | Done::Watching(_) | Done::Spoilt(..), _) => {
@@ -497,7 +496,8 @@ impl Api<'_> {
     pub fn sweep_requests(&mut self) -> bool {
         self.end_disallowed_requests();
         for ticket in self.requests.pending.keys().copied().collect::<Vec<_>>() {
-            if !self.follow_waking_copy(ticket)
+            if !self.follow_witness(ticket)
+                && !self.follow_waking_copy(ticket)
                 && let Err(error) = self.prod(ticket)
             {
                 let pending = self

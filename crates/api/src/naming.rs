@@ -6,10 +6,15 @@
 //!
 //! Nothing shows that a request was held up before it reached the node. So one without a nonce may destroy
 //! nothing in a world whose name another may have had.
+//!
+//! A status gives the nonce, but is answered even by a copy that is cut off. So it first seeks a majority's word that
+//! its world still has the name, and without that it gives none.
 
 use std::collections::VecDeque;
 
-use reprise_actor::{DirectorySnapshot, FleetRequest, Pulse, RequestKind, Until, unknown_world};
+use reprise_actor::{
+    DirectorySnapshot, FleetRequest, Pulse, RequestKind, Ticket, Until, unknown_world,
+};
 use reprise_auth::Need;
 use reprise_directory::{self as directory, WorldRow};
 use reprise_types::limits::MAX_MODULE_BYTES;
@@ -18,7 +23,7 @@ use reprise_types::{Error, ErrorCode, Moment, WorldId, WorldNonce};
 
 use crate::Api;
 use crate::limits::publish_timeout;
-use crate::{PendingRequest, Requester, Wait};
+use crate::{PendingRequest, Requester, Step, UNSERVED_TIMEOUT_DIVISOR, Wait};
 
 /// When this gateway has lately heard of new worlds, each time with the newest that it knew before.
 #[derive(Default)]
@@ -42,7 +47,63 @@ impl Arrivals {
     }
 }
 
+/// Whose word a request for a status has last waited for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Witness {
+    #[default]
+    NoneYet,
+    /// The directory's voters, who say which world has the name.
+    Directory,
+    /// The world's own, who answer only while it has not ended.
+    World,
+    /// It waits for no more.
+    NoneLeft,
+}
+
 impl Api<'_> {
+    /// The sync that would show a status to be of the world that has the name, if one is needed and worth trying.
+    pub(crate) fn confirm_name(
+        &mut self,
+        ticket: Ticket,
+        pending: &mut PendingRequest,
+    ) -> Option<Step> {
+        let last = std::mem::replace(&mut pending.witness, Witness::NoneLeft);
+        if pending.is_name_confirmed() {
+            return None;
+        }
+        let route = self.host.route(WorldId::DIRECTORY);
+        if last == Witness::NoneYet && route.cut_off().or(route.stopped()).is_none() {
+            pending.witness = Witness::Directory;
+            return Some(self.sync(WorldId::DIRECTORY, ticket));
+        }
+        let world = self.directory.world(&pending.name)?;
+        let is_serving = self.host.known_route(world)?.refusal().is_none();
+        (matches!(last, Witness::NoneYet | Witness::Directory) && is_serving).then(|| {
+            (pending.witness, pending.world) = (Witness::World, Some(world));
+            self.sync(world, ticket)
+        })
+    }
+
+    /// Returns whether the request is waiting for a witness. It goes on without one that is out of reach, or slow.
+    pub(crate) fn follow_witness(&mut self, ticket: Ticket) -> bool {
+        let pending = &self.requests.pending[&ticket];
+        let (Witness::Directory | Witness::World, &Wait::Sync(world)) =
+            (pending.witness, &pending.wait)
+        else {
+            return false;
+        };
+        let patience = self.process.config.tuning.request_timeout / UNSERVED_TIMEOUT_DIVISOR;
+        let is_overdue = self.now >= pending.waiting_since + patience;
+        if (is_overdue || self.host.route(world).cut_off().is_some())
+            && let Some(pending) = self.requests.pending.remove(&ticket)
+        {
+            // The sync may yet be answered.
+            let ticket = self.host.issue_ticket();
+            self.proceed(ticket, pending);
+        }
+        true
+    }
+
     /// The world that a request means, if this node's directory snapshot has it.
     pub(crate) fn meant_world(&self, pending: &PendingRequest) -> Result<Option<WorldRow>, Error> {
         let row = directory::find(self.directory.tables(), &pending.name);
@@ -87,6 +148,11 @@ impl Api<'_> {
 impl PendingRequest {
     pub(crate) fn world(&self) -> Option<WorldId> {
         self.world
+    }
+
+    /// Whether its world is known to be the one that its caller means.
+    pub(crate) fn is_name_confirmed(&self) -> bool {
+        self.nonce.is_some() || self.synced.is_some()
     }
 
     /// How early it may have been sent, if it could harm a world that it was not meant for.

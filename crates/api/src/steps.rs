@@ -48,6 +48,11 @@ impl Api<'_> {
                 ));
             }
             RequestKind::Health => return self.health(),
+            RequestKind::Status => {
+                if let Some(step) = self.confirm_name(ticket, pending) {
+                    return Ok(step);
+                }
+            }
             // The request itself comes later, when this node may have forgotten a pause.
             RequestKind::Permit(_) => {
                 return self.meant_world(pending).map(|_| Step::Respond(json!({})));
@@ -221,11 +226,9 @@ impl Api<'_> {
         let step = match &pending.kind {
             _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
-            RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
-                Some(world),
-                pending.caller,
-                None,
-            ))),
+            RequestKind::Status if status.is_some() => {
+                Ok(Step::Respond(self.describe_copy(pending, None)))
+            }
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if (!is_serving || is_unfilled) && !is_synced => Ok(self.sync(world, ticket)),
             kind if is_unfilled && needs_no_module(kind) => Err(self.no_module(world, pending)),

@@ -40,6 +40,7 @@ fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
             line,
             life: line,
             extent: Extent::Through(Position(3)),
+            has_accepted_loss: false,
         }],
         pending: vec![PendingName {
             name: life.name.clone(),

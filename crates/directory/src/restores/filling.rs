@@ -66,9 +66,9 @@ pub(super) fn run(store: &mut Store, filling: &Filling, revision: Revision) -> R
     let creation = (world, filling.bytes, filling.lost_disks.clone());
     let id = create_for(store, creation, filling.is_forced, revision)?;
     let tip = Line {
-        line: reserved.line,
         life: filling.nonce,
         extent: Extent::Whole,
+        ..line(store.tables(), reserved.line).expect("its tip was just read")
     };
     store.upsert(LINES, &tip.to_packed())?;
     let life = Life {

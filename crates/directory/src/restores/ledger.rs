@@ -114,6 +114,7 @@ impl Ledger {
             line: life.line,
             life: last,
             extent,
+            has_accepted_loss: false,
         })
     }
 

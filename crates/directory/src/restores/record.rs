@@ -212,7 +212,17 @@ fn apply(store: &mut Store, record: Record, revision: Revision) -> Ruled {
         if let Some(old) = pending_name_of(store.tables(), tip.line) {
             store.delete(PENDING_NAMES, &key(&old.name));
         }
-        store.upsert(LINES, &tip.to_packed())?;
+        let had_accepted_loss =
+            line(store.tables(), tip.line).is_some_and(|it| it.has_accepted_loss);
+        let has_accepted_loss = tip.has_accepted_loss || had_accepted_loss;
+        store.upsert(
+            LINES,
+            &Line {
+                has_accepted_loss,
+                ..*tip
+            }
+            .to_packed(),
+        )?;
     }
     let placed = record.lines.iter().filter(|it| it.place().is_some());
     let placed = BTreeSet::from_iter(placed.map(|it| it.line));

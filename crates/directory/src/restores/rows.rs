@@ -45,6 +45,8 @@ records! {
         life: u64,
         /// How much of that life counts.
         extent: Extent,
+        /// Whether any restore of the line has gone ahead although a peer might keep its side of some messages.
+        has_accepted_loss: bool,
     }
 
     /// A name that is reserved for the next life of a line, which will begin at the line's tip.

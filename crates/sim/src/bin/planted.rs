@@ -22,6 +22,10 @@ const DIRECTED: &[(&str, &str)] = &[
         "full-disk-skips-the-archive",
         "full_disks_beside_a_working_archive",
     ),
+    (
+        "release-by-a-stale-directory",
+        "held_world_gets_a_primary_that_is_behind",
+    ),
     ("archive-leaves-gap-open", "archive_outage_leaves_a_gap"),
     ("restart-forgives-a-debt", "drained_voters_restart_in_debt"),
     (

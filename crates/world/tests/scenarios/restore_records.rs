@@ -81,6 +81,7 @@ impl Cluster {
             line: it.line,
             life: it.nonce,
             extent: Extent::Through(AT),
+            has_accepted_loss: false,
         };
         let pending = |it: &Life| PendingName {
             name: it.name.clone(),
@@ -209,6 +210,22 @@ fn a_pending_name_that_is_given_up_is_free_and_its_old_final_receipts_no_longer_
         Some(Receiver::Ended { last, receipts })
     );
     cluster.create("vale").unwrap();
+}
+
+#[test]
+fn a_line_remembers_an_accepted_loss_through_fillings_and_later_records() {
+    let mut cluster = Cluster::new();
+    let old = [cluster.deleted("vale")];
+    let mut record = cluster.plan(&old);
+    record.lines[0].has_accepted_loss = true;
+    cluster.write(&record).unwrap();
+    cluster.fill("vale", &old[0]).unwrap();
+    let new = cluster.ledger().worlds.pop_first().unwrap().1;
+    cluster.delete(&new, Vec::new());
+
+    cluster.write(&cluster.plan(&old)).unwrap();
+
+    assert!(cluster.ledger().tip(&new).unwrap().has_accepted_loss);
 }
 
 #[test]

@@ -24,7 +24,11 @@ impl Front {
                 Answer::Json(status) => status,
                 elsewhere => return Ok(elsewhere),
             };
-            query.nonce = status["nonce"].as_str().and_then(|it| it.parse().ok());
+            // A local read needs no one's word, and any other is refused if the copy is of an earlier world.
+            let nonce = status["nonce"]
+                .as_str()
+                .or(status["unconfirmed_nonce"].as_str());
+            query.nonce = nonce.and_then(|it| it.parse().ok());
         }
         let gone = || ErrorCode::UnknownWorld.because("that world has just been deleted");
         let world = query.nonce.ok_or_else(gone)?;

@@ -1,7 +1,7 @@
 //! The routes by which `reprise restore` writes its record, fences worlds and fills names.
 
 use reprise_directory::{Place, RECORD_PART_BYTES};
-use reprise_node::{FleetRequest, RequestKind, RestoreRequest};
+use reprise_node::{FleetRequest, RecoveryRequest, RequestKind, RestoreRequest};
 use reprise_types::{Error, Position, WorldNonce};
 
 use super::HttpRequest;
@@ -35,6 +35,17 @@ pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<Re
             _ => return Err(unknown_path(http)),
         },
     ))
+}
+
+/// A restore's fence, or with no restore's id that of a rewind.
+pub(super) fn fence(http: &HttpRequest) -> Result<RequestKind, Error> {
+    Ok(match parameter(http, "restore")? {
+        Some(restore) if flag(http, "force")? => {
+            RequestKind::Restores(RestoreRequest::ForceFence(restore))
+        }
+        Some(restore) => RequestKind::Restores(RestoreRequest::Fence(restore)),
+        None => RequestKind::Recover(RecoveryRequest::Fence(true)),
+    })
 }
 
 /// The creation of a world, if it fills a pending name.

@@ -224,13 +224,7 @@ async fn of_world(
             ),
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
-        ("PUT", ["fence"]) => match parameter(http, "restore")? {
-            Some(restore) if flag(http, "force")? => {
-                RequestKind::Restores(RestoreRequest::ForceFence(restore))
-            }
-            Some(restore) => RequestKind::Restores(RestoreRequest::Fence(restore)),
-            None => RequestKind::Recover(RecoveryRequest::Fence(true)),
-        },
+        ("PUT", ["fence"]) => super::restores::fence(http)?,
         ("DELETE", ["fence"]) => RequestKind::Recover(RecoveryRequest::Fence(false)),
         ("DELETE", ["pending"]) => RequestKind::Restores(RestoreRequest::DeletePending),
         (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,

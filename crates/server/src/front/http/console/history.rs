@@ -137,6 +137,26 @@ impl HistoryRequest {
 }
 
 impl Front {
+    /// This node's copy may be of a world that was deleted while the node was away.
+    async fn check_has_name(&self, token: &str, world: &str, own: WorldNonce) -> Result<(), Error> {
+        let request = Box::new(reprise_node::Request {
+            nonce: None,
+            world: world.to_owned(),
+            token: Some(token.to_owned()),
+            address: None,
+            kind: reprise_node::RequestKind::Status,
+        });
+        match self.ask(request).await? {
+            crate::front::http::Answer::Json(status) if status["nonce"] == own.to_string() => {
+                Ok(())
+            }
+            _ => {
+                Err(ErrorCode::Unavailable
+                    .because("this node cannot tell which world has that name"))
+            }
+        }
+    }
+
     pub(in crate::front::http) async fn history(
         &self,
         HistoryRequest {
@@ -154,6 +174,9 @@ impl Front {
         let life = self.gauges.actors.life(&bearer, world)?;
         if nonce.is_some_and(|it| it.0 != life.nonce) {
             return Err(ErrorCode::UnknownWorld.because("that world has another nonce"));
+        } else if nonce.is_none() {
+            self.check_has_name(&token, world, WorldNonce(life.nonce))
+                .await?;
         }
         let archiving = self.config.archiving.as_ref();
         let location = (archiving.and_then(|it| it.bucket.location())).ok_or_else(|| {
