@@ -128,6 +128,9 @@ impl Api<'_> {
         ending: Ending,
         reach: Position,
     ) {
+        if let Ending::Archived(answer) = ending {
+            return self.on_archived(ticket, pending, answer);
+        }
         if let Wait::Ending(deletion) = &mut pending.wait {
             let ending = deletion.remains.take_from(ending);
             let is_complete = ending == Ending::Complete;
