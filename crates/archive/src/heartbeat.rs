@@ -52,6 +52,8 @@ pub struct Heartbeats {
     pub interval: std::time::Duration,
     /// Each with a number for its node.
     lulls: BTreeMap<Timeline, Vec<(usize, Lull)>>,
+    /// For each node of each cluster, the latest time that it has spoken of.
+    latest: BTreeMap<FoundingId, Vec<Timestamp>>,
 }
 
 /// Those, once they have been needed. Its clones share them.
@@ -203,7 +205,25 @@ fn file_name(cluster: FoundingId, node: NodeId) -> String {
     format!("{cluster}_{node}")
 }
 
+fn cluster_of(file: &str) -> Option<FoundingId> {
+    let id = u64::from_str_radix(file.split_once('_')?.0, 16);
+    id.ok().map(FoundingId)
+}
+
 impl Heartbeats {
+    /// The clusters whose nodes have vouched for any log.
+    pub fn clusters(&self) -> impl Iterator<Item = FoundingId> {
+        self.latest.keys().copied()
+    }
+
+    /// Until when a cluster is known to have run. That takes the word of two nodes if it has several, since one may
+    /// have outlived the rest or have a wrong clock.
+    pub fn latest_of(&self, cluster: FoundingId) -> Option<Timestamp> {
+        let mut times = self.latest.get(&cluster)?.clone();
+        times.sort();
+        times.get(times.len().saturating_sub(2)).copied()
+    }
+
     /// One that is damaged vouches for nothing.
     fn read(bucket: &dyn Bucket) -> Result<Self> {
         let files = bucket.files(HEARTBEATS, "").map_err(at(HEARTBEATS))?;
@@ -213,6 +233,10 @@ impl Heartbeats {
             let heartbeat = Heartbeat::read(bucket, &format!("{HEARTBEATS}/{file}"))
                 .or_else(ArchiveError::or_default_if_damaged)?;
             all.interval = all.interval.max(heartbeat.interval);
+            let latest = heartbeat.lulls.iter().map(|it| it.until).max();
+            if let Some((cluster, latest)) = cluster_of(file).zip(latest) {
+                all.latest.entry(cluster).or_default().push(latest);
+            }
             for lull in heartbeat.lulls {
                 all.lulls.entry(lull.life).or_default().push((node, lull));
             }

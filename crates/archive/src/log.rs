@@ -114,7 +114,8 @@ impl Archive {
         }))
     }
 
-    fn read_beyond(&self, name: SegmentName, after: LogIndex) -> Result<Stretch> {
+    /// Reads the entries that a segment has beyond `after`, which is before its last. A gap is an error.
+    pub fn read_beyond(&self, name: SegmentName, after: LogIndex) -> Result<Stretch> {
         let Some(known) = after.0.checked_sub(name.after.0) else {
             let (first, last, next) = (after.0 + 1, name.after, self.path(name));
             let problem = format!("no file has entries {first} to {last}, which lead to {next}");

@@ -93,7 +93,7 @@ impl Past {
     }
 
     /// Most worlds have none.
-    fn has_crossings(&self, after: LogIndex) -> Result<bool> {
+    pub(crate) fn has_crossings(&self, after: LogIndex) -> Result<bool> {
         let crosses = |input: &Input| match input {
             Input::Outside(it) => !matches!(**it, OutsideInput::Identify(_)),
             other => webhook_in(other).is_some(),
@@ -103,7 +103,10 @@ impl Past {
 }
 
 /// The requests that an input has bound, and so has let go.
-fn departures<'a>(input: &Input, (before, after): (&'a Outside, &'a Outside)) -> Vec<&'a Outgoing> {
+pub(crate) fn departures<'a>(
+    input: &Input,
+    (before, after): (&'a Outside, &'a Outside),
+) -> Vec<&'a Outgoing> {
     if let Input::Outside(input) = input
         && let OutsideInput::Bind {
             name,

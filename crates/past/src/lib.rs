@@ -18,6 +18,7 @@ mod reach;
 mod recording;
 mod rehearsal;
 mod replay_cursor;
+pub mod restore;
 mod rewind;
 mod together;
 mod witness;
@@ -57,7 +58,7 @@ pub struct Past {
 }
 
 /// A moment in a world's past.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Point {
     /// Just after this transaction.
     Position(Position),

@@ -25,3 +25,17 @@ pub(crate) const MAX_CROSSING_TEXT_BYTES: usize = 4 << 10;
 
 /// How far a world's time may be ahead before an age is refused. A store's dates are in whole seconds.
 pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_secs(3);
+
+/// The archives of worlds that were lost at one moment end within so many intervals of each other, even after a failover.
+pub(crate) const USUAL_LAG_INTERVALS: u32 = 6;
+pub(crate) const LEAST_USUAL_LAG: Duration = Duration::from_secs(30);
+/// How far apart a restore takes the nodes' clocks to be, where it must go by them.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(30);
+/// How many restores in a row may be read from the lives that they made, for want of a directory that has them.
+pub(crate) const MAX_UNRECORDED_FOREBEARS: usize = 1024;
+/// The objections that a refusal spells out. It names every world that is needed all the same.
+pub(crate) const SHOWN_REASONS: usize = 10;
+/// The segments of one log that are fetched side by side. Most are of a few seconds, and none is much over 8 MiB.
+pub(crate) const PREFETCHED_SEGMENTS: usize = 8;
+/// What a state that is kept for a restore counts for, beside its rows.
+pub(crate) const KEPT_STATE_BYTES: u64 = 16 << 20;

@@ -57,6 +57,17 @@ impl Past {
     /// The world at a point, from the last snapshot before it and the log in between. The replay goes on to
     /// the next comparison of hashes, if the recording has one, so that all of it is checked.
     pub fn state_at(&self, point: Point) -> Result<State> {
+        let state = self.any_state_at(point)?;
+        let position = state.world.position();
+        ensure!(
+            state.world.is_published(),
+            Unrecorded::Unpublished(position)
+        );
+        Ok(state)
+    }
+
+    /// The same for a world that may have no module there.
+    pub(crate) fn any_state_at(&self, point: Point) -> Result<State> {
         let origin = self.origin_before(point)?;
         // What follows the point may be poison, even within its own tick.
         let halted = || {
@@ -92,7 +103,6 @@ impl Past {
             None => unchecked(cursor)?,
         };
         let position = world.position();
-        ensure!(world.is_published(), Unrecorded::Unpublished(position));
         Ok(State {
             world,
             from: origin.position,

@@ -132,6 +132,16 @@ impl Past {
         Ok(is_lifted.get())
     }
 
+    /// The time of the last input that it has.
+    pub(crate) fn last_stamp(&self) -> Result<Option<Timestamp>> {
+        let origin = self.origin_before(Point::End)?;
+        let mut last = Some(origin.time).filter(|_| origin.index > LogIndex(0));
+        for stretch in self.recording.stretches(origin.index)? {
+            last = last_stamp_among(&stretch?.entries)?.or(last);
+        }
+        Ok(last)
+    }
+
     /// Whether the log has such an input beyond an entry. Reading a log is far quicker than running it.
     pub(crate) fn has_input(
         &self,

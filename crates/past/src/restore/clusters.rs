@@ -1,0 +1,150 @@
+//! Which of the clusters that have used an archive a restore of every world is from.
+//!
+//! It is the last whose directory had begun by the point. Records give the order, since each names the clusters that
+//! it replaces. Where they do not, the operator must choose.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reprise_directory::{Ledger, ReplacedCluster};
+use reprise_types::{FoundingId, Position, Timestamp, WorldId};
+
+use super::session::Session;
+use super::{ClusterFacts, Directory, Refusal};
+use crate::Point;
+
+/// A cluster, and its directory at some point.
+#[derive(Clone)]
+pub(super) struct Source {
+    pub cluster: ClusterFacts,
+    pub directory: Arc<Directory>,
+    pub ledger: Ledger,
+    /// Whether a later cluster had been founded by the point, so that this one had been lost.
+    pub was_lost: bool,
+}
+
+/// What the archive says of each cluster at one point, but for those that had been replaced by then.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// They had listed a world, or written a record.
+    pub begun: Vec<Source>,
+    /// They had been founded, and no more.
+    founded: Vec<ClusterFacts>,
+    /// No directory says.
+    unrecorded: Vec<ClusterFacts>,
+    unreadable: Vec<(ClusterFacts, anyhow::Error)>,
+}
+
+impl Source {
+    pub(super) fn new(cluster: ClusterFacts, directory: Arc<Directory>) -> Self {
+        Self {
+            cluster,
+            ledger: Ledger::of(&directory.tables, cluster.id),
+            directory,
+            was_lost: false,
+        }
+    }
+
+    /// One cluster at a point, whatever the others say.
+    pub(super) fn of(session: &Session, id: FoundingId, at: Point) -> Result<Self, Refusal> {
+        let cluster = (session.facts.clusters()?.into_iter()).find(|it| it.id == id);
+        let unknown = || Refusal::Archive(format!("the archive has no cluster {id}"));
+        let cluster = Some(cluster.ok_or_else(unknown)?).filter(|it| it.has_directory);
+        let cluster = cluster.ok_or(Refusal::NoDirectory)?;
+        let directory = session.directory(id, at)?.ok_or(Refusal::NoDirectory)?;
+        Ok(Self::new(cluster, directory))
+    }
+
+    /// The cluster that the request is for.
+    pub(super) fn choose(session: &Session, at: Point) -> Result<Self, Refusal> {
+        Self::choose_but(session, at, None)
+    }
+
+    /// The cluster whose place another has been founded to take, at its end.
+    pub(super) fn predecessor(session: &Session, successor: FoundingId) -> Result<Self, Refusal> {
+        Self::choose_but(session, Point::End, Some(successor))
+    }
+
+    fn choose_but(session: &Session, at: Point, but: Option<FoundingId>) -> Result<Self, Refusal> {
+        if let Some(id) = session.request.cluster {
+            return Self::of(session, id, at);
+        }
+        let mut survey = Survey::at(session, at)?;
+        survey.begun.retain(|it| Some(it.cluster.id) != but);
+        if let Some((cluster, error)) = survey.unreadable.pop() {
+            let advice = format!(
+                "cannot read the directory of cluster {}; to restore from another, give --cluster",
+                cluster.id
+            );
+            return Err(error.context(advice).into());
+        }
+        if survey.begun.len() > 1 {
+            let mut ids = Vec::from_iter(survey.begun.iter().map(|it| it.cluster.id));
+            ids.sort();
+            return Err(Refusal::AmbiguousCluster(ids));
+        }
+        let mut source = survey.begun.pop().ok_or(Refusal::NoDirectory)?;
+
+        let last = source.cluster.last_heartbeat;
+        let had_ended = at.time().is_none_or(|time| Some(time) > last);
+        let is_later = |it: &ClusterFacts| had_ended && it.last_heartbeat > last;
+        let target = session.request.ledger.as_ref().map(|it| it.cluster);
+        // A later cluster with no directory may have taken this one's place.
+        if (survey.unrecorded.iter()).any(|it| is_later(it) && Some(it.id) != target) {
+            return Err(Refusal::NoDirectory);
+        }
+        source.was_lost = survey.founded.iter().any(is_later);
+        Ok(source)
+    }
+}
+
+impl Survey {
+    /// The latest clusters come first, so the directories that they have replaced are seldom replayed.
+    pub(super) fn at(session: &Session, at: Point) -> Result<Self, Refusal> {
+        let mut clusters = session.facts.clusters()?;
+        clusters.sort_by_key(|it| Reverse(it.last_heartbeat.unwrap_or(Timestamp(i64::MAX))));
+        let (mut survey, mut replaced) = (Self::default(), Replacements::default());
+        for cluster in clusters {
+            if replaced.has(&cluster) {
+                continue;
+            }
+            let directory = (cluster.has_directory).then(|| session.directory(cluster.id, at));
+            match directory.transpose().map(Option::flatten) {
+                Ok(Some(directory)) => {
+                    let source = Source::new(cluster, directory);
+                    replaced.add(&source.ledger.replaced);
+                    if source.ledger.newest > WorldId::DIRECTORY || source.ledger.generation > 0 {
+                        survey.begun.push(source);
+                    } else if source.directory.position > Position(0) {
+                        survey.founded.push(cluster);
+                    }
+                }
+                Ok(None) => survey.unrecorded.push(cluster),
+                Err(error) => survey.unreadable.push((cluster, error)),
+            }
+        }
+        survey.begun.retain(|it| !replaced.has(&it.cluster));
+        survey.unrecorded.retain(|it| !replaced.has(it));
+        survey.unreadable.retain(|it| !replaced.has(&it.0));
+        Ok(survey)
+    }
+}
+
+/// For each cluster that a record names, its last heartbeat by then.
+#[derive(Default)]
+struct Replacements(BTreeMap<FoundingId, Timestamp>);
+
+impl Replacements {
+    fn add(&mut self, replaced: &[ReplacedCluster]) {
+        for it in replaced {
+            let heartbeat = self.0.entry(it.cluster).or_insert(it.heartbeat);
+            *heartbeat = it.heartbeat.max(*heartbeat);
+        }
+    }
+
+    /// One that has gone on since does not count as replaced.
+    fn has(&self, cluster: &ClusterFacts) -> bool {
+        (self.0.get(&cluster.id)).is_some_and(|&it| cluster.last_heartbeat <= Some(it))
+    }
+}

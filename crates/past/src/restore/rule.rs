@@ -1,0 +1,36 @@
+//! The planner's rules, by name. A test leaves each out in turn, and must then find a message that is lost or doubled.
+
+/// See the [module](self).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A member goes back if it has heard from another beyond where that stands.
+    MembersAgree,
+    /// To have given up on a life is to have heard its last position.
+    MarkIsTheEnd,
+    /// A recording must be shown to reach the point.
+    Vouching,
+    /// The directory goes back if a deleted world had heard beyond a member.
+    DirectoryHears,
+    /// A member goes back if it has heard from a world that is not yet born.
+    FutureWorlds,
+    /// No cut is made just after a deletion that left no state.
+    RecentForced,
+    /// A peer is its whole line, and not only the life that was met.
+    PeersByLine,
+    /// A live peer never agrees.
+    LivePeers,
+    /// To have heard from a life is to have heard from its forebears.
+    Forebears,
+    /// Log that starts counting must have heard only from what counts.
+    GrowthHears,
+    /// The peers of such log must agree too.
+    GrowthPeers,
+    /// A line that is undone has no excuse for the losses that were accepted.
+    UndoneWholly,
+    /// The record says which deleted worlds are undone, or count again.
+    RecordUndone,
+    /// A world that has traded is refused if nothing records what has become of it, or of its peer.
+    Unrecorded,
+    /// So is one whose log cannot be read to its end.
+    Unreadable,
+}

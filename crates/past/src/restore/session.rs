@@ -1,0 +1,166 @@
+//! One run of the planner: its request, and the facts that it has been told, so that no replay is made twice.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use reprise_types::{FoundingId, Position, Timestamp};
+
+use super::facts::WHOLE;
+use super::{
+    Directory, Ending, Facts, Failure, Jobs, LifeId, Peer, Request, Rule, Standing, Work, jobs,
+};
+use crate::Point;
+
+pub(super) struct Session<'a> {
+    pub facts: &'a dyn Facts,
+    pub request: &'a Request,
+    /// The request's [margin](Request::margin).
+    pub margin: Duration,
+    jobs: &'a dyn Jobs,
+    directories: Memo<(FoundingId, Point), Option<Arc<Directory>>>,
+    endings: Memo<u64, Ending>,
+    standings: Memo<(u64, Point), Arc<Standing>>,
+    dealings: Memo<(u64, Position, Position), Arc<BTreeMap<u64, Peer>>>,
+}
+
+/// Answers that are each worked out once, however many jobs ask at the same time.
+pub(super) struct Memo<K, V>(Mutex<BTreeMap<K, Arc<Answer<V>>>>);
+
+type Answer<V> = OnceLock<Result<V, String>>;
+
+impl<K, V> Default for Memo<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, V: Clone> Memo<K, V> {
+    pub(super) fn get(&self, key: K, find: impl FnOnce() -> Result<V>) -> Result<V> {
+        let cell = Arc::clone(self.cells().entry(key).or_default());
+        let answer = cell.get_or_init(|| find().map_err(|it| format!("{it:#}")));
+        answer.clone().map_err(|it| anyhow!(it))
+    }
+
+    pub(super) fn peek(&self, key: &K) -> Option<V> {
+        self.cells().get(key)?.get()?.clone().ok()
+    }
+
+    /// Those that have been found.
+    pub(super) fn values(&self) -> Vec<V> {
+        let cells = self.cells();
+        Vec::from_iter(cells.values().filter_map(|it| it.get()?.clone().ok()))
+    }
+
+    fn cells(&self) -> std::sync::MutexGuard<'_, BTreeMap<K, Arc<Answer<V>>>> {
+        self.0.lock().expect("no answer is sought under the lock")
+    }
+}
+
+impl<'a> Session<'a> {
+    pub(super) fn new(
+        facts: &'a dyn Facts,
+        jobs: &'a dyn Jobs,
+        request: &'a Request,
+    ) -> Result<Self> {
+        Ok(Self {
+            facts,
+            request,
+            margin: request.margin(facts.archive_interval()?),
+            jobs,
+            directories: Memo::default(),
+            endings: Memo::default(),
+            standings: Memo::default(),
+            dealings: Memo::default(),
+        })
+    }
+
+    pub(super) fn lacks(&self, rule: Rule) -> bool {
+        cfg!(debug_assertions) && self.request.without == Some(rule)
+    }
+
+    pub(super) fn map<T: Sync, R: Send>(
+        &self,
+        work: Work,
+        items: &[T],
+        job: impl Fn(&T) -> R + Sync,
+    ) -> Vec<R> {
+        jobs::map(self.jobs, work, items, job)
+    }
+
+    pub(super) fn directory(
+        &self,
+        cluster: FoundingId,
+        at: Point,
+    ) -> Result<Option<Arc<Directory>>> {
+        let find = || Ok(self.facts.directory(cluster, at)?.map(Arc::new));
+        self.directories.get((cluster, at), find)
+    }
+
+    pub(super) fn ending(&self, life: &LifeId) -> Result<Ending> {
+        self.endings.get(life.nonce, || self.facts.ending(life))
+    }
+
+    pub(super) fn standing(&self, life: &LifeId, at: Point) -> Result<Arc<Standing>> {
+        if at == Point::Position(Position(0)) {
+            return Ok(Arc::default());
+        }
+        let find = || Ok(Arc::new(self.facts.standing(life, at)?));
+        let standing = self.standings.get((life.nonce, at), find)?;
+        match Point::Position(standing.position) {
+            exact if exact == at => Ok(standing),
+            exact => self.standings.get((life.nonce, exact), || Ok(standing)),
+        }
+    }
+
+    /// The same for a position that may be [`WHOLE`].
+    pub(super) fn standing_at(&self, life: &LifeId, position: Position) -> Result<Arc<Standing>> {
+        match position {
+            WHOLE => self.standing(life, Point::End),
+            _ => self.standing(life, Point::Position(position)),
+        }
+    }
+
+    /// The lives that a log deals with after one position and through another, which may be [`WHOLE`].
+    pub(super) fn dealings(
+        &self,
+        life: &LifeId,
+        after: Position,
+        through: Position,
+    ) -> Result<Arc<BTreeMap<u64, Peer>>> {
+        let end = self.standings.peek(&(life.nonce, Point::End));
+        if end.is_some_and(|it| it.position <= after) && self.ending(life)?.is_complete {
+            return Ok(Arc::default());
+        }
+        let bound = Some(through).filter(|it| *it != WHOLE);
+        let find = || Ok(Arc::new(self.facts.dealings(life, after, bound)?));
+        self.dealings.get((life.nonce, after, through), find)
+    }
+
+    /// Whether to have heard this much from a life is more than is kept of it.
+    pub(super) fn is_beyond(&self, life: &LifeId, heard: Position, kept: Position) -> bool {
+        let is_all_kept = || {
+            self.ending(life).is_ok_and(|it| it.is_complete)
+                && (self.standing(life, Point::End)).is_ok_and(|it| it.position <= kept)
+        };
+        if heard == WHOLE && self.lacks(Rule::MarkIsTheEnd) {
+            return false;
+        }
+        heard > kept && !(heard == WHOLE && is_all_kept())
+    }
+
+    /// Fails unless the recording has every input that the life had taken by the time that was asked for.
+    pub(super) fn check_reaches(&self, life: &LifeId, time: Timestamp) -> Result<(), Failure> {
+        let reaches = self.request.assumes_idle
+            || self.lacks(Rule::Vouching)
+            || self.is_vouched_for(life, time)?
+            || self.facts.last_time(life)? >= Some(time);
+        reaches.then_some(()).ok_or(Failure::Behind)
+    }
+
+    /// Whether its deletion or its voters show that the recording lacks no input up to a time, by the nodes' clocks.
+    pub(super) fn is_vouched_for(&self, life: &LifeId, time: Timestamp) -> Result<bool> {
+        Ok(self.ending(life)?.is_complete || self.facts.was_idle(life, time)?)
+    }
+}
