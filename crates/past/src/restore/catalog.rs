@@ -41,6 +41,16 @@ pub(super) enum Tip {
     Unrecorded,
 }
 
+/// A line that ends so, and for which no loss has been accepted.
+pub(super) fn ending_in(line: u64, life: u64, extent: Extent) -> Line {
+    Line {
+        line,
+        life,
+        extent,
+        has_accepted_loss: false,
+    }
+}
+
 impl<'a> Catalog<'a> {
     pub(super) fn new(
         session: &'a Session<'a>,
@@ -158,11 +168,7 @@ impl<'a> Catalog<'a> {
         if let Some(&line) = self.ledger.lines.get(&life.line) {
             return Ok(Tip::Known(line));
         }
-        let whole = Line {
-            line: life.line,
-            life: life.line,
-            extent: Extent::Whole,
-        };
+        let whole = ending_in(life.line, life.line, Extent::Whole);
         if self.ledger.worlds.contains_key(&life.line) || self.replaced.contains_key(&life.line) {
             return Ok(Tip::Known(whole));
         }
@@ -204,11 +210,7 @@ impl<'a> Catalog<'a> {
     ///
     /// A message that is only bound to a successor follows the line, so it takes no more than the successor's source.
     pub(super) fn need(&self, life: &Life, heard: Position) -> Result<Vec<(LifeId, Position)>> {
-        let mut path = self.path(&Line {
-            line: life.line,
-            life: life.nonce,
-            extent: Extent::Through(heard),
-        })?;
+        let mut path = self.path(&ending_in(life.line, life.nonce, Extent::Through(heard)))?;
         if self.session.lacks(Rule::Forebears) {
             path.truncate(1);
         }

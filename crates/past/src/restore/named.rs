@@ -9,7 +9,7 @@ use anyhow::Result;
 use reprise_directory::{Extent, Ledger, Line, PendingName};
 use reprise_types::Position;
 
-use super::catalog::{Catalog, Tip};
+use super::catalog::{Catalog, Tip, ending_in};
 use super::clusters::Source;
 use super::needed::Needed;
 use super::objections::{Conflict, Proposal};
@@ -182,11 +182,11 @@ impl Target {
     }
 
     pub(super) fn tip(&self, line: u64) -> Line {
-        Line {
+        ending_in(
             line,
-            life: self.wanted.from.nonce,
-            extent: Extent::Through(self.standing.place()),
-        }
+            self.wanted.from.nonce,
+            Extent::Through(self.standing.place()),
+        )
     }
 
     pub(super) fn pending(&self, line: u64) -> PendingName {
@@ -238,6 +238,7 @@ pub(super) fn plan_targets(
     }
 
     let (mut plan, mut draft) = (Plan::default(), Draft::new(session, catalog));
+    draft.accepts_loss = !objections.is_empty();
     for (line, tip) in &proposal.tips {
         let life = LifeId::from(&catalog.life(tip.life)?);
         match (targets.get(line), tip.extent) {

@@ -11,7 +11,7 @@ use anyhow::Result;
 use reprise_directory::{Extent, Life, Line};
 use reprise_types::Position;
 
-use super::catalog::{Catalog, Path, Tip};
+use super::catalog::{Catalog, Path, Tip, ending_in};
 use super::facts::WHOLE;
 use super::session::{Memo, Session};
 use super::{BIRTH, LifeId, Objection, Peer, Reason, Rule, Work};
@@ -308,11 +308,7 @@ impl<'a> Proposal<'a> {
         let id = life.into();
         let is_sealed = self.session.ending(&id).ok()?.is_complete
             && self.session.standing(&id, Point::End).ok()?.is_open;
-        is_sealed.then_some(Line {
-            line: life.line,
-            life: life.nonce,
-            extent: Extent::Whole,
-        })
+        is_sealed.then_some(ending_in(life.line, life.nonce, Extent::Whole))
     }
 
     /// Whether any life on a peer's path has heard from the changed line beyond what would count.

@@ -18,6 +18,8 @@ use super::{Failure, FinalState, LifeId, Refusal, Work};
 pub(super) struct Draft<'a> {
     session: &'a Session<'a>,
     catalog: &'a Catalog<'a>,
+    /// Whether a peer may keep its side of a message that these lines undo.
+    pub accepts_loss: bool,
     pub lives: BTreeMap<u64, Life>,
     pub lines: BTreeMap<u64, Line>,
     pending: Vec<PendingName>,
@@ -67,6 +69,7 @@ impl<'a> Draft<'a> {
         Self {
             session,
             catalog,
+            accepts_loss: false,
             lives: BTreeMap::new(),
             lines: BTreeMap::new(),
             pending: Vec::new(),
@@ -75,13 +78,15 @@ impl<'a> Draft<'a> {
     }
 
     /// Moves a line's tip.
-    pub(super) fn put(&mut self, tip: Line) -> Result<()> {
+    pub(super) fn put(&mut self, mut tip: Line) -> Result<()> {
+        let old = match self.catalog.tip(&self.catalog.life(tip.life)?) {
+            Ok(Tip::Known(old)) => Some(old),
+            _ => None,
+        };
+        // With no record of a line, a loss may have been accepted for it.
+        tip.has_accepted_loss = self.accepts_loss || old.is_none_or(|it| it.has_accepted_loss);
         self.lines.insert(tip.line, tip);
-        // The life in which the line has ended until now must be found in it later.
-        let life = self.catalog.life(tip.life)?;
-        if let Ok(Tip::Known(old)) = self.catalog.tip(&life) {
-            self.add_life(old.life);
-        }
+        old.iter().for_each(|it| self.add_life(it.life));
         self.add_life(tip.life);
         Ok(())
     }

@@ -15,7 +15,7 @@ use reprise_directory::{
 use reprise_types::{FoundingId, Position, Timestamp, WorldId};
 use reprise_world::limits::UNKNOWN_POSITIONS;
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, ending_in};
 use super::clusters::{Source, Survey};
 use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
@@ -280,6 +280,7 @@ impl<'a> Selection<'a> {
     fn record(&self, session: &Session, into: &Catalog, keeps: bool) -> Result<Record, Refusal> {
         let (ledger, mut draft) = (&self.catalog.ledger, Draft::new(session, &self.catalog));
         (draft.lives, draft.lines) = (ledger.lives.clone(), ledger.lines.clone());
+        draft.accepts_loss = self.source.is_none() || !self.missed.is_empty();
         let taken = if keeps {
             self.taken_names(into)
         } else {
@@ -297,8 +298,7 @@ impl<'a> Selection<'a> {
             .values()
             .filter(|it| !self.targets.contains_key(&it.line))
         {
-            let (line, life, extent) = (life.line, life.nonce, Extent::Whole);
-            draft.put(Line { line, life, extent })?;
+            draft.put(ending_in(life.line, life.nonce, Extent::Whole))?;
         }
 
         let mut record = draft.take_record();
