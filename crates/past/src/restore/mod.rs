@@ -19,7 +19,6 @@ mod refusal;
 mod rule;
 mod search;
 mod session;
-mod shim;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};

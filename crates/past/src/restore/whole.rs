@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::shim::final_receipts_nonce;
 use anyhow::Result;
 use reprise_directory::{
     self as directory, Extent, KeptReceipts, Ledger, Life, Line, Place, Record, ReplacedCluster,
@@ -14,6 +13,7 @@ use reprise_directory::{
 };
 use reprise_types::{FoundingId, Position, Timestamp, WorldId};
 use reprise_world::limits::UNKNOWN_POSITIONS;
+use reprise_world::outside::final_receipts_nonce;
 
 use super::catalog::{Catalog, ending_in};
 use super::clusters::{Source, Survey};

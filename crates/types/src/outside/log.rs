@@ -100,14 +100,18 @@ pub enum Settlement {
 }
 
 impl Settlement {
-    /// The input for the messages that were sent to this name.
-    pub fn into_input(self, name: &str) -> OutsideInput {
-        let receiver = match &self {
+    /// The history that it tells of.
+    pub fn receiver(&self) -> &Address {
+        match self {
             Self::Receipt(receipt) | Self::Ended { receipt, .. } => &receipt.from,
             Self::Gone(address) => address,
-        };
+        }
+    }
+
+    /// The input for the messages that were sent to this name.
+    pub fn into_input(self, name: &str) -> OutsideInput {
         match self {
-            _ if receiver.name != name => OutsideInput::Renamed(name.to_owned(), self),
+            _ if self.receiver().name != name => OutsideInput::Renamed(name.to_owned(), self),
             Self::Receipt(receipt) => OutsideInput::Receipt(receipt),
             Self::Ended {
                 receipt,

@@ -10,7 +10,6 @@ use reprise_world::outside::Outside;
 use reprise_world::{Output, World};
 
 use crate::crossings::departures;
-use crate::restore::shim::Shim;
 use crate::restore::{BIRTH, Bounds, Peer, Rollback, Standing};
 use crate::{Past, Point, Unrecorded};
 
@@ -53,6 +52,8 @@ fn sender_of(input: &Input) -> Option<u64> {
             it.from.nonce
         }
         OutsideInput::Receipt(receipt) | OutsideInput::Ended { receipt, .. } => receipt.from.nonce,
+        OutsideInput::Follow { to, .. } => to.nonce,
+        OutsideInput::Renamed(_, settlement) => settlement.receiver().nonce,
         OutsideInput::Identify(_)
         | OutsideInput::Fetched { .. }
         | OutsideInput::Reseal { .. }

@@ -21,7 +21,6 @@ use reprise_world::World;
 use self::fixed::FixedArchive;
 use self::life::{RecordedLife, guarded};
 use super::session::Memo;
-use super::shim::Shim;
 use super::{
     Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, Jobs, LifeId, Peer, Plan,
     Planned, Refusal, Request, Rollback, Scope, Standing, Work, jobs,
