@@ -85,7 +85,7 @@ pub(crate) fn call(reducer: &str, arguments: &serde_json::Value) -> RequestKind 
     }
 }
 
-fn rows<T: Data>(world: &World, table: &str) -> Vec<T> {
+pub(crate) fn rows<T: Data>(world: &World, table: &str) -> Vec<T> {
     let table = world.tables().schema().table_id(table).into_iter();
     let rows = table.flat_map(|it| world.tables().rows(it));
     rows.map(|it| T::from_packed(it).expect("the row is of that table"))
@@ -216,6 +216,29 @@ impl Simulation {
         nonce: Option<WorldNonce>,
         kind: RequestKind,
     ) {
+        self.ask_as_owner(TRADER, node, name, nonce, kind);
+    }
+
+    /// The same, for a script that [awaits](crate::clients::Requests::awaited) the answer.
+    pub(crate) fn ask_and_await(
+        &mut self,
+        node: NodeId,
+        name: &str,
+        nonce: Option<WorldNonce>,
+        kind: RequestKind,
+    ) {
+        let id = self.requests.await_next();
+        self.ask_as_owner(id, node, name, nonce, kind);
+    }
+
+    fn ask_as_owner(
+        &mut self,
+        id: RequestId,
+        node: NodeId,
+        name: &str,
+        nonce: Option<WorldNonce>,
+        kind: RequestKind,
+    ) {
         let (world, token) = (name.into(), Some(ADMIN_TOKEN.into()));
         let request = Box::new(Request {
             nonce,
@@ -226,13 +249,7 @@ impl Simulation {
         });
         self.deliver(
             node,
-            Mail::Gateway(
-                GatewayId(0),
-                GatewayEvent::Request {
-                    id: TRADER,
-                    request,
-                },
-            ),
+            Mail::Gateway(GatewayId(0), GatewayEvent::Request { id, request }),
         );
     }
 

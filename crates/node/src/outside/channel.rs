@@ -313,7 +313,7 @@ impl Channel {
                 self.unlisted_since = None;
                 return true;
             }
-            _ if !is_listed && !planted("stale-directories-settle") => return true,
+            _ if !is_listed => return true,
             Whereabouts::Pending => {
                 reached("node: a bound message waits for its receiver's line");
                 return false;

@@ -124,6 +124,16 @@ impl Backups {
         self.outages.retain(|it| it.node != Some(node));
     }
 
+    /// Makes every write to the archive of one world fail, or of none.
+    pub(crate) fn block(&mut self, world: Option<&str>) {
+        self.store.block(world.map(|it| format!("{it}/")));
+    }
+
+    /// What is really there, for a reader that no fault strikes.
+    pub(crate) fn contents(&self) -> Arc<dyn reprise_archive::Bucket> {
+        self.store.files.clone()
+    }
+
     /// Removes the files whose paths begin so.
     pub(crate) fn erase(&mut self, prefix: &str) {
         let mut files = self.store.files.contents();

@@ -22,6 +22,8 @@ struct Weather {
     dice: Dice,
     odds: u32,
     late_writes: Vec<(String, Bytes)>,
+    /// Every write to a path that begins so fails.
+    blocked: Option<String>,
 }
 
 impl Store {
@@ -33,6 +35,7 @@ impl Store {
                 dice,
                 odds,
                 late_writes,
+                blocked: None,
             }),
         }
     }
@@ -40,6 +43,10 @@ impl Store {
     /// From now on one request in so many fails, or none with 0.
     pub(super) fn set_odds(&self, odds: u32) {
         self.weather().odds = odds;
+    }
+
+    pub(super) fn block(&self, prefix: Option<String>) {
+        self.weather().blocked = prefix;
     }
 
     fn weather(&self) -> MutexGuard<'_, Weather> {
@@ -64,6 +71,9 @@ impl Store {
 impl Bucket for Store {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         let (answer, weather) = (self.request(), &mut *self.weather());
+        if (weather.blocked.as_ref()).is_some_and(|it| path.starts_with(it)) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         match (&answer, weather.dice.within(0..4)) {
             (Ok(()), _) | (_, 0) => self.files.put(path, bytes)?,
             (_, 1) => weather.late_writes.push((path.to_owned(), bytes)),

@@ -1,6 +1,7 @@
 //! Callers' requests, from when a node takes one until it answers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
@@ -16,6 +17,9 @@ use crate::simulation::{Event, Simulation};
 /// A node that has never had the directory refuses a publish after 12 s, by a clock that may be slow.
 const STRANGERS_WAIT: Duration = Duration::from_secs(13);
 
+/// The ids of the requests that a script waits for.
+const AWAITED: Range<u64> = 5 << 48..6 << 48;
+
 /// The requests that nodes have taken and not yet answered.
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -23,6 +27,8 @@ pub(crate) struct Requests {
     count: u64,
     /// The latest that was asked aside, and its answer once it has one.
     aside: Option<(RequestId, Option<Response>)>,
+    /// How many a script has sent in order to wait for them, and the answer to the last.
+    awaited: (u64, Option<Response>),
 }
 
 struct Taken {
@@ -44,6 +50,15 @@ impl Requests {
 
     pub(crate) fn answer_aside(&self) -> Option<&Response> {
         self.aside.as_ref()?.1.as_ref()
+    }
+
+    pub(crate) fn await_next(&mut self) -> RequestId {
+        self.awaited = (self.awaited.0 + 1, None);
+        RequestId(AWAITED.start + self.awaited.0)
+    }
+
+    pub(crate) fn awaited(&self) -> Option<&Response> {
+        self.awaited.1.as_ref()
     }
 
     pub(crate) fn is_open(&self, id: RequestId) -> bool {
@@ -112,6 +127,13 @@ impl Simulation {
         if id == crate::caravans::TRADER {
             if let Some(caravans) = &mut self.caravans {
                 caravans.answers.insert(node, response);
+            }
+            return Ok(());
+        }
+        if AWAITED.contains(&id.0) {
+            let (count, answer) = &mut self.requests.awaited;
+            if id.0 == AWAITED.start + *count {
+                *answer = Some(response);
             }
             return Ok(());
         }

@@ -49,6 +49,12 @@ impl Simulation {
         }
     }
 
+    /// A restore's record is about to delete a fenced world, whose outbox goes to its successor.
+    pub(crate) fn allow_replacement(&mut self, world: WorldId) {
+        let row = directory::world(self.directory(), world);
+        self.fleet.deletions.orders.extend(row.map(|it| (it, true)));
+    }
+
     pub(crate) fn force_deletion_at(&mut self, node: NodeId, world: WorldId) {
         let row = directory::world(self.directory(), world).expect("the world is listed");
         self.fleet.deletions.orders.push((row.clone(), true));
