@@ -89,8 +89,7 @@ pub struct ClusterFacts {
 /// One state of a cluster's directory.
 #[derive(Clone)]
 pub struct Directory {
-    /// Its era.
-    pub era: u64,
+    
     /// Where it is in its log.
     pub position: Position,
     /// Its time there.

@@ -34,12 +34,13 @@ pub(super) fn restore_named(session: &Session, wanted: &[Wanted]) -> Result<Plan
         Some(ledger) => record::catalog_of(session, ledger)?,
         None => archived_catalog(session, wanted)?,
     };
-    let adoption = whole::adopt_for(session, &catalog, wanted)?;
-    adoption.iter().for_each(|it| catalog.adopt(it));
+    let adoption = whole::adopt_for(session, &catalog, wanted)?.unwrap_or_default();
+    adoption.record.iter().for_each(|it| catalog.adopt(it));
     let targets = read_all(session, wanted, |it| read(session, &catalog, it))?;
     let mut plan = plan_targets(session, &catalog, targets)?;
-    if let Some(adoption) = adoption {
-        plan.record = Some(record::join(adoption, plan.record));
+    if let Some(record) = adoption.record {
+        plan.record = Some(record::join(record, plan.record));
+        plan.left_out = adoption.left_out;
     }
     plan.record = plan.record.filter(|_| session.request.ledger.is_some());
     Ok(plan)

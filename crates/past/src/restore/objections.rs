@@ -278,12 +278,12 @@ impl<'a> Proposal<'a> {
         if self.is_live(peer.line) || !self.catalog.ledger.covers(&present) {
             return conflict(Reason::Live(present), None);
         }
+        // The final receipts of a line that is undone must be those of the last state that counted.
         let extent = Extent::Undone;
+        let undone = (tip.extent == Extent::Whole).then_some(Line { extent, ..tip });
         match self.check_path(change, &self.catalog.path(&tip)?)? {
             Verdict::Agrees => Ok(None),
-            Verdict::HasHeardMore => {
-                conflict(Reason::KeepsItsSide(present), Some(Line { extent, ..tip }))
-            }
+            Verdict::HasHeardMore => conflict(Reason::KeepsItsSide(present), undone),
             Verdict::Incomplete => conflict(Reason::Incomplete(present), None),
         }
     }

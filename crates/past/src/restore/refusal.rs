@@ -16,6 +16,8 @@ pub enum Refusal {
     AmbiguousCluster(Vec<FoundingId>),
     /// These worlds cannot be brought to the point.
     Failed(BTreeMap<String, Failure>),
+    /// These were not asked for, but the first restore of a lost cluster makes all of its worlds pending.
+    OthersFailed(BTreeMap<String, Failure>),
     /// These names are live, or are pending for other worlds.
     NamesTaken(Vec<String>),
     /// Each of these pairs is a world that was asked for, and another that stands in its place already.
@@ -142,6 +144,12 @@ impl fmt::Display for Refusal {
                 let lines = all.iter().map(|(name, it)| format!("`{name}`: {it}"));
                 out.write_str(&Vec::from_iter(lines).join("\n"))
             }
+            Self::OthersFailed(all) => write!(
+                out,
+                "the first restore of a lost cluster fixes where each of its worlds stands, and some cannot be \
+                 restored. To do without them, add --accept-loss:\n{}",
+                Self::Failed(all.clone())
+            ),
             Self::NamesTaken(names) => write!(
                 out,
                 "a world that is live or waiting to be restored is never overwritten: {}. Add --replace, or choose a \

@@ -21,7 +21,7 @@ use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
 use super::record::{self, Draft};
 use super::session::Session;
-use super::{BIRTH, Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
+use super::{ Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
 use crate::Point;
 
 /// A cut, as the states to fill.
@@ -36,8 +36,7 @@ struct Selection<'a> {
     targets: BTreeMap<u64, Target>,
     /// The optional worlds that cannot be restored, by name.
     dropped: BTreeMap<String, Failure>,
-    /// The names of those among them that a member has heard from.
-    missed: BTreeSet<String>,
+    
 }
 
 pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Result<Plan, Refusal> {
@@ -77,8 +76,7 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
         }
         Some(it) => selection.plan_beside(session, it, except)?,
     };
-    let dropped = selection.dropped.into_iter();
-    (plan.left_out).extend(dropped.map(|(name, it)| (name, LeftOut::Failed(it.to_string()))));
+    plan.left_out.extend(selection.failures());
     Ok(leave_out(plan, except))
 }
 
@@ -126,13 +124,13 @@ fn leave_out(mut plan: Plan, except: &BTreeSet<String>) -> Plan {
     plan
 }
 
-/// The record that makes all the worlds of a lost cluster pending, if these are the first of it to be restored, and the
+/// The plan whose record makes all the worlds of a lost cluster pending, if these are the first of it to be restored, and the
 /// ledger's cluster has been founded to take its place. It has if it writes to the same archive.
 pub(super) fn adopt_for(
     session: &Session,
     catalog: &Catalog,
     wanted: &[Wanted],
-) -> Result<Option<Record>, Refusal> {
+) -> Result<Option<Plan>, Refusal> {
     let (request, Some(first)) = (session.request, wanted.first()) else {
         return Ok(None);
     };
@@ -153,14 +151,18 @@ pub(super) fn adopt_for(
         },
     };
     let is_named = |name: &str| wanted.iter().any(|it| it.from.name == name);
-    let mut selection = Selection::find(session, source, Point::End, &|it| !is_named(it))?;
+    let selection = Selection::find(session, source, Point::End, &|it| !is_named(it))?;
     if !catalog.can_adopt(selection.cluster) {
         return Ok(None);
     }
-    // Such a world may have passed on a message, and no one has asked to do without it.
-    (selection.dropped).retain(|it, _| selection.missed.contains(it) && !request.accepts_loss);
-    Refusal::unless_empty(std::mem::take(&mut selection.dropped))?;
-    Ok(Some(selection.record(session, catalog, true)?))
+    if !selection.dropped.is_empty() && !request.accepts_loss {
+        return Err(Refusal::OthersFailed(selection.dropped));
+    }
+    Ok(Some(Plan {
+        record: Some(selection.record(session, catalog, true)?),
+        left_out: selection.failures(),
+        ..Plan::default()
+    }))
 }
 
 impl<'a> Selection<'a> {
@@ -185,14 +187,13 @@ impl<'a> Selection<'a> {
             None => listed_ledger(session, &cut, listing.and_then(|it| it.cluster))?,
         };
         let name_of = |nonce: &u64| cut.listed[nonce].name.clone();
-        let heard = cut.members.values().flat_map(|it| &it.standing.heard);
-        let missed = heard.filter(|it| it.1.position > BIRTH && cut.dropped.contains_key(it.0));
+        
         let mut selection = Self {
             cluster: ledger.cluster,
             catalog: Catalog::new(session, ledger, []),
             targets: BTreeMap::new(),
             dropped: (cut.dropped.iter().map(|it| (name_of(it.0), it.1.clone()))).collect(),
-            missed: missed.map(|it| name_of(it.0)).collect(),
+            
             source: cut.source,
         };
 
@@ -224,6 +225,11 @@ impl<'a> Selection<'a> {
             }
         }
         Refusal::unless_empty(failures).map(|()| selection)
+    }
+
+    fn failures(&self) -> BTreeMap<String, LeftOut> {
+        let left_out = |(name, it): (&String, &Failure)| (name.clone(), LeftOut::Failed(it.to_string()));
+        self.dropped.iter().map(left_out).collect()
     }
 
     fn plan(&self, record: Option<Record>) -> Plan {
@@ -280,7 +286,7 @@ impl<'a> Selection<'a> {
     fn record(&self, session: &Session, into: &Catalog, keeps: bool) -> Result<Record, Refusal> {
         let (ledger, mut draft) = (&self.catalog.ledger, Draft::new(session, &self.catalog));
         (draft.lives, draft.lines) = (ledger.lives.clone(), ledger.lines.clone());
-        draft.accepts_loss = self.source.is_none() || !self.missed.is_empty();
+        draft.accepts_loss = self.source.is_none() || !self.dropped.is_empty();
         let taken = if keeps {
             self.taken_names(into)
         } else {

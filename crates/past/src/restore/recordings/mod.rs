@@ -281,7 +281,7 @@ fn check_order(eras: &[(FixedArchive, Past)]) -> Result<()> {
 
 fn directory_of(world: &World) -> Directory {
     Directory {
-        era: world.era(),
+        
         position: world.position(),
         time: world.time(),
         tables: world.tables().clone(),
