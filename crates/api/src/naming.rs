@@ -23,7 +23,7 @@ use reprise_types::{Error, ErrorCode, Moment, WorldId, WorldNonce};
 
 use crate::Api;
 use crate::limits::publish_timeout;
-use crate::{PendingRequest, Requester, Step, UNSERVED_TIMEOUT_DIVISOR, Wait};
+use crate::{PendingRequest, Requester, Step, Wait};
 
 /// When this gateway has lately heard of new worlds, each time with the newest that it knew before.
 #[derive(Default)]
@@ -92,7 +92,7 @@ impl Api<'_> {
         else {
             return false;
         };
-        let patience = self.process.config.tuning.request_timeout / UNSERVED_TIMEOUT_DIVISOR;
+        let patience = self.process.config.tuning.input_retry * 2;
         let is_overdue = self.now >= pending.waiting_since + patience;
         if (is_overdue || self.host.route(world).cut_off().is_some())
             && let Some(pending) = self.requests.pending.remove(&ticket)
