@@ -103,10 +103,7 @@ impl Past {
 }
 
 /// The requests that an input has bound, and so has let go.
-pub(crate) fn departures<'a>(
-    input: &Input,
-    (before, after): (&'a Outside, &'a Outside),
-) -> Vec<&'a Outgoing> {
+fn departures<'a>(input: &Input, (before, after): (&'a Outside, &'a Outside)) -> Vec<&'a Outgoing> {
     if let Input::Outside(input) = input
         && let OutsideInput::Bind {
             name,

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reprise_directory::{Extent, Ledger, Life, Line, Place, Record};
 use reprise_types::{FoundingId, Position, WorldId};
+use reprise_world::outside::{BIRTH, Dealing, END};
 
-use super::facts::WHOLE;
 use super::search::Needs;
 use super::session::{Memo, Session};
-use super::{BIRTH, LifeId, Rule, Standing, Work};
+use super::{LifeId, Rule, Standing, Work};
 use crate::limits::MAX_UNRECORDED_FOREBEARS;
 
 /// The lives that count in a line, each with how much of it does. The tip comes first.
@@ -195,7 +195,7 @@ impl<'a> Catalog<'a> {
         let mut next = match tip.extent {
             Extent::Undone => None,
             Extent::Through(position) => Some((tip.life, position)),
-            Extent::Whole => Some((tip.life, WHOLE)),
+            Extent::Whole => Some((tip.life, END)),
         };
         let mut path = Path::new();
         while let Some((nonce, position)) = next {
@@ -227,7 +227,7 @@ impl<'a> Catalog<'a> {
         self.needs.get((life.nonce, standing.position), || {
             let trusts_rows = self.ledger.forgotten.is_empty() && self.counts(life, standing)?;
             let peers = Vec::from_iter(&standing.heard);
-            let work = |&(&nonce, peer): &(&u64, &super::Peer)| {
+            let work = |&(&nonce, peer): &(&u64, &Dealing)| {
                 let id = LifeId::of_peer(nonce, peer);
                 match trusts_rows && self.row(nonce).is_none() {
                     true => Ok((nonce, vec![(id, peer.position)])),

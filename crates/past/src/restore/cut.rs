@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use reprise_directory as directory;
 use reprise_types::{Position, Timestamp, WorldId};
+use reprise_world::outside::Dealing;
 
 use super::clusters::Source;
 use super::search::{Member, Search, direct_needs};
@@ -241,7 +242,7 @@ impl Attempt<'_> {
         let mut deleted = Vec::from_iter(listing.deleted.iter().zip(ends));
         loop {
             self.search.settle();
-            let is_beyond = |(&nonce, peer): (&u64, &super::Peer)| {
+            let is_beyond = |(&nonce, peer): (&u64, &Dealing)| {
                 let life = LifeId::of_peer(nonce, peer);
                 (self.search.kept(nonce))
                     .is_some_and(|it| session.is_beyond(&life, peer.position, it))

@@ -9,12 +9,9 @@ use reprise_directory::Life;
 use reprise_store::Tables;
 use reprise_types::{FoundingId, LogIndex, Position, Timestamp, WorldId};
 
-use crate::Point;
+use reprise_world::outside::{Dealing, Dealings};
 
-/// What a sender has heard from a life when it has only bound a message to that.
-pub const BIRTH: Position = Position(1);
-/// The end of a life, wherever that is. A sender that has given up on a life has heard this.
-pub(super) const WHOLE: Position = Position(u64::MAX);
+use crate::Point;
 
 /// One life, as an archive knows it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,22 +36,13 @@ pub struct Standing {
     /// Whether it or a forebear has sent or taken any.
     pub has_traded: bool,
     /// The lives that it has heard from, by nonce.
-    pub heard: BTreeMap<u64, Peer>,
+    pub heard: Dealings,
     /// Whether those are as many as a world keeps, so that it may have heard from others.
     pub may_have_forgotten: bool,
     /// The highest id among them.
     pub newest_heard: WorldId,
     /// The quota that it ran under, unless that was its nodes' default.
     pub quota_bytes: Option<u64>,
-}
-
-/// A life that another has dealt with.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Peer {
-    /// Its name.
-    pub name: String,
-    /// How far the other has heard from it.
-    pub position: Position,
 }
 
 /// The most that a state may have heard.
@@ -89,7 +77,6 @@ pub struct ClusterFacts {
 /// One state of a cluster's directory.
 #[derive(Clone)]
 pub struct Directory {
-    
     /// Where it is in its log.
     pub position: Position,
     /// Its time there.
@@ -173,7 +160,7 @@ pub trait Facts: Sync {
         life: &LifeId,
         after: Position,
         through: Option<Position>,
-    ) -> Result<BTreeMap<u64, Peer>>;
+    ) -> Result<Dealings>;
     /// The life at its end.
     fn final_state(&self, life: &LifeId) -> Result<FinalState>;
 }
@@ -187,7 +174,7 @@ impl LifeId {
         }
     }
 
-    pub(super) fn of_peer(nonce: u64, peer: &Peer) -> Self {
+    pub(super) fn of_peer(nonce: u64, peer: &Dealing) -> Self {
         let name = peer.name.clone();
         Self { name, nonce }
     }

@@ -29,8 +29,7 @@ use reprise_types::settings::WorldSettings;
 use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
 
 pub use self::facts::{
-    BIRTH, Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Peer,
-    Rollback, Standing,
+    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
 };
 pub use self::jobs::{Jobs, Serial, Work};
 pub use self::recordings::Recordings;

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use reprise_directory::{Extent, Life, Line};
 use reprise_types::Position;
+use reprise_world::outside::{BIRTH, Dealing, Dealings, END};
 
 use super::catalog::{Catalog, Path, Tip, ending_in};
-use super::facts::WHOLE;
 use super::session::{Memo, Session};
-use super::{BIRTH, LifeId, Objection, Peer, Reason, Rule, Work};
+use super::{LifeId, Objection, Reason, Rule, Work};
 use crate::Point;
 
 /// Some lines with new tips, beside all the others as they are.
@@ -191,11 +191,11 @@ impl<'a> Proposal<'a> {
     }
 
     /// The peers of the log that changes, and why there may be others.
-    fn read_log(&self, change: &Change) -> (Arc<BTreeMap<u64, Peer>>, Option<Reason>) {
+    fn read_log(&self, change: &Change) -> (Arc<Dealings>, Option<Reason>) {
         let (after, through) = (change.old.min(change.new), change.old.max(change.new));
         let life = &change.life;
         let read = || {
-            let is_whole = through != WHOLE || self.has_whole_log(life)?;
+            let is_whole = through != END || self.has_whole_log(life)?;
             let peers = match through > BIRTH {
                 true => self.session.dealings(&life.into(), after, through)?,
                 false => Arc::default(),
@@ -242,7 +242,7 @@ impl<'a> Proposal<'a> {
         !matches!(standing, Some(Ok(it)) if it.is_open && !holds(&it))
     }
 
-    fn check_peer(&self, change: &Change, nonce: u64, met: &Peer) -> Result<Option<Conflict>> {
+    fn check_peer(&self, change: &Change, nonce: u64, met: &Dealing) -> Result<Option<Conflict>> {
         let name = met.name.clone();
         let row = self.catalog.row(nonce);
         if row.is_none() && !self.catalog.ledger.covers(&name) {
@@ -320,7 +320,7 @@ impl<'a> Proposal<'a> {
                 break;
             }
             child = Some(life);
-            if *position == WHOLE && !self.has_whole_log(life)? {
+            if *position == END && !self.has_whole_log(life)? {
                 return Ok(Verdict::Incomplete);
             }
             if *position > BIRTH && self.has_heard_more(change, life, *position)? {

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reprise_types::{Position, Timestamp, WorldId};
+use reprise_world::outside::BIRTH;
 
 use super::session::Session;
-use super::{BIRTH, Bounds, Failure, LifeId, Rule, Standing, Work};
+use super::{Bounds, Failure, LifeId, Rule, Standing, Work};
 use crate::Point;
 
 /// What it takes for a member to have heard from each of its peers: so much of each of these lives, by the peer's nonce.

@@ -6,11 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use reprise_types::{FoundingId, Position, Timestamp};
+use reprise_world::outside::{Dealings, END};
 
-use super::facts::WHOLE;
-use super::{
-    Directory, Ending, Facts, Failure, Jobs, LifeId, Peer, Request, Rule, Standing, Work, jobs,
-};
+use super::{Directory, Ending, Facts, Failure, Jobs, LifeId, Request, Rule, Standing, Work, jobs};
 use crate::Point;
 
 pub(super) struct Session<'a> {
@@ -22,7 +20,7 @@ pub(super) struct Session<'a> {
     directories: Memo<(FoundingId, Point), Option<Arc<Directory>>>,
     endings: Memo<u64, Ending>,
     standings: Memo<(u64, Point), Arc<Standing>>,
-    dealings: Memo<(u64, Position, Position), Arc<BTreeMap<u64, Peer>>>,
+    dealings: Memo<(u64, Position, Position), Arc<Dealings>>,
 }
 
 /// Answers that are each worked out once, however many jobs ask at the same time.
@@ -114,26 +112,26 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// The same for a position that may be [`WHOLE`].
+    /// The same for a position that may be [`END`].
     pub(super) fn standing_at(&self, life: &LifeId, position: Position) -> Result<Arc<Standing>> {
         match position {
-            WHOLE => self.standing(life, Point::End),
+            END => self.standing(life, Point::End),
             _ => self.standing(life, Point::Position(position)),
         }
     }
 
-    /// The lives that a log deals with after one position and through another, which may be [`WHOLE`].
+    /// The lives that a log deals with after one position and through another, which may be [`END`].
     pub(super) fn dealings(
         &self,
         life: &LifeId,
         after: Position,
         through: Position,
-    ) -> Result<Arc<BTreeMap<u64, Peer>>> {
+    ) -> Result<Arc<Dealings>> {
         let end = self.standings.peek(&(life.nonce, Point::End));
         if end.is_some_and(|it| it.position <= after) && self.ending(life)?.is_complete {
             return Ok(Arc::default());
         }
-        let bound = Some(through).filter(|it| *it != WHOLE);
+        let bound = Some(through).filter(|it| *it != END);
         let find = || Ok(Arc::new(self.facts.dealings(life, after, bound)?));
         self.dealings.get((life.nonce, after, through), find)
     }
@@ -144,10 +142,10 @@ impl<'a> Session<'a> {
             self.ending(life).is_ok_and(|it| it.is_complete)
                 && (self.standing(life, Point::End)).is_ok_and(|it| it.position <= kept)
         };
-        if heard == WHOLE && self.lacks(Rule::MarkIsTheEnd) {
+        if heard == END && self.lacks(Rule::MarkIsTheEnd) {
             return false;
         }
-        heard > kept && !(heard == WHOLE && is_all_kept())
+        heard > kept && !(heard == END && is_all_kept())
     }
 
     /// Fails unless the recording has every input that the life had taken by the time that was asked for.

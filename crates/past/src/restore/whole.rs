@@ -21,7 +21,7 @@ use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
 use super::record::{self, Draft};
 use super::session::Session;
-use super::{ Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
+use super::{Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
 use crate::Point;
 
 /// A cut, as the states to fill.
@@ -36,7 +36,6 @@ struct Selection<'a> {
     targets: BTreeMap<u64, Target>,
     /// The optional worlds that cannot be restored, by name.
     dropped: BTreeMap<String, Failure>,
-    
 }
 
 pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Result<Plan, Refusal> {
@@ -187,13 +186,13 @@ impl<'a> Selection<'a> {
             None => listed_ledger(session, &cut, listing.and_then(|it| it.cluster))?,
         };
         let name_of = |nonce: &u64| cut.listed[nonce].name.clone();
-        
+
         let mut selection = Self {
             cluster: ledger.cluster,
             catalog: Catalog::new(session, ledger, []),
             targets: BTreeMap::new(),
             dropped: (cut.dropped.iter().map(|it| (name_of(it.0), it.1.clone()))).collect(),
-            
+
             source: cut.source,
         };
 
@@ -228,7 +227,8 @@ impl<'a> Selection<'a> {
     }
 
     fn failures(&self) -> BTreeMap<String, LeftOut> {
-        let left_out = |(name, it): (&String, &Failure)| (name.clone(), LeftOut::Failed(it.to_string()));
+        let left_out =
+            |(name, it): (&String, &Failure)| (name.clone(), LeftOut::Failed(it.to_string()));
         self.dropped.iter().map(left_out).collect()
     }
 

@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use reprise_directory::heard_by_deleted;
 use reprise_past::Point;
 use reprise_past::restore::{
-    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Peer, Rollback,
-    Standing,
+    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
 };
 use reprise_types::{FoundingId, LogIndex, Position, Timestamp, WorldId};
+use reprise_world::outside::{Dealing, Dealings};
 
 use crate::model::{Cluster, Life, LifeNumber, Model, founding, nonce, number, timestamp};
 
@@ -26,7 +26,11 @@ pub(crate) struct Archive<'a> {
 impl<'a> Archive<'a> {
     pub(crate) fn of(model: &'a Model) -> Self {
         let (fetches, replays) = Default::default();
-        Self { model, fetches, replays }
+        Self {
+            model,
+            fetches,
+            replays,
+        }
     }
 
     fn cluster(&self, id: FoundingId) -> &Cluster {
@@ -54,9 +58,9 @@ impl<'a> Archive<'a> {
         timestamp(cluster.lost_at.unwrap_or(self.model.now))
     }
 
-    fn peer(&self, (life, position): (LifeNumber, Position)) -> (u64, Peer) {
+    fn peer(&self, (life, position): (LifeNumber, Position)) -> (u64, Dealing) {
         let name = self.model.lives[life].name.clone();
-        (nonce(life), Peer { name, position })
+        (nonce(life), Dealing { name, position })
     }
 
     fn standing_at(&self, life: &Life, position: usize) -> Standing {
@@ -67,7 +71,11 @@ impl<'a> Archive<'a> {
             is_open: state.is_open,
             can_trade: state.is_open,
             has_traded: state.is_open,
-            heard: state.heard.iter().map(|it| self.peer((*it.0, *it.1))).collect(),
+            heard: state
+                .heard
+                .iter()
+                .map(|it| self.peer((*it.0, *it.1)))
+                .collect(),
             newest_heard: state.newest_heard,
             ..Standing::default()
         }
@@ -109,10 +117,19 @@ impl Facts for Archive<'_> {
         Ok(Some(self.directory_at(cluster, position)))
     }
 
-    fn directory_within(&self, cluster: FoundingId, end: Position, bounds: &BTreeMap<WorldId, Position>) -> Result<Directory> {
+    fn directory_within(
+        &self,
+        cluster: FoundingId,
+        end: Position,
+        bounds: &BTreeMap<WorldId, Position>,
+    ) -> Result<Directory> {
         let cluster = self.cluster(cluster);
         let count = cluster.log[..end.0 as usize].partition_point(|(_, tables)| {
-            heard_by_deleted(tables).all(|it| bounds.get(&it.world).is_none_or(|most| it.position <= *most))
+            heard_by_deleted(tables).all(|it| {
+                bounds
+                    .get(&it.world)
+                    .is_none_or(|most| it.position <= *most)
+            })
         });
         Ok(self.directory_at(cluster, count - 1))
     }
@@ -155,11 +172,17 @@ impl Facts for Archive<'_> {
 
     fn was_idle(&self, life: &LifeId, time: Timestamp) -> Result<bool> {
         let (cluster, next) = match self.directory_of(life) {
-            Some(cluster) => (cluster, cluster.log.get(cluster.archived + 1).map(|it| it.0)),
+            Some(cluster) => (
+                cluster,
+                cluster.log.get(cluster.archived + 1).map(|it| it.0),
+            ),
             None => {
                 let life = self.fetch(life);
                 let next = life.log.get(life.archived + 1);
-                (&self.model.clusters[life.cluster], next.map(|it| it.time - life.skew))
+                (
+                    &self.model.clusters[life.cluster],
+                    next.map(|it| it.time - life.skew),
+                )
             }
         };
         Ok(time <= self.last_heartbeat(cluster) && next.is_none_or(|it| timestamp(it) > time))
@@ -181,20 +204,26 @@ impl Facts for Archive<'_> {
 
     fn standing(&self, life: &LifeId, at: Point) -> Result<Standing> {
         let life = self.replay(life);
-        let is_in = |it: &crate::model::State| at.time().is_none_or(|time| timestamp(it.time) <= time);
+        let is_in =
+            |it: &crate::model::State| at.time().is_none_or(|time| timestamp(it.time) <= time);
         let position = match at {
             Point::Position(it) => it.0 as usize,
             _ => life.log[1..=life.archived].partition_point(is_in),
         };
-        ensure!(position <= life.archived, "the archive lacks the end of a log");
+        ensure!(
+            position <= life.archived,
+            "the archive lacks the end of a log"
+        );
         Ok(self.standing_at(life, position))
     }
 
     fn rollback(&self, life: &LifeId, end: Position, bounds: &Bounds) -> Result<Rollback> {
         let log = &self.replay(life).log[..=end.0 as usize];
         let first = log.partition_point(|state| {
-            let is_within = |(&nonce, most)| state.heard.get(&number(nonce)).is_none_or(|it| it <= most);
-            bounds.newest.is_none_or(|it| state.newest_heard <= it) && bounds.positions.iter().all(is_within)
+            let is_within =
+                |(&nonce, most)| state.heard.get(&number(nonce)).is_none_or(|it| it <= most);
+            bounds.newest.is_none_or(|it| state.newest_heard <= it)
+                && bounds.positions.iter().all(is_within)
         });
         Ok(Rollback {
             before: Position(first as u64 - 1),
@@ -202,10 +231,18 @@ impl Facts for Archive<'_> {
         })
     }
 
-    fn dealings(&self, life: &LifeId, after: Position, through: Option<Position>) -> Result<BTreeMap<u64, Peer>> {
+    fn dealings(
+        &self,
+        life: &LifeId,
+        after: Position,
+        through: Option<Position>,
+    ) -> Result<Dealings> {
         let life = self.replay(life);
         let through = through.map_or(life.archived, |it| it.0 as usize);
-        ensure!(through <= life.archived, "the archive lacks the end of a log");
+        ensure!(
+            through <= life.archived,
+            "the archive lacks the end of a log"
+        );
         let inputs = life.log[..=through].iter().skip(after.0 as usize + 1);
         let mut met = Vec::from_iter(inputs.filter_map(|it| it.met));
         met.sort();

@@ -28,7 +28,11 @@ impl Model {
     /// A successor that has not opened stands at its source.
     fn state_at(&self, &(life, position): &(LifeNumber, Option<usize>)) -> &State {
         let state = &self.lives[life].log[position.unwrap_or(self.lives[life].end())];
-        if state.is_open { state } else { self.source_of(life) }
+        if state.is_open {
+            state
+        } else {
+            self.source_of(life)
+        }
     }
 
     /// Fails unless each coin is in one world, or in one outbox and no inbox.
@@ -50,7 +54,10 @@ impl Model {
             }
         }
         places.retain(|coin, count| *count != 1 && !self.excused.contains(coin));
-        assert!(places.is_empty(), "coins and how often they exist: {places:?}");
+        assert!(
+            places.is_empty(),
+            "coins and how often they exist: {places:?}"
+        );
     }
 
     /// How much of each life counts.
@@ -70,7 +77,8 @@ impl Model {
             let [old, new] = [&old, &new].map(|it| it.get(&number).copied().unwrap_or(0));
             let changed = &life.log[old.min(new)..=old.max(new)];
             if old != new {
-                self.excused.extend(changed[1..].iter().filter_map(|it| it.moved));
+                self.excused
+                    .extend(changed[1..].iter().filter_map(|it| it.moved));
                 let waiting = [old, new].into_iter().flat_map(|it| &life.log[it].outbox);
                 self.excused.extend(waiting.map(|it| it.coin));
             }

@@ -107,16 +107,28 @@ impl History {
     }
 
     fn free_names(&self) -> Vec<&'static str> {
-        let is_free = |it: &&str| self.model.find(it).is_none() && !directory::is_pending(self.model.tables(), it);
+        let is_free = |it: &&str| {
+            self.model.find(it).is_none() && !directory::is_pending(self.model.tables(), it)
+        };
         NAMES.into_iter().filter(is_free).collect()
     }
 
     fn step(&mut self) {
         self.model.now += 1;
         let roll = self.dice.random::<f64>() / self.pace;
-        let pending = NAMES.into_iter().filter(|it| directory::is_pending(self.model.tables(), it));
-        let (pending, free, live) = (Vec::from_iter(pending), self.free_names(), self.model.live());
-        let (pending, free, life) = (self.one_of(&pending), self.one_of(&free), self.one_of(&live));
+        let pending = NAMES
+            .into_iter()
+            .filter(|it| directory::is_pending(self.model.tables(), it));
+        let (pending, free, live) = (
+            Vec::from_iter(pending),
+            self.free_names(),
+            self.model.live(),
+        );
+        let (pending, free, life) = (
+            self.one_of(&pending),
+            self.one_of(&free),
+            self.one_of(&live),
+        );
         match (pending, free, life) {
             (Some(name), ..) if self.chance(0.25) => self.fill(name),
             (Some(name), ..) if self.is_rough && self.chance(0.01) => self.give_up(name),
@@ -149,7 +161,8 @@ impl History {
     }
 
     fn create(&mut self, name: &str) {
-        self.model.create(name, self.dice.random_range(-SKEW..=SKEW));
+        self.model
+            .create(name, self.dice.random_range(-SKEW..=SKEW));
     }
 
     fn fill(&mut self, name: &str) {
@@ -188,12 +201,16 @@ impl History {
 
     fn attempt(&mut self, kind: &str, request: &Request) -> Result<Plan, Refusal> {
         let plan = self.model.restore(request);
-        let mut count = |what: String, by: usize| *self.counts.entry(what).or_default() += by as u64;
+        let mut count =
+            |what: String, by: usize| *self.counts.entry(what).or_default() += by as u64;
         match &plan {
             Ok(plan) => {
                 count(format!("{kind}: done"), 1);
                 count("deleted worlds undone".into(), plan.undone.len());
-                count("deleted worlds counted again".into(), plan.counted_again.len());
+                count(
+                    "deleted worlds counted again".into(),
+                    plan.counted_again.len(),
+                );
                 count("losses accepted".into(), plan.accepted.len().min(1));
             }
             Err(refusal) => count(format!("{kind}: refused, {}", kind_of(refusal)), 1),
@@ -204,7 +221,8 @@ impl History {
     /// Any lives of some recent lines, under any names, and the live worlds of those lines.
     fn choose_some(&mut self) -> (Vec<(&'static str, LifeNumber)>, Vec<LifeNumber>) {
         let (ledger, lives) = (self.model.ledger(), self.model.lives.len());
-        let recent = Vec::from_iter(lives.saturating_sub(self.one_of(&[3, 8, 100]).unwrap())..lives);
+        let recent =
+            Vec::from_iter(lives.saturating_sub(self.one_of(&[3, 8, 100]).unwrap())..lives);
         let count = self.one_of(&[1, 1, 2, 3, 6]).unwrap();
         let chosen = recent.choose_multiple(&mut self.dice, count);
         let chosen = BTreeMap::from_iter(chosen.map(|&it| (self.model.lives[it].root, it)));
@@ -216,8 +234,12 @@ impl History {
             }
             let live = ledger.worlds.values().find(|it| it.line == line);
             in_the_way.extend(live.map(|it| number(it.nonce)));
-            let own = live.map(|it| &it.name).or(ledger.pending_name(line).map(|it| &it.name));
-            let own = NAMES.into_iter().find(|it| own.is_some_and(|own| own == it));
+            let own = live
+                .map(|it| &it.name)
+                .or(ledger.pending_name(line).map(|it| &it.name));
+            let own = NAMES
+                .into_iter()
+                .find(|it| own.is_some_and(|own| own == it));
             let name = match own {
                 Some(own) if free.is_empty() || self.chance(0.8) => Some(own),
                 _ => self.one_of(&free),
@@ -240,28 +262,54 @@ impl History {
             in_the_way.iter().for_each(|&it| self.model.archive(it));
             let dry_run = self.model.plan(&request).map(|it| it.worlds);
             let plan = self.attempt("by name", &request);
-            assert_eq!(dry_run, plan.as_ref().map(|it| it.worlds.clone()).map_err(Refusal::clone));
+            assert_eq!(
+                dry_run,
+                plan.as_ref()
+                    .map(|it| it.worlds.clone())
+                    .map_err(Refusal::clone)
+            );
             match plan {
                 Ok(_) => break,
-                Err(refusal) if self.chance(0.3) && self.take_advice(request, refusal) => break,
+                Err(refusal) if self.chance(0.3) && self.take_advice(&request, &refusal) => break,
                 Err(_) => {}
             }
         }
     }
 
     /// Restores the worlds that a refusal has named too. No other live world may then be in the way.
-    fn take_advice(&mut self, mut request: Request, refusal: Refusal) -> bool {
-        let (Refusal::Disagreement { needed, to_delete, .. }, Scope::Named(wanted)) = (refusal, &mut request.scope) else {
+    fn take_advice(&mut self, request: &Request, refusal: &Refusal) -> bool {
+        let mut request = request.clone();
+        let (
+            Refusal::Disagreement {
+                needed, to_delete, ..
+            },
+            Scope::Named(wanted),
+        ) = (refusal, &mut request.scope)
+        else {
             return false;
         };
         // The advice is by name, which says which life is meant only if that is live, and was at the point.
         let lives = needed.iter().map(|name| {
-            let life = self.model.find(name).filter(|_| wanted.iter().all(|it| it.name != *name))?;
+            let life = self
+                .model
+                .find(name)
+                .filter(|_| wanted.iter().all(|it| it.name != *name))?;
             let own = &self.model.lives[life];
-            let is_in = |it: &crate::model::State| request.at.time().is_none_or(|time| timestamp(it.time) <= time);
-            (own.log[..=own.archived].iter().any(|it| it.is_open && is_in(it))).then_some((&**name, life))
+            let is_in = |it: &crate::model::State| {
+                request
+                    .at
+                    .time()
+                    .is_none_or(|time| timestamp(it.time) <= time)
+            };
+            (own.log[..=own.archived]
+                .iter()
+                .any(|it| it.is_open && is_in(it)))
+            .then_some((&**name, life))
         });
-        let Some(lives) = lives.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else {
+        let Some(lives) = lives
+            .collect::<Option<Vec<_>>>()
+            .filter(|it| !it.is_empty())
+        else {
             return false;
         };
         let Scope::Named(more) = self.model.named(&lives, request.at).scope else {
@@ -271,8 +319,20 @@ impl History {
         let newcomers = to_delete.iter().filter_map(|it| self.model.find(it));
         (request.replaced).extend(replaced(lives.iter().map(|it| it.1).chain(newcomers)));
         if let Err(Refusal::Disagreement { objections, .. }) = self.model.plan(&request) {
-            let is_live = |it: &&_| matches!(it, reprise_past::restore::Objection { reason: Reason::Live(_), .. });
-            assert_eq!(objections.iter().find(is_live), None, "{needed:?} were not all that was needed");
+            let is_live = |it: &&_| {
+                matches!(
+                    it,
+                    reprise_past::restore::Objection {
+                        reason: Reason::Live(_),
+                        ..
+                    }
+                )
+            };
+            assert_eq!(
+                objections.iter().find(is_live),
+                None,
+                "{needed:?} were not all that was needed"
+            );
         }
         self.attempt("as advised", &request).is_ok()
     }
@@ -306,7 +366,8 @@ impl History {
             request.cluster = Some(old);
         }
         let has_failed = |it: &LeftOut| matches!(it, LeftOut::Failed(_));
-        let drops_a_world = (self.model.plan(&request)).is_ok_and(|it| it.left_out.values().any(has_failed));
+        let drops_a_world =
+            (self.model.plan(&request)).is_ok_and(|it| it.left_out.values().any(has_failed));
         if drops_a_world || self.attempt("first in a new cluster", &request).is_err() {
             self.model.find_cluster_again();
         }
@@ -339,7 +400,9 @@ fn play_all(seeds: std::ops::Range<u64>, lacks: Option<Lack>) -> Result<Counts, 
             let counts = catch_unwind(AssertUnwindSafe(|| History::new(seed, lacks).play()));
             has_failed.fetch_or(counts.is_err(), Ordering::Relaxed);
             match (&mut *outcome.lock().unwrap(), counts) {
-                (Ok(all), Ok(counts)) => (counts.into_iter()).for_each(|it| *all.entry(it.0).or_default() += it.1),
+                (Ok(all), Ok(counts)) => {
+                    (counts.into_iter()).for_each(|it| *all.entry(it.0).or_default() += it.1)
+                }
                 (outcome, Err(_)) => *outcome = Err(seed),
                 (Err(_), Ok(_)) => {}
             }
@@ -355,11 +418,20 @@ fn no_history_loses_or_doubles_a_coin() {
     let count = variable("REPRISE_HISTORIES").unwrap_or(HISTORIES);
 
     let counts = play_all(first..first + count, None).unwrap_or_else(|seed| {
-        panic!("to see it again, set REPRISE_FIRST_HISTORY={seed} REPRISE_HISTORIES=1 REPRISE_TRACE=1")
+        panic!(
+            "to see it again, set REPRISE_FIRST_HISTORY={seed} REPRISE_HISTORIES=1 REPRISE_TRACE=1"
+        )
     });
 
-    counts.iter().for_each(|(what, count)| println!("{count:9} {what}"));
-    let kinds = ["by name", "as advised", "all, same cluster", "first in a new cluster"];
+    counts
+        .iter()
+        .for_each(|(what, count)| println!("{count:9} {what}"));
+    let kinds = [
+        "by name",
+        "as advised",
+        "all, same cluster",
+        "first in a new cluster",
+    ];
     let reached = (kinds.iter().map(|it| format!("{it}: done")))
         .chain(["deleted worlds undone", "deleted worlds counted again"].map(String::from));
     for what in reached.filter(|_| count >= HISTORIES) {
@@ -389,6 +461,13 @@ fn without_any_one_rule_some_history_does() {
     ];
     let nodes = [Lack::BindingHears, Lack::ReceiptsHear, Lack::FollowsLines];
     for lack in planner.map(Lack::Planner).into_iter().chain(nodes) {
-        println!("{lack:?}: {:?}", play_all(0..variable("REPRISE_HISTORIES").unwrap_or(HISTORIES), Some(lack)).err());
+        println!(
+            "{lack:?}: {:?}",
+            play_all(
+                0..variable("REPRISE_HISTORIES").unwrap_or(HISTORIES),
+                Some(lack)
+            )
+            .err()
+        );
     }
 }

@@ -1,24 +1,22 @@
 //! The worlds, their messages and their clusters. A step of the model is a second.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use reprise_directory::{
     self as directory, Context, Duty, Filling, Ledger, Newcomer, Place, Receiver, calls,
 };
-use reprise_past::restore::{BIRTH, LifeId, Rule};
+use reprise_past::restore::{LifeId, Rule};
 use reprise_store::{Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::outside::Address;
 use reprise_types::{FoundingId, Identity, Position, Revision, Timestamp, WorldId, wire};
+use reprise_world::outside::{BIRTH, END};
 
 /// The place of a life in [`Model::lives`].
 pub(crate) type LifeNumber = usize;
 pub(crate) type Coin = u32;
-
-/// What a sender hears by reading final receipts.
-pub(crate) const END: Position = Position(u64::MAX);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Message {
@@ -65,7 +63,7 @@ pub(crate) struct Life {
 }
 
 pub(crate) struct Cluster {
-    store: Store,
+    store: Mutex<Store>,
     /// Each state of its directory, with the time. The first is at position 0.
     pub log: Vec<(i64, Tables)>,
     pub archived: usize,
@@ -144,7 +142,7 @@ impl Model {
     }
 
     pub(crate) fn tables(&self) -> &Tables {
-        self.clusters.last().unwrap().store.tables()
+        &self.clusters.last().unwrap().log.last().unwrap().1
     }
 
     pub(crate) fn ledger(&self) -> Ledger {
@@ -167,7 +165,12 @@ impl Model {
     pub(crate) fn found(&mut self) {
         let store = Store::new(directory::schema());
         let log = vec![(i64::MIN, store.freeze())];
-        (self.clusters).push(Cluster { store, log, archived: 0, lost_at: None });
+        (self.clusters).push(Cluster {
+            store: store.into(),
+            log,
+            archived: 0,
+            lost_at: None,
+        });
         let founder = Newcomer {
             name: "a".into(),
             url: "http://a:1".into(),
@@ -181,14 +184,21 @@ impl Model {
     /// Runs one of the directory's real rules.
     pub(crate) fn commit(&mut self, call: Invocation) {
         let (revision, now) = (Revision::NEWEST, self.now);
-        let context = Context { revision, time: timestamp(now) };
+        let context = Context {
+            revision,
+            time: timestamp(now),
+        };
         let reducer = directory::schema().reducer_id(&call.reducer).unwrap();
         let cluster = self.present();
-        if let Err(failure) = directory::run(&mut cluster.store, reducer, &call.arguments, context) {
-            panic!("the directory refuses `{}`: {}", call.reducer, failure.message);
+        let store = cluster.store.get_mut().unwrap();
+        if let Err(failure) = directory::run(store, reducer, &call.arguments, context) {
+            panic!(
+                "the directory refuses `{}`: {}",
+                call.reducer, failure.message
+            );
         }
-        cluster.store.commit(&mut Vec::new());
-        cluster.log.push((now, cluster.store.freeze()));
+        store.commit(&mut Vec::new());
+        cluster.log.push((now, store.freeze()));
         self.version += 1;
     }
 
@@ -207,7 +217,12 @@ impl Model {
     }
 
     /// Adds an input to a log.
-    fn log(&mut self, life: LifeNumber, met: Option<(LifeNumber, Position)>, change: impl FnOnce(&mut State)) {
+    fn log(
+        &mut self,
+        life: LifeNumber,
+        met: Option<(LifeNumber, Position)>,
+        change: impl FnOnce(&mut State),
+    ) {
         let mut state = State {
             time: self.now + self.lives[life].skew,
             met,
@@ -225,7 +240,12 @@ impl Model {
         self.lives[life].log.push(state);
     }
 
-    fn add_life(&mut self, name: &str, parent: Option<(LifeNumber, usize)>, skew: i64) -> LifeNumber {
+    fn add_life(
+        &mut self,
+        name: &str,
+        parent: Option<(LifeNumber, usize)>,
+        skew: i64,
+    ) -> LifeNumber {
         let life = self.lives.len();
         self.lives.push(Life {
             name: name.to_owned(),
@@ -246,7 +266,11 @@ impl Model {
 
     /// The world has no module until it is [opened](Self::open).
     pub(crate) fn create(&mut self, name: &str, skew: i64) -> LifeNumber {
-        self.commit(calls::create_world(name, nonce(self.lives.len()), Identity::OWNER));
+        self.commit(calls::create_world(
+            name,
+            nonce(self.lives.len()),
+            Identity::OWNER,
+        ));
         self.add_life(name, None, skew)
     }
 
@@ -263,7 +287,10 @@ impl Model {
             ..Filling::default()
         }));
         let (parent, position) = (number(life), position.0 as usize);
-        assert!(position <= self.lives[parent].archived, "the archive lacks the source");
+        assert!(
+            position <= self.lives[parent].archived,
+            "the archive lacks the source"
+        );
         assert!(position == 0 || self.lives[parent].log[position].is_open);
         self.add_life(name, Some((parent, position)), skew)
     }
@@ -294,9 +321,18 @@ impl Model {
         self.seal(life);
         let Life { id, log, .. } = &self.lives[life];
         let heard = self.lives[life].state().heard.iter();
-        let heard = heard.map(|(&peer, &position)| (&*self.lives[peer].name, nonce(peer), position));
-        let (last, heard) = (Position(log.len() as u64 - 1), directory::heard_of(self.tables(), heard));
-        self.commit(directory::delete_world_leaving(*id, last, self.receipts_of(life).as_deref(), heard));
+        let heard =
+            heard.map(|(&peer, &position)| (&*self.lives[peer].name, nonce(peer), position));
+        let (last, heard) = (
+            Position(log.len() as u64 - 1),
+            directory::heard_of(self.tables(), heard),
+        );
+        self.commit(directory::delete_world_leaving(
+            *id,
+            last,
+            self.receipts_of(life).as_deref(),
+            heard,
+        ));
     }
 
     pub(crate) fn seal(&mut self, life: LifeNumber) {
@@ -316,7 +352,12 @@ impl Model {
         self.say(|| format!("{life} sends coin {coin} to {to}, as message {id}"));
         self.log(life, None, |it| {
             assert!(it.coins.remove(&coin));
-            it.outbox.push(Message { id, coin, to, bound });
+            it.outbox.push(Message {
+                id,
+                coin,
+                to,
+                bound,
+            });
         });
     }
 
@@ -331,7 +372,11 @@ impl Model {
             };
         };
         let Life { name, id, .. } = &self.lives[bound];
-        let address = Address { name: name.clone(), id: *id, nonce: nonce(bound) };
+        let address = Address {
+            name: name.clone(),
+            id: *id,
+            nonce: nonce(bound),
+        };
         let is_listed = self.find(name) == Some(bound);
         let receiver = directory::receiver(self.tables(), &address);
         let receipts = match receiver.filter(|_| self.lacks != Some(Lack::FollowsLines)) {
@@ -344,13 +389,20 @@ impl Model {
             Some(Receiver::Ended { receipts, .. }) => receipts,
             None => directory::receipts_of(self.tables(), &address),
         };
-        let end = if self.lacks == Some(Lack::ReceiptsHear) { Position(0) } else { END };
+        let end = if self.lacks == Some(Lack::ReceiptsHear) {
+            Position(0)
+        } else {
+            END
+        };
         let receiver = self.lives[bound].state();
         let is_delivered = match receipts.is_some() && receipts == self.receipts_of(bound) {
             true => receiver.inbox.get(&message.id) == Some(&true),
             false => {
                 // A world that is deleted before it opens leaves no final receipts.
-                assert!(self.may_lose || !receiver.is_open, "{message:?} ends as unknown");
+                assert!(
+                    self.may_lose || !receiver.is_open,
+                    "{message:?} ends as unknown"
+                );
                 self.excused.insert(message.coin);
                 true
             }
@@ -359,13 +411,23 @@ impl Model {
     }
 
     fn bind(&mut self, life: LifeNumber, place: usize, to: LifeNumber) {
-        let heard = if self.lacks == Some(Lack::BindingHears) { Position(0) } else { BIRTH };
+        let heard = if self.lacks == Some(Lack::BindingHears) {
+            Position(0)
+        } else {
+            BIRTH
+        };
         self.log(life, Some((to, heard)), |it| {
             it.outbox[place].bound = Some(to);
             it.moved = Some(it.outbox[place].coin);
         });
         let own = &self.lives[life];
-        self.say(|| format!("{life} at {} binds {:?}", own.end(), own.state().outbox[place]));
+        self.say(|| {
+            format!(
+                "{life} at {} binds {:?}",
+                own.end(),
+                own.state().outbox[place]
+            )
+        });
     }
 
     fn deliver(&mut self, life: LifeNumber, place: usize, to: LifeNumber, is_welcome: bool) {
@@ -379,16 +441,34 @@ impl Model {
             return;
         }
         let is_twice = is_welcome && receiver.coins.contains(&coin);
-        assert!(!is_twice || self.excused.contains(&coin), "coin {coin} arrives twice");
-        self.log(to, Some((life, Position(self.lives[life].end() as u64))), |it| {
-            Arc::make_mut(&mut it.inbox).insert(id, is_welcome);
-            it.coins.extend(is_welcome.then_some(coin));
-            it.moved = Some(coin);
+        assert!(
+            !is_twice || self.excused.contains(&coin),
+            "coin {coin} arrives twice"
+        );
+        self.log(
+            to,
+            Some((life, Position(self.lives[life].end() as u64))),
+            |it| {
+                Arc::make_mut(&mut it.inbox).insert(id, is_welcome);
+                it.coins.extend(is_welcome.then_some(coin));
+                it.moved = Some(coin);
+            },
+        );
+        self.say(|| {
+            format!(
+                "{to} at {} takes message {id}: {is_welcome}",
+                self.lives[to].end()
+            )
         });
-        self.say(|| format!("{to} at {} takes message {id}: {is_welcome}", self.lives[to].end()));
     }
 
-    fn settle(&mut self, life: LifeNumber, place: usize, is_delivered: bool, met: Option<(LifeNumber, Position)>) {
+    fn settle(
+        &mut self,
+        life: LifeNumber,
+        place: usize,
+        is_delivered: bool,
+        met: Option<(LifeNumber, Position)>,
+    ) {
         let Message { id, coin, .. } = self.lives[life].state().outbox[place];
         self.log(life, met, |it| {
             it.outbox.remove(place);

@@ -57,7 +57,8 @@ impl Model {
 
     fn write(&mut self, run: u64, plan: &Plan, request: &Request) {
         let before = (!plan.accepted.is_empty()).then(|| self.tips());
-        let calls = (plan.record.iter()).flat_map(|it| directory::record_calls(run, Identity::OWNER, it));
+        let calls =
+            (plan.record.iter()).flat_map(|it| directory::record_calls(run, Identity::OWNER, it));
         calls.for_each(|it| self.commit(it));
         (request.replaced.iter()).for_each(|it| self.seal(number(it.nonce)));
         before.iter().for_each(|it| self.excuse_changes(it));
@@ -67,7 +68,10 @@ impl Model {
         let ledger = self.ledger();
         for world in &plan.worlds {
             let source = ledger.source(&ledger.pending[&world.name]);
-            assert_eq!((source.life, source.position), (world.from.nonce, world.position));
+            assert_eq!(
+                (source.life, source.position),
+                (world.from.nonce, world.position)
+            );
         }
     }
 
@@ -95,7 +99,10 @@ pub(crate) fn all(at: Point) -> Request {
 }
 
 pub(crate) fn replaced(lives: impl IntoIterator<Item = LifeNumber>) -> Vec<Replaced> {
-    let replaced = |life| Replaced { nonce: nonce(life), fence: None };
+    let replaced = |life| Replaced {
+        nonce: nonce(life),
+        fence: None,
+    };
     lives.into_iter().map(replaced).collect()
 }
 
@@ -103,12 +110,18 @@ fn describe(request: &Request) -> String {
     let scope = match &request.scope {
         Scope::All { except } => format!("all but {except:?}"),
         Scope::Named(all) | Scope::Copies(all) => {
-            format!("{:?}", Vec::from_iter(all.iter().map(|it| (&it.name, number(it.from.nonce)))))
+            format!(
+                "{:?}",
+                Vec::from_iter(all.iter().map(|it| (&it.name, number(it.from.nonce))))
+            )
         }
     };
     let replaced = Vec::from_iter(request.replaced.iter().map(|it| number(it.nonce)));
     let at = request.at.time().map(|it| it.0 / 1_000_000 - 1_000_000);
-    format!("{scope} at {at:?}, replacing {replaced:?}, accepting loss: {}", request.accepts_loss)
+    format!(
+        "{scope} at {at:?}, replacing {replaced:?}, accepting loss: {}",
+        request.accepts_loss
+    )
 }
 
 fn outcome(plan: &Result<Plan, Refusal>) -> String {
@@ -119,5 +132,9 @@ fn outcome(plan: &Result<Plan, Refusal>) -> String {
     let lines = plan.record.iter().flat_map(|it| &it.lines);
     let lines = Vec::from_iter(lines.map(|it| (number(it.life), it.extent)));
     let cut = plan.record.as_ref().and_then(|it| it.cut.as_ref());
-    format!("{lines:?}, spans {:?}, accepted {:?}", cut.map(|it| &it.spans), plan.accepted)
+    format!(
+        "{lines:?}, spans {:?}, accepted {:?}",
+        cut.map(|it| &it.spans),
+        plan.accepted
+    )
 }

@@ -1,32 +1,29 @@
 //! What the planner reads from one recording by replaying it.
 
-use std::collections::BTreeMap;
-
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reprise_types::Position;
-use reprise_types::input::Input;
-use reprise_types::outside::OutsideInput;
-use reprise_world::outside::Outside;
+use reprise_types::outside::{Address, Target};
+use reprise_world::outside::{Dealing, Dealings};
 use reprise_world::{Output, World};
 
-use crate::crossings::departures;
-use crate::restore::{BIRTH, Bounds, Peer, Rollback, Standing};
+use crate::restore::{Bounds, Rollback, Standing};
 use crate::{Past, Point, Unrecorded};
 
 impl Standing {
     /// Where a world stands now.
     pub fn of(world: &World) -> Self {
-        let outside = world.outside();
-        let quota_bytes = world.room().quota_bytes;
+        let (outside, quota_bytes) = (world.outside(), world.room().quota_bytes);
+        let heard = outside.correspondents().filter_map(|(&nonce, it)| {
+            let (name, position) = (it.name.clone(), it.position);
+            (nonce != Address::nowhere("").nonce).then_some((nonce, Dealing { name, position }))
+        });
         Self {
             position: world.position(),
             time: world.time(),
             is_open: world.is_published(),
             can_trade: world.can_reach_outside() || outside.accepted().next().is_some(),
             has_traded: outside.news() > 0,
-            heard: (outside.correspondents())
-                .filter_map(|(&nonce, _)| Some((nonce, peer(outside, nonce)?)))
-                .collect(),
+            heard: heard.collect(),
             may_have_forgotten: outside.may_have_forgotten_peers(),
             newest_heard: outside.newest_heard(),
             quota_bytes: quota_bytes.filter(|&it| Some(it) != world.default_quota_bytes()),
@@ -34,81 +31,42 @@ impl Standing {
     }
 }
 
-fn peer(outside: &Outside, nonce: u64) -> Option<Peer> {
-    let (name, position) =
-        (outside.correspondent(nonce)).map(|it| (it.name.clone(), it.position))?;
-    Some(Peer { name, position })
-}
-
-/// The life that an input brings news of.
-fn sender_of(input: &Input) -> Option<u64> {
-    let Input::Outside(input) = input else {
-        return None;
+/// Tests a state against bounds. After an input it looks only at the peers of that, since a hub may have thousands to
+/// go back for.
+pub(super) fn is_beyond(bounds: &Bounds, world: &World, news: Option<&Dealings>) -> bool {
+    let outside = world.outside();
+    let is_beyond = |nonce: &u64| {
+        let heard = (outside.correspondent(*nonce)).zip(bounds.positions.get(nonce));
+        heard.is_some_and(|(it, most)| it.position > *most)
     };
-    Some(match &**input {
-        OutsideInput::Bind { to, .. } => to.as_ref()?.nonce,
-        OutsideInput::Gone(it) | OutsideInput::Route(it) => it.nonce,
-        OutsideInput::Parcel(it) | OutsideInput::Unaccepted(it) | OutsideInput::Routine(it, _) => {
-            it.from.nonce
+    bounds.newest.is_some_and(|it| outside.newest_heard() > it)
+        || match news {
+            Some(news) => news.keys().any(is_beyond),
+            None => bounds.positions.keys().any(is_beyond),
         }
-        OutsideInput::Receipt(receipt) | OutsideInput::Ended { receipt, .. } => receipt.from.nonce,
-        OutsideInput::Follow { to, .. } => to.nonce,
-        OutsideInput::Renamed(_, settlement) => settlement.receiver().nonce,
-        OutsideInput::Identify(_)
-        | OutsideInput::Fetched { .. }
-        | OutsideInput::Reseal { .. }
-        | OutsideInput::CloseRoute(_) => return None,
-    })
 }
 
-/// Tests a state against bounds. After an input it looks only at what that can have changed, since a hub may have
-/// thousands of peers to go back for.
-pub(super) fn exceeds(bounds: &Bounds) -> impl Fn(&World, Option<&Input>) -> bool {
-    // A route lets any call bind a message.
-    let strangers = bounds.positions.iter().filter(|it| *it.1 < BIRTH);
-    let strangers = Vec::from_iter(strangers.map(|it| *it.0));
-    move |world, input| {
-        let outside = world.outside();
-        let is_beyond = |nonce: &u64| {
-            let heard = outside
-                .correspondent(*nonce)
-                .zip(bounds.positions.get(nonce));
-            heard.is_some_and(|(it, most)| it.position > *most)
-        };
-        bounds.newest.is_some_and(|it| outside.newest_heard() > it)
-            || match input {
-                Some(input) => sender_of(input).iter().chain(&strangers).any(is_beyond),
-                None => bounds.positions.keys().any(is_beyond),
-            }
-    }
-}
-
-/// Every life that a state has dealt with. One that a message is only bound to, as before revision 8, has told it nothing.
-pub(super) fn all_peers(world: &World) -> BTreeMap<u64, Peer> {
+/// Every life that a state has dealt with. Before revision 8 it has not heard from one that a message is only bound to.
+pub(super) fn all_peers(world: &World) -> Dealings {
     let (outbox, mut peers) = (&world.outside().outbox, Standing::of(world).heard);
     let waiting = outbox.queues().flat_map(|it| outbox.after(it.0, 0));
-    waiting.for_each(|it| note_binding(it, &mut peers));
+    let messages = waiting.filter(|it| matches!(it.request.target, Target::World { .. }));
+    let receivers = messages.filter_map(|it| it.bound_to.as_ref());
+    for to in receivers.filter(|it| **it != Address::nowhere(&it.name)) {
+        let (name, position) = (to.name.clone(), Position(0));
+        peers.entry(to.nonce).or_insert(Dealing { name, position });
+    }
     peers
 }
 
-fn note_binding(message: &reprise_world::outside::Outgoing, peers: &mut BTreeMap<u64, Peer>) {
-    let is_message = matches!(
-        message.request.target,
-        reprise_types::outside::Target::World { .. }
-    );
-    if let Some(to) = message.bound_to.as_ref().filter(|_| is_message) {
-        let (name, position) = (to.name.clone(), Position(0));
-        peers.entry(to.nonce).or_insert(Peer { name, position });
-    }
-}
-
 impl Past {
-    /// For something that holds at `end`, and has ever since it first did. `holds` is also shown the input that has led
-    /// to a state, if it did not hold before that. It fails as [`Unrecorded::Earlier`] if the recording begins too late.
+    /// For something that holds at `end`, and has ever since it first did. If it did not hold just before a state,
+    /// `holds` is also shown what the input between has heard. It fails as [`Unrecorded::Earlier`] if the recording
+    /// begins too late.
     pub(super) fn first_turn_by(
         &self,
         end: Position,
-        holds: impl Fn(&World, Option<&Input>) -> bool,
+        holds: impl Fn(&World, Option<&Dealings>) -> bool,
     ) -> Result<Rollback> {
         let mut origins = self.recording.origins()?;
         let earliest = origins.first().map_or(end, |it| it.position);
@@ -126,11 +84,15 @@ impl Past {
             }
         }
         let origin = origins[..low].last().ok_or(Unrecorded::Earlier(earliest))?;
-        let (mut cursor, mut output) =
-            (self.play(origin, Point::Position(end))?, Output::default());
-        while let Some(input) = cursor.run_input(Point::Position(end), &mut output)?
-            && !holds(&cursor.world, Some(&input))
-        {}
+        let (end, mut output) = (Point::Position(end), Output::default());
+        let mut cursor = self.play(origin, end)?;
+        cursor.world.watch_dealings();
+        while cursor.run_next(end, &mut output)? {
+            let news = cursor.world.take_dealings();
+            if holds(&cursor.world, Some(&news)) {
+                break;
+            }
+        }
         Ok(Rollback {
             before: cursor.input_start(),
             time: cursor.world.time(),
@@ -143,44 +105,32 @@ impl Past {
         &self,
         after: Position,
         to: Point,
-        peers: &mut BTreeMap<u64, Peer>,
+        peers: &mut Dealings,
     ) -> Result<()> {
         let origin = self.origin_before(Point::Position(after))?;
-        let mut cursor = self.play(&origin, to)?;
+        let (mut cursor, mut output) = (self.play(&origin, to)?, Output::default());
         let has_route = cursor.world.outside().routed_names().next().is_some();
         if !has_route && !self.has_crossings(origin.index)? {
             return Ok(());
         }
-        anyhow::ensure!(
+        ensure!(
             self.may_run_on,
             "--unchecked forbids replaying what follows the point"
         );
-        let (mut before, mut output) = (cursor.world.outside().clone(), Output::default());
-        while let Some(input) = cursor.run_input(to, &mut output)? {
-            let now = cursor.world.outside().clone();
-            if cursor.world.position() > after && !std::sync::Arc::ptr_eq(&before, &now) {
-                note_input(&input, (&before, &now), peers);
+        cursor.world.watch_dealings();
+        while cursor.run_next(to, &mut output)? {
+            let is_wanted = cursor.world.position() > after;
+            for (nonce, news) in cursor
+                .world
+                .take_dealings()
+                .into_iter()
+                .filter(|_| is_wanted)
+            {
+                let position = news.position;
+                let known = peers.entry(nonce).or_insert(news);
+                known.position = known.position.max(position);
             }
-            before = now;
         }
         cursor.finish().map(drop)
-    }
-}
-
-fn note_input(input: &Input, states: (&Outside, &Outside), peers: &mut BTreeMap<u64, Peer>) {
-    let (before, after) = states;
-    let bound = departures(input, states).into_iter();
-    let bound = bound.filter_map(|it| after.outbox.get(it.request.target.destination(), it.number));
-    let mut met = BTreeMap::new();
-    bound.for_each(|it| note_binding(it, &mut met));
-    let has_news = |it: &u64| before.correspondent(*it) != after.correspondent(*it);
-    let sender = sender_of(input).filter(|it| has_news(it) || before.totals != after.totals);
-    for nonce in Vec::from_iter(met.keys().copied().chain(sender)) {
-        met.extend(peer(after, nonce).map(|it| (nonce, it)));
-    }
-    for (nonce, mut news) in met {
-        news.position =
-            (peers.get(&nonce)).map_or(news.position, |it| it.position.max(news.position));
-        peers.insert(nonce, news);
     }
 }

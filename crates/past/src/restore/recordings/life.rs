@@ -8,12 +8,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use reprise_types::input::Input;
+
 use reprise_types::{LogIndex, Position, WorldId, whereabouts};
 use reprise_world::World;
+use reprise_world::outside::Dealings;
 
 use super::fixed::FixedArchive;
-use crate::restore::{Peer, Rollback};
+use crate::restore::Rollback;
 use crate::{Past, Point, State, Unrecorded};
 
 pub(super) struct RecordedLife {
@@ -95,7 +96,7 @@ impl RecordedLife {
     pub(super) fn first_turn(
         &self,
         end: Position,
-        holds: impl Fn(&World, Option<&Input>) -> bool,
+        holds: impl Fn(&World, Option<&Dealings>) -> bool,
     ) -> Result<Rollback> {
         let mut end = end;
         for past in self.pasts() {
@@ -108,7 +109,7 @@ impl RecordedLife {
     }
 
     /// The lives that it deals with after a position and up to a point.
-    pub(super) fn dealings(&self, after: Position, mut to: Point) -> Result<BTreeMap<u64, Peer>> {
+    pub(super) fn dealings(&self, after: Position, mut to: Point) -> Result<Dealings> {
         let mut peers = BTreeMap::new();
         // Adds what a recording has, and says where that begins if it is too late.
         let mut add = |past: &Past, to| match guarded(|| past.add_dealings(after, to, &mut peers)) {

@@ -17,13 +17,14 @@ use reprise_sandbox::Runtime;
 use reprise_types::input::Succession;
 use reprise_types::{Features, FoundingId, LogIndex, Position, Timestamp, WorldId};
 use reprise_world::World;
+use reprise_world::outside::Dealings;
 
 use self::fixed::FixedArchive;
 use self::life::{RecordedLife, guarded};
 use super::session::Memo;
 use super::{
-    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, Jobs, LifeId, Peer, Plan,
-    Planned, Refusal, Request, Rollback, Scope, Standing, Work, jobs,
+    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, Jobs, LifeId, Plan, Planned,
+    Refusal, Request, Rollback, Scope, Standing, Work, jobs,
 };
 use crate::limits::KEPT_STATE_BYTES;
 use crate::{Past, Point, Recording, State, Unrecorded};
@@ -280,7 +281,6 @@ fn check_order(eras: &[(FixedArchive, Past)]) -> Result<()> {
 
 fn directory_of(world: &World) -> Directory {
     Directory {
-        
         position: world.position(),
         time: world.time(),
         tables: world.tables().clone(),
@@ -452,7 +452,8 @@ impl Facts for Recordings {
 
     fn rollback(&self, life: &LifeId, end: Position, bounds: &Bounds) -> Result<Rollback> {
         lock(&self.kept).take(life.nonce);
-        self.life(life)?.first_turn(end, hearing::exceeds(bounds))
+        self.life(life)?
+            .first_turn(end, |world, news| hearing::is_beyond(bounds, world, news))
     }
 
     fn dealings(
@@ -460,7 +461,7 @@ impl Facts for Recordings {
         life: &LifeId,
         after: Position,
         through: Option<Position>,
-    ) -> Result<BTreeMap<u64, Peer>> {
+    ) -> Result<Dealings> {
         let to = through.map_or(Point::End, Point::Position);
         // A state remembers all whom its life has dealt with, long after the beginning of the log has expired.
         if after == Position(0) {
