@@ -49,7 +49,7 @@ pub enum Receiver {
     Ended {
         /// Its last life.
         last: Address,
-        /// That life's final receipts, if the line goes to the end of it and they are still kept.
+        /// That life's final receipts, if they are true of what counts and are still kept.
         receipts: Option<Vec<u8>>,
     },
 }
@@ -65,8 +65,10 @@ pub fn receiver(tables: &Tables, to: &Address) -> Option<Receiver> {
     if pending_name_of(tables, tip.line).is_some() {
         return Some(Receiver::Pending);
     }
+    // A line is undone only from its end, and only if it has run no message of a sender that counts.
+    let is_refused = tip.extent == Extent::Undone && !tip.has_accepted_loss;
     Some(Receiver::Ended {
-        receipts: (tip.extent == Extent::Whole)
+        receipts: (tip.extent == Extent::Whole || is_refused)
             .then(|| receipts::of(tables, last.id, last.nonce))
             .flatten(),
         last: Address {

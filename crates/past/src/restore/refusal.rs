@@ -48,6 +48,8 @@ pub enum Failure {
     Lagging,
     /// It had no module by then.
     Unopened,
+    /// Another world has its name.
+    NameTaken,
     /// To agree with a peer would undo more of its play than is allowed.
     TooFarBack {
         /// That peer, unless it is a world that the directory's archive lacks.
@@ -220,7 +222,8 @@ impl fmt::Display for Failure {
                 "the recording ends well before its cluster's last heartbeat, and nothing shows that the world was \
                  idle. Allow for that with --max-rollback, or add --assume-idle",
             ),
-            Self::Unopened => out.write_str("it had no module by then"),
+            Self::NameTaken => out.write_str("another world has its name; restore it later with --as"),
+Self::Unopened => out.write_str("it had no module by then"),
             Self::TooFarBack {
                 peer,
                 seconds,

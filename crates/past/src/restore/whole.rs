@@ -66,17 +66,22 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
             selection.plan(Some(selection.record(session, it, false)?))
         }
         Some(it) if it.can_adopt(selection.cluster) => {
-            let taken = selection.taken_names(it).into_iter();
-            let taken = Vec::from_iter(taken.filter(|it| !except.contains(it)));
+            let (excepted, taken): (Vec<_>, Vec<_>) =
+                (selection.taken_names(it).into_iter()).partition(|it| except.contains(it));
             if !taken.is_empty() {
                 return Err(Refusal::NamesTaken(taken));
             }
+            selection
+                .dropped
+                .extend(excepted.into_iter().map(|it| (it, Failure::NameTaken)));
             selection.plan(Some(selection.record(session, it, true)?))
         }
         Some(it) => selection.plan_beside(session, it, except)?,
     };
+    let excepted = plan.worlds.extract_if(.., |it| except.contains(&it.name));
+    (plan.left_out).extend(excepted.map(|it| (it.name, LeftOut::Pending)));
     plan.left_out.extend(selection.failures());
-    Ok(leave_out(plan, except))
+    Ok(plan)
 }
 
 /// The cluster's own present is in its ledger, which no archive is ahead of.
@@ -117,12 +122,6 @@ fn pending_of(catalog: &Catalog) -> Result<Vec<(Wanted, Position)>> {
     catalog.ledger.pending.values().map(wanted).collect()
 }
 
-fn leave_out(mut plan: Plan, except: &BTreeSet<String>) -> Plan {
-    let excepted = plan.worlds.extract_if(.., |it| except.contains(&it.name));
-    (plan.left_out).extend(excepted.map(|it| (it.name, LeftOut::Pending)));
-    plan
-}
-
 /// The plan whose record makes all the worlds of a lost cluster pending, if these are the first of it to be restored, and the
 /// ledger's cluster has been founded to take its place. It has if it writes to the same archive.
 pub(super) fn adopt_for(
@@ -150,10 +149,17 @@ pub(super) fn adopt_for(
         },
     };
     let is_named = |name: &str| wanted.iter().any(|it| it.from.name == name);
-    let selection = Selection::find(session, source, Point::End, &|it| !is_named(it))?;
+    let mut selection = Selection::find(session, source, Point::End, &|it| !is_named(it))?;
     if !catalog.can_adopt(selection.cluster) {
         return Ok(None);
     }
+    let taken = selection
+        .taken_names(catalog)
+        .into_iter()
+        .filter(|it| !is_named(it));
+    selection
+        .dropped
+        .extend(taken.map(|it| (it, Failure::NameTaken)));
     if !selection.dropped.is_empty() && !request.accepts_loss {
         return Err(Refusal::OthersFailed(selection.dropped));
     }

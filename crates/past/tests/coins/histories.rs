@@ -318,7 +318,17 @@ impl History {
         wanted.extend(more);
         let newcomers = to_delete.iter().filter_map(|it| self.model.find(it));
         (request.replaced).extend(replaced(lives.iter().map(|it| it.1).chain(newcomers)));
-        if let Err(Refusal::Disagreement { objections, .. }) = self.model.plan(&request) {
+        let is_ambiguous = |&(name, life): &(&str, LifeNumber)| {
+            let mut others = self
+                .model
+                .lives
+                .iter()
+                .filter(|it| it.root != self.model.lives[life].root);
+            others.any(|it| it.name == name && it.is_sealed && !it.state().heard.is_empty())
+        };
+        if !lives.iter().any(is_ambiguous)
+            && let Err(Refusal::Disagreement { objections, .. }) = self.model.plan(&request)
+        {
             let is_live = |it: &&_| {
                 matches!(
                     it,
