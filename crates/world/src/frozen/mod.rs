@@ -79,6 +79,7 @@ impl Header {
         }
         let mut header: Self = wire::take(&mut bytes)?;
         header.sections = Sections::decode(bytes)?;
+        Arc::make_mut(&mut header.sections.outside).lineage = header.sections.lineage;
         let accounts = std::mem::take(&mut header.sections.accounts);
         for session in &mut header.sessions {
             let account = accounts.get(&session.id).map(|it| KeptAccount::new(it));
@@ -190,7 +191,6 @@ impl World {
             .ok_or_else(|| inconsistent("its failed timers contradict their hashes"))?;
         world.game.former = header.sections.former;
         world.game.outside = header.sections.outside;
-        world.game.outside_mut().lineage = header.sections.lineage;
         world.game.limits.allowance_bytes = header.sections.allowance_bytes;
         world.game.trace = header.sections.trace;
         (world.game.upgrades).set_room(header.sections.upgrade_room);

@@ -72,6 +72,7 @@ impl Simulation {
 
         let began = operator.time();
         let mut history = History { operator, began };
+        TOWNS[..3].iter().try_for_each(|it| history.trade(it))?;
         for _ in 0..STEPS {
             let act = *history.operator.sim.dice.weighted(&ACTS);
             history.act(act)?;
