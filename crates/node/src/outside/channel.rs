@@ -25,8 +25,9 @@ use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT, UNLISTED_RECEIVER_TIM
 
 #[derive(Default)]
 pub(super) struct Channel {
-    /// The receiver's history, and the stream, that the fields down to `receipt` are about.
-    subject: Option<(WorldId, StreamId)>,
+    /// The receiver's history, and the stream, that the fields down to `receipt` are about. A history of an earlier
+    /// cluster may have had the id of its successor in this one.
+    subject: Option<Subject>,
     /// Where the receiver's primary is thought to be.
     node: Option<NodeId>,
     /// Whether that was out of reach already when a replica named it, so that parcels are relayed.
@@ -61,6 +62,24 @@ pub(super) struct Channel {
     empty_since: Option<Moment>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+struct Subject {
+    world: WorldId,
+    nonce: u64,
+    stream: StreamId,
+}
+
+impl Subject {
+    fn new(receiver: &Address, stream: StreamId) -> Self {
+        let (world, nonce) = (receiver.id, receiver.nonce);
+        Self {
+            world,
+            nonce,
+            stream,
+        }
+    }
+}
+
 struct Redirect {
     primary: Option<NodeId>,
 }
@@ -71,14 +90,14 @@ impl Channel {
         (from, world): (NodeId, WorldId),
         primary: Option<NodeId>,
     ) {
-        if self.node == Some(from) && self.subject.is_some_and(|it| it.0 == world) {
+        if self.node == Some(from) && self.subject.is_some_and(|it| it.world == world) {
             self.redirect = Some(Redirect { primary });
         }
     }
 
     pub(super) fn on_receipt(&mut self, receipt: &Receipt, proposal: impl FnOnce() -> Proposal) {
         let last = receipt.outcomes.last;
-        let is_awaited = self.subject == Some((receipt.from.id, receipt.stream));
+        let is_awaited = self.subject == Some(Subject::new(&receipt.from, receipt.stream));
         self.has_answered |= is_awaited;
         if is_awaited && self.receipt.as_ref().map_or(0, |it| it.0) < last {
             self.receipt = Some((last, proposal()));
@@ -94,7 +113,7 @@ impl Channel {
     ) -> bool {
         self.close_dead_route(pass);
         if std::mem::take(&mut self.has_answered) {
-            self.heard = self.subject.map(|it| (it.0, pass.context.now()));
+            self.heard = self.subject.map(|it| (it.world, pass.context.now()));
             if self.in_flight == [0] {
                 self.on_answered(0, pass.context.now());
             }
@@ -108,7 +127,8 @@ impl Channel {
         let silent = self.bind(name, pass);
         self.keep_route(name, pass);
         if let Some(to) = head.bound_to.as_ref().or(silent.as_ref()) {
-            if self.subject.replace((to.id, head.stream)) != Some((to.id, head.stream)) {
+            let subject = Subject::new(to, head.stream);
+            if self.subject.replace(subject) != Some(subject) {
                 (self.node, self.receipt, self.in_flight) = Default::default();
                 self.settling = Repeated::default();
                 if to.name != name {

@@ -77,7 +77,12 @@ impl Simulation {
 
         let [west, east] = [WEST, EAST].map(|it| operator.life_of(it));
         let scope = Scope::Named(vec![wanted(west, WEST), wanted(east, NORTH)]);
-        operator.restore(scope, at, &[WEST.into(), EAST.into()])?;
+        // In a new cluster the receiver gets the very id that it had.
+        if operator.sim.dice.one_in(2) {
+            [WEST, EAST].iter().try_for_each(|it| operator.until_archived(it))?;
+            operator.lose_cluster()?;
+        }
+        operator.restore(scope, at, &operator.live_names())?;
         operator.fill(WEST)?;
         operator.hold(WEST, false)?;
         operator.ship(WEST, NORTH)?;

@@ -379,7 +379,13 @@ impl Operator<'_> {
             for name in self.live_names().into_iter().filter(is_town) {
                 let world = self.world(&name).expect("it is live");
                 let (is_open, is_held) = (world.is_published(), world.outside().is_held);
-                busy.extend(is_busy(world).then(|| name.clone()));
+                let outbox = &world.outside().outbox;
+                let heads = outbox
+                    .queues()
+                    .filter_map(|it| outbox.after(it.0, 0).next());
+                let heads = heads.map(|it| (it.request.target.destination(), &it.bound_to));
+                let describe = || format!("`{name}` has {:x?}", Vec::from_iter(heads));
+                busy.extend(is_busy(world).then(describe));
                 if !is_open {
                     self.open(&name)?;
                 } else if is_held {
@@ -392,7 +398,8 @@ impl Operator<'_> {
             require!(
                 Promise::Progress,
                 self.sim.now() < deadline,
-                "the messages of {busy:?} never settle"
+                "some messages never settle: {}",
+                busy.join("; ")
             );
             self.sim.run_for(ms(300))?;
         }
