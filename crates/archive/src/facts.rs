@@ -142,18 +142,15 @@ impl Archive {
     }
 
     /// Whether the world had been deleted by that time, if that can be told. An empty mark has only its file's date.
-    /// A late one means nothing if the log's are late too, as in a copy of the archive.
+    /// A late date means nothing, since the file may have been copied since.
     pub fn was_deleted_by(&self, time: Timestamp) -> Result<Option<bool>> {
         let deletion = self.deletion()?;
         if deletion != Some(Deletion::default()) {
             return Ok(Some(deletion.is_some_and(|it| it.time <= time)));
         }
         let path = self.path(Mark::Deleted);
-        Ok(match self.bucket.date(&path).map_err(at(&path))? {
-            Some(date) if date <= time => Some(true),
-            Some(_) if !self.segments_by(time)?.is_empty() => Some(false),
-            _ => None,
-        })
+        let date = self.bucket.date(&path).map_err(at(&path))?;
+        Ok(date.is_some_and(|it| it <= time).then_some(true))
     }
 
     /// Writes whichever of the facts it lacks. `earlier` are those that this copy last tried to record.

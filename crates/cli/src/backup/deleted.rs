@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reprise_archive::Archive;
 use reprise_past::{Cut, Point, Standing, Unrecorded, last_time};
 use reprise_types::{FoundingId, Timestamp};
@@ -20,9 +20,9 @@ pub(super) struct Deleted<'a> {
 }
 
 impl Planner<'_> {
-    /// Names those that are left out although nothing shows that they were deleted before the time.
-    pub(super) fn note_undated(&self, deleted: &[Deleted<'_>]) -> Result<()> {
-        let Some(time) = self.at.time() else {
+    /// Fails for those that would be left out although nothing shows that they were deleted before the time.
+    pub(super) fn check_dated(&self, deleted: &[Deleted<'_>]) -> Result<()> {
+        let Some(time) = self.at.time().filter(|_| !self.assumes_deleted) else {
             return Ok(());
         };
         let undated = deleted.iter().filter(|it| it.time == Timestamp(0));
@@ -30,13 +30,12 @@ impl Planner<'_> {
             Ok(it.life.was_deleted_by(time)?.is_none().then_some(it.name))
         })?;
         let unsure = Vec::from_iter(unsure.into_iter().flatten());
-        if !unsure.is_empty() {
-            eprintln!(
-                "note: an archive from before revision 7 does not say when these were deleted, so they are left out. \
-                 Restore by name any that was live at that time: {}",
-                unsure.join(", ")
-            );
-        }
+        ensure!(
+            unsure.is_empty(),
+            "the archive does not say whether these worlds were deleted before that time or after it: {}. Give --life for \
+             each that was live then, and --assume-deleted for the rest",
+            unsure.join(", ")
+        );
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! The commands that list backups, and make new worlds from them.
 
+mod ambiguity;
 mod attempt;
 mod deleted;
 mod departures;

@@ -372,7 +372,7 @@ impl Planner<'_> {
     }
 
     /// Where a life's archive ends, and the names of the worlds that it has heard from.
-    fn end_of(&self, life: &Archive) -> Result<(Standing, Vec<String>)> {
+    pub(super) fn end_of(&self, life: &Archive) -> Result<(Standing, Vec<String>)> {
         let past = self.source.open_life(life.clone())?;
         ensure!(
             past.may_run_on,

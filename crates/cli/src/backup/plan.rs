@@ -73,12 +73,16 @@ pub(super) struct Planner<'a> {
     pub max_rollback: Option<Duration>,
     /// Whether the operator vouches for a recording that ends before the time.
     pub assumes_idle: bool,
+    /// Whether the operator vouches that every deletion with no date came before the time.
+    pub assumes_deleted: bool,
     pub accepts_loss: bool,
     pub jobs: u8,
     /// The names in the archive that a rewind would give to a spare.
     pub spares: Vec<String>,
     /// Where the worlds that are live already left the histories that they were restored from.
     pub departures: Departures,
+    /// The nonces of those worlds.
+    pub live: BTreeSet<u64>,
     /// The histories that those worlds have heard from.
     pub heard: BTreeSet<u64>,
     /// The cluster in which an earlier run's worlds have been played on. What it has deleted since stays deleted.
@@ -226,7 +230,7 @@ impl Planner<'_> {
                 Err(error) => _ = plan.failed.insert(name.clone(), error),
             }
         }
-        self.note_undated(&deleted)?;
+        self.check_dated(&deleted)?;
         absent.extend(
             unopened
                 .iter()
@@ -426,6 +430,7 @@ impl Planner<'_> {
             at,
             spares: self.spares.clone(),
             departures: Departures::default(),
+            live: BTreeSet::new(),
             heard: BTreeSet::new(),
             resumed: None,
             ..*self

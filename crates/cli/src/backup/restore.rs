@@ -61,6 +61,10 @@ pub(crate) struct Restore {
     /// data folders cannot show that
     #[arg(long)]
     assume_idle: bool,
+    /// Take every world whose deletion has no date to have been deleted before --at. Only archives from before
+    /// revision 7 have such deletions
+    #[arg(long, requires = "all")]
+    assume_deleted: bool,
     /// Go ahead even if a world that is not restored keeps its side of messages that this undoes
     #[arg(long)]
     accept_loss: bool,
@@ -116,9 +120,11 @@ impl Restore {
             jobs: self.jobs,
             spares,
             departures: records.departures(),
+            live: records.nonces(),
             heard: records.heard(),
             resumed: None,
             assumes_idle: self.assume_idle,
+            assumes_deleted: self.assume_deleted,
             accepts_loss: self.accept_loss,
         };
         planner.resumed = planner.resumed_cluster(&records)?;
@@ -133,6 +139,9 @@ impl Restore {
             output.during("comparing with the other worlds", || {
                 planner.check_outsiders(&plan, &planned)
             })?;
+        }
+        if !self.accept_loss && (self.all || !self.dry_run && !self.makes_copies()?) {
+            self.check_unambiguous(&planner, &plan, &records)?;
         }
         planner.note_missing_terms(&plan);
         outcomes.append(&mut plan.left_out);
@@ -152,6 +161,23 @@ impl Restore {
                 Some((_, error)) => Err(error),
                 None => self.restore_one(&mut plan.alone[0], output),
             },
+        }
+    }
+
+    fn check_unambiguous(
+        &self,
+        planner: &Planner<'_>,
+        plan: &Plan,
+        records: &Records,
+    ) -> Result<()> {
+        if !self.all {
+            return planner.check_no_earlier_restore(plan);
+        }
+        planner.check_one_cluster(plan)?;
+        planner.check_no_peer_left_out(plan, &self.except)?;
+        match planner.has_live_traders(records)? {
+            true => planner.check_no_earlier_restore(plan),
+            false => Ok(()),
         }
     }
 

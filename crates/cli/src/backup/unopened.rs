@@ -9,6 +9,9 @@ use reprise_types::FoundingId;
 
 use super::plan::Planner;
 
+const UNVOUCHED: &str = "it had been created by then, but the recording ends before that time and before any module, and \
+                         nothing shows that the world was idle. To leave it out, name it in --except";
+
 impl Planner<'_> {
     /// Fails if its recording may stop short of the point. The worlds of the `lost` clusters have had no input since.
     pub(super) fn check_unopened(
@@ -19,7 +22,17 @@ impl Planner<'_> {
     ) -> Result<()> {
         let life = self.source.with_heartbeats(life);
         let Some(time) = self.at.time() else {
-            return Ok(life.check_end()?);
+            life.check_end()?;
+            let birth = life
+                .birth()?
+                .filter(|it| !lost.contains(&it.cluster) && !self.assumes_idle);
+            return birth.map_or(Ok(()), |birth| {
+                ensure!(
+                    self.is_recent(&life, &birth)? || self.has_left(birth.cluster)?,
+                    UNVOUCHED
+                );
+                Ok(())
+            });
         };
         let may_have_run =
             |it: &Birth| it.time <= time && !lost.contains(&it.cluster) && !self.assumes_idle;
@@ -28,14 +41,23 @@ impl Planner<'_> {
         };
         let reaches = last_time(&life)? >= Some(time)
             || life.was_idle(life.end()?, time)?
-            || life.is_whole_as_far_as_known()?;
+            || life.is_whole_as_far_as_known()? && self.is_recent(&life, &birth)?;
         // A live archive may have got the module since it was read.
         ensure!(
             reaches && self.was_absent(name, time) || self.has_left(birth.cluster)?,
-            "it had been created by then, but the recording ends before that time and before any module, and nothing \
-             shows that the world was idle. To leave it out, name it in --except"
+            UNVOUCHED
         );
         Ok(())
+    }
+
+    /// Whether its archive was whole until the usual lag before the time, or before its cluster's last heartbeat.
+    fn is_recent(&self, life: &Archive, birth: &Birth) -> Result<bool> {
+        let last = self.source.last_heartbeat(birth.cluster)?;
+        let Some(goal) = self.at.time().into_iter().chain(last).min() else {
+            return Ok(true);
+        };
+        let whole_until = life.whole_until()?.unwrap_or_default().max(birth.time);
+        Ok(goal.since(whole_until) <= self.max_rollback.unwrap_or(self.usual_lag()?))
     }
 
     /// Whether a live world has taken the place of one of that cluster's from outside it.

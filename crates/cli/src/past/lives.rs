@@ -177,7 +177,7 @@ impl Lineage {
             let life = world.present();
             let has_gone_on = birth.namesakes.is_some() && next.end_seen(life) < Some(life.end()?)
                 || next.lives[0].has_lived_beside(life)?;
-            if !has_gone_on && first.unwrap_or(next).is_successor()? {
+            if !has_gone_on && is_successor(&first.unwrap_or(next).lives[0])? {
                 return Ok(true);
             }
         }
@@ -225,17 +225,17 @@ impl Namesake {
             _ => self.ends.iter().max() > other.ends.iter().max(),
         }
     }
+}
 
-    fn is_successor(&self) -> Result<bool> {
-        let first = &self.lives[0];
-        let position = match first.snapshots()?.pop() {
-            Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => return Ok(true),
-            _ => past_of(Box::new(first.clone()))?
-                .opened()?
-                .map(|it| it.position()),
-        };
-        Ok(position >= Some(LEAST_SUCCESSOR_POSITION))
-    }
+/// Whether it was filled from another world's state.
+pub(crate) fn is_successor(life: &Archive) -> Result<bool> {
+    let position = match life.snapshots()?.pop() {
+        Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => return Ok(true),
+        _ => past_of(Box::new(life.clone()))?
+            .opened()?
+            .map(|it| it.position()),
+    };
+    Ok(position >= Some(LEAST_SUCCESSOR_POSITION))
 }
 
 /// A world that has lost every copy goes on empty, and an earlier namesake must not then be taken for it.

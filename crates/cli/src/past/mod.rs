@@ -19,7 +19,7 @@ use anyhow::{Result, bail, ensure};
 use reprise_archive::{Archive, HeartbeatCache, Timeline};
 use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::{Position, Timestamp, WorldNonce};
+use reprise_types::{FoundingId, Position, Timestamp, WorldNonce};
 
 pub(crate) use self::bisect::Bisect;
 pub(crate) use self::changes::Changes;
@@ -146,6 +146,11 @@ impl Source {
             true => Duration::ZERO,
             false => self.heartbeats.get(&*self.bucket()?)?.interval,
         })
+    }
+
+    /// When a node of that cluster last vouched for any log.
+    pub(crate) fn last_heartbeat(&self, cluster: FoundingId) -> Result<Option<Timestamp>> {
+        Ok(self.heartbeats.get(&*self.bucket()?)?.latest_of(cluster))
     }
 
     pub(crate) fn folder(&self) -> Option<&Path> {

@@ -13,6 +13,15 @@ pub(crate) fn assert_refused_for(peer: &str, stage: &Stage, restore: &str) {
     );
 }
 
+/// Runs a restore that the archive cannot settle, and so is refused in these words until the loss is accepted.
+pub(crate) fn insist(stage: &Stage, restore: &str, refusal: &str) -> serde_json::Value {
+    assert_says(attempt(stage, restore).unwrap_err(), refusal);
+    stage.order(&format!("{restore} --accept-loss"))
+}
+
+pub(crate) const EARLIER_RESTORE: &str = "which messages the earlier restore";
+pub(crate) const TWO_CLUSTERS: &str = "are of different clusters";
+
 #[test]
 fn a_world_does_not_go_back_beyond_a_message_unless_that_is_accepted_or_it_is_a_copy() {
     let (stage, _folder, archive) = trading_pair();

@@ -94,7 +94,8 @@ fn nodes_start_on_each_releases_folders_and_restore_its_archive() {
 
 #[test]
 fn a_restore_says_that_a_releases_archive_does_not_know_its_templates() {
-    for release in Release::all() {
+    let is_before_terms = |it: &Release| it.expected["revision"].as_u64() < Some(7);
+    for release in Release::all().into_iter().filter(is_before_terms) {
         let mut drill = std::process::Command::new(env!("CARGO_BIN_EXE_reprise"));
         drill.args(["restore", "--world", WORLD, "--dry-run", "--archive"]);
 

@@ -3,7 +3,7 @@
 use reprise_types::Timestamp;
 use tempfile::TempDir;
 
-use crate::lone_restores::assert_refused_for;
+use crate::lone_restores::{EARLIER_RESTORE, assert_refused_for, insist};
 use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{attempt, flag, now, publish};
 use crate::restore_sequels::life_in;
@@ -64,7 +64,11 @@ fn a_world_is_not_restored_with_a_peer_that_has_undone_their_messages() {
         "an earlier restore of `west`",
     );
 
-    stage.order(&format!("{both} --life {first_life}"));
+    insist(
+        &stage,
+        &format!("{both} --life {first_life}"),
+        EARLIER_RESTORE,
+    );
     assert_eq!(crates(&stage, "shop"), [1]);
     assert_eq!(crates(&stage, "west"), [2, 3, 4, 5, 6]);
 }
@@ -88,7 +92,7 @@ fn a_world_is_restored_with_the_life_of_its_peer_that_it_last_dealt_with_and_no_
     let earlier = attempt(&stage, &format!("{both} --life {first}"));
     assert_says(earlier.unwrap_err(), "another life of `east`");
 
-    stage.order(&both);
+    insist(&stage, &both, EARLIER_RESTORE);
     assert_eq!(crates(&stage, "east"), [2]);
     assert_eq!(crates(&stage, "west"), [3, 4, 5, 6]);
 }
@@ -158,7 +162,7 @@ fn a_tenant_restores_a_world_whose_peers_it_can_ask() {
 }
 
 #[test]
-fn a_world_that_was_deleted_after_the_time_comes_back_at_revision_6() {
+fn a_world_whose_deletion_has_no_date_is_neither_restored_nor_left_out_unasked() {
     let folder = TempDir::new().unwrap();
     let archive = flag(&folder);
     let flags = [&*archive, "--archive-interval=100ms", "--max-revision=6"];
@@ -175,13 +179,15 @@ fn a_world_that_was_deleted_after_the_time_comes_back_at_revision_6() {
         life.was_deleted_by(Timestamp(i64::MAX)).unwrap(),
         Some(true)
     );
-    // The log's files are later than this too, as they are in a copy of an archive.
     assert_eq!(life.was_deleted_by(Timestamp(1)).unwrap(), None);
     let new = Stage::start("caravan", &[], &[]);
 
-    new.order(&format!(
-        "restore --all --at {time} --assume-idle {archive}"
-    ));
+    let restore = format!("restore --all --at {time} --assume-idle {archive}");
+
+    assert_says(attempt(&new, &restore).unwrap_err(), "or after it: west");
+    let left_out = new.order(&format!("{restore} --assume-deleted"));
+    assert_eq!(left_out["worlds"], serde_json::json!({"deleted": ["west"]}));
+    new.order(&format!("{restore} --life {}", life.life()));
 
     assert_eq!(crates(&new, "west"), [1, 2]);
 }

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
+use crate::lone_restores::{EARLIER_RESTORE, TWO_CLUSTERS, insist};
 use crate::outside::{crates, set_secret, ship, trading_pair, wait_for_outbox};
 use crate::rig::files::files;
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
@@ -149,7 +150,11 @@ fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
     drop(second);
 
     let third = Stage::start("caravan", &[], &[]);
-    third.order(&format!("restore --all {}", flag(&cut)));
+    insist(
+        &third,
+        &format!("restore --all {}", flag(&cut)),
+        TWO_CLUSTERS,
+    );
     assert_says(third.order("setting list --world west"), "played");
 }
 
@@ -245,9 +250,8 @@ fn worlds_are_restored_together_again_to_a_time_before_their_last_restore() {
     stage.order(&format!("restore --world west --with east {archive}"));
     delete_both(&stage);
 
-    stage.order(&format!(
-        "restore --world west --with east --at {time} {archive}"
-    ));
+    let again = format!("restore --world west --with east --at {time} {archive}");
+    insist(&stage, &again, EARLIER_RESTORE);
 
     assert_eq!(crates(&stage, "west"), [1, 2, 3, 4, 5, 6]);
 }

@@ -6,6 +6,7 @@ use reprise_archive::Archive;
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::lone_restores::{EARLIER_RESTORE, TWO_CLUSTERS, insist};
 use crate::outside::{crates, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{
     attempt, copy_world, cut_at_the_first_message, flag, now, publish, wait_for_archives,
@@ -150,7 +151,7 @@ fn a_world_that_one_restore_has_undone_stays_so_though_it_heard_from_no_other() 
     let restore = |flags| second.order(&format!("restore --all {flags}{archive}"))["worlds"].take();
 
     assert_eq!(
-        restore("--dry-run "),
+        restore("--dry-run --accept-loss "),
         json!({"checked": ["east", "put-off", "west"], "left_behind": ["young"]})
     );
     assert_eq!(
@@ -226,7 +227,7 @@ fn a_world_that_was_played_on_beside_a_lone_restore_is_not_left_behind() {
     let new = lose(old);
     new.order(&format!("restore --all --except east {archive}"));
 
-    new.order(&format!("restore --all {archive}"));
+    insist(&new, &format!("restore --all {archive}"), EARLIER_RESTORE);
 
     assert_eq!(new.listed_worlds().len(), 2);
 }
@@ -469,10 +470,8 @@ fn a_world_that_was_played_on_without_its_peer_is_not_left_behind_with_it() {
     wait_for_outbox(&second);
     second.wait_for_archive();
 
-    let drill = second.order(&format!(
-        "restore --all --dry-run --max-rollback=1h {}",
-        flag(&cut)
-    ));
+    let drill = format!("restore --all --dry-run --max-rollback=1h {}", flag(&cut));
+    let drill = insist(&second, &drill, TWO_CLUSTERS);
 
     assert_eq!(drill["worlds"], json!({"checked": ["east", "west"]}));
     for state in drill["states"].as_array().unwrap() {

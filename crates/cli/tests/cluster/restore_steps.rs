@@ -4,7 +4,7 @@ use reprise_harness::Shop;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::lone_restores::assert_refused_for;
+use crate::lone_restores::{EARLIER_RESTORE, TWO_CLUSTERS, assert_refused_for, insist};
 use crate::outside::{crates, set_secret, ship, trading_pair, wait_for_outbox};
 use crate::restore_plans::{
     assert_each_crate_is_in_one_place, attempt, copy_world, cut_at_the_first_message, flag, now,
@@ -192,9 +192,8 @@ fn a_world_that_one_restore_has_undone_stays_so_after_its_peer_is_renamed() {
     let (stage, folder, life) = with_an_undone_payee();
     let archive = flag(&folder);
     stage.order("world delete west --yes");
-    stage.order(&format!(
-        "restore --world west --life {life} --as weald {archive}"
-    ));
+    let rename = format!("restore --world west --life {life} --as weald {archive}");
+    insist(&stage, &rename, EARLIER_RESTORE);
 
     assert_payee_is_left_behind_by_weald(stage, &folder);
 }
@@ -243,7 +242,11 @@ fn a_waiting_message_goes_to_a_receiver_that_was_restored_first_and_lost_again()
     wait_for_birth(&mut second, &cut, "east");
     let third = lose(second);
 
-    third.order(&format!("restore --all --max-rollback=1h {archive}"));
+    insist(
+        &third,
+        &format!("restore --all --max-rollback=1h {archive}"),
+        TWO_CLUSTERS,
+    );
 
     assert_each_crate_is_in_one_place(&third);
 }
@@ -292,4 +295,29 @@ fn a_second_run_goes_on_without_the_log_of_a_live_worlds_earlier_life() {
     new.order(&format!("restore --all --except east {archive}"));
 
     new.order(&format!("restore --all {archive}"));
+}
+
+#[test]
+fn an_undone_world_does_not_return_unasked_from_an_archive_that_names_no_clusters() {
+    let folder = TempDir::new().unwrap();
+    let archive = flag(&folder);
+    let flags = [&*archive, "--archive-interval=100ms", "--max-revision=6"];
+    let mut first = Stage::start("caravan", &["west"], &flags);
+    first.run("stock", json!({"first": 1, "count": 2}));
+    let time = now();
+    publish(&first, "caravan", "young");
+    first.order("messages accept west --world young");
+    ship(&first, "young");
+    wait_for_outbox(&first);
+    first.worlds.push("young");
+    let mut second = replace(first, &flags);
+    second.order(&format!(
+        "restore --all --at {time} --assume-idle {archive}"
+    ));
+    second.worlds = vec!["west"];
+    let third = lose(second);
+
+    let refusal = attempt(&third, &format!("restore --all {archive}")).unwrap_err();
+
+    assert_says(refusal, "`young` with life");
 }
