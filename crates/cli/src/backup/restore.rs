@@ -130,19 +130,7 @@ impl Restore {
         planner.resumed = planner.resumed_cluster(&records)?;
         let mut plan = planner.plan(&wanted, output)?;
         let planned = Vec::from_iter(wanted.into_iter().map(|it| it.0));
-        if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
-            ensure!(
-                plan.superseded.is_empty(),
-                "the archive has only one side of the last messages of an earlier world named {}; add --accept-loss",
-                plan.superseded.join(", ")
-            );
-            output.during("comparing with the other worlds", || {
-                planner.check_outsiders(&plan, &planned)
-            })?;
-        }
-        if !self.accept_loss && (self.all || !self.dry_run && !self.makes_copies()?) {
-            self.check_unambiguous(&planner, &plan, &records)?;
-        }
+        self.check(&planner, &plan, &planned, &records, output)?;
         planner.note_missing_terms(&plan);
         outcomes.append(&mut plan.left_out);
         let failure = |name| (name, anyhow::anyhow!(STRANGER));
@@ -162,6 +150,30 @@ impl Restore {
                 None => self.restore_one(&mut plan.alone[0], output),
             },
         }
+    }
+
+    fn check(
+        &self,
+        planner: &Planner<'_>,
+        plan: &Plan,
+        planned: &[String],
+        records: &Records,
+        output: Output,
+    ) -> Result<()> {
+        if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
+            ensure!(
+                plan.superseded.is_empty(),
+                "the archive has only one side of the last messages of an earlier world named {}; add --accept-loss",
+                plan.superseded.join(", ")
+            );
+            output.during("comparing with the other worlds", || {
+                planner.check_outsiders(plan, planned)
+            })?;
+        }
+        if !self.accept_loss && (self.all || !self.dry_run && !self.makes_copies()?) {
+            self.check_unambiguous(planner, plan, records)?;
+        }
+        Ok(())
     }
 
     fn check_unambiguous(
