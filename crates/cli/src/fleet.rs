@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
-use crate::output::{Output, list, table};
+use crate::output::{Output, list, plain, table};
 use crate::recover::{Lost, Readmit};
 
 const NODE_COLUMNS: &[&str] = &[
@@ -183,7 +183,12 @@ impl Worlds {
             }
             Self::List(cluster) => {
                 let answer = cluster.send(&Request::get("worlds"))?;
-                show(output, &answer, "worlds", WORLD_COLUMNS)
+                show(output, &answer, "worlds", WORLD_COLUMNS)?;
+                let pending = Vec::from_iter(list(&answer["pending"]).iter().map(plain));
+                if !pending.is_empty() && !output.json {
+                    eprintln!("note: these names wait to be restored: {}", pending.join(", "));
+                }
+                Ok(())
             }
             Self::Open(Named { name, cluster }) => {
                 Access::Open.run(&Target::named(name, cluster), output)
@@ -195,15 +200,29 @@ impl Worlds {
             Self::Match(it) => it.run(output),
             Self::Delete { named, yes, force } => {
                 let Named { name, cluster } = named;
-                let world = Target::named(name.clone(), cluster).listed()?;
-                if !yes {
-                    confirm_deletion(&name)?;
-                }
-                world.delete(force)?;
+                delete(&Target::named(name.clone(), cluster), yes, force)?;
                 output.show(&json!({"deleted": name}), || format!("deleted {name}"))
             }
         }
     }
+}
+
+/// A name that waits to be restored has no world to destroy, and is only freed.
+fn delete(name: &Target, is_confirmed: bool, is_forced: bool) -> Result<()> {
+    let world = match name.listed() {
+        Err(unknown) if unknown.is_not_found() => {
+            return match name.send(Request::delete("pending")) {
+                Ok(_) => Ok(()),
+                Err(refusal) if refusal.is_in_doubt() => Err(refusal.into()),
+                Err(_) => Err(unknown.into()),
+            };
+        }
+        world => world?,
+    };
+    if !is_confirmed {
+        confirm_deletion(&name.world)?;
+    }
+    Ok(world.delete(is_forced)?)
 }
 
 fn confirm_deletion(name: &str) -> Result<()> {

@@ -43,5 +43,5 @@ pub use storage::disk::{
 };
 pub use storage::readmit::readmit;
 pub use storage::verify::{
-    Verification, WorldVerification, read_kept_log, read_kept_testers, verify,
+    KeptWorld, Verification, WorldVerification, read_kept_log, read_kept_world, verify,
 };

@@ -302,19 +302,6 @@ impl Target {
         self.delete_by(Request::delete(if is_forced { "?force=true" } else { "" }))
     }
 
-    /// The same, for a world that cannot itself leave its senders these final receipts.
-    pub(crate) fn delete_leaving(&self, receipts: &[u8], is_forced: bool) -> Result<(), Refusal> {
-        let request = Request {
-            body: receipts.to_vec(),
-            ..Request::delete(format!("?force={is_forced}&receipts=true"))
-        };
-        match self.delete_by(request) {
-            // A node of an earlier release refuses the body, and so may a proxy.
-            Err(refusal) if matches!(refusal.status, 400 | 413) => self.delete(is_forced),
-            outcome => outcome,
-        }
-    }
-
     /// As `delete`, unless it runs reducers or has left this position. Its archive need not be complete.
     pub(crate) fn delete_if_idle(&self, position: u64) -> Result<(), Refusal> {
         self.delete_by(Request::delete(format!("?force=true&idle_at={position}")))

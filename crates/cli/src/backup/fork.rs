@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use reprise_archive::ArchiveError;
 use reprise_past::{Point, State, Unrecorded};
 use reprise_types::Position;
-use reprise_types::input::Succession;
 use serde_json::Value as Json;
 
-use super::transfer::{self, Successor, vacant};
+use super::filling::Filled;
+use super::transfer::{self, vacant};
 use super::{outbox, report, settings};
-use crate::access::Testers;
+use crate::access::{Access, Testers};
 use crate::api::{Request, Target, path_step};
 use crate::output::{Output, plain};
 use crate::past::live::latest_position;
@@ -73,20 +73,10 @@ impl Fork {
         };
         settings.testers = self.testers.access().testers().filter(|_| !self.open);
         let outbox = outbox::held(&state);
-        let new = Successor {
-            target: new,
-            from: None,
-            succession: Succession::Copy,
-            settings,
-        };
-        let opened_at = transfer::restore_alone(&mut state, &[], &new, output)?;
-        report::one(
-            &self.target.world,
-            None,
-            (&state, outbox),
-            Some((&new, opened_at)),
-            output,
-        )
+        let opened_at = transfer::copy(&mut state, None, &new, &settings, output)?;
+        let access = Access::with(settings.testers.as_deref());
+        let new = Some((&*new.world, Filled { access, opened_at }));
+        report::one(&self.target.world, None, (&state, outbox), new, output)
     }
 
     /// The `goal` is a status of the live world's. It is kept for as long as the recording may yet reach it.

@@ -1,24 +1,23 @@
 //! The commands that list backups, and make new worlds from them.
+//!
+//! A restore [chooses](choice) a life for each name, has [`reprise_past::restore`] plan it, writes the plan's record to
+//! the cluster's [directory], and then [fills](filling) each name that the record has reserved.
 
-mod ambiguity;
-mod attempt;
-mod deleted;
-mod departures;
+mod choice;
+mod directory;
+mod filling;
 mod fork;
 pub(crate) mod jobs;
-mod left_behind;
 mod list;
+mod listing;
 pub(crate) mod outbox;
-mod outsiders;
 pub(crate) mod peers;
-mod plan;
+mod planning;
 mod report;
 mod restore;
 mod rewind;
 pub(crate) mod settings;
-mod steps;
 mod transfer;
-mod unopened;
 
 pub(crate) use self::fork::Fork;
 pub(crate) use self::list::Backups;

@@ -3,23 +3,17 @@
 //! Each world counts the messages that it has run for another, and those of its own that the other has run.
 //! After a rewind or an accepted loss, a peer that counts more than the world does has outlived those messages.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use reprise_types::Position;
-use reprise_types::input::Ancestor;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
-use super::departures::Departures;
-use super::jobs::side_by_side;
+use super::jobs::{REQUESTS, side_by_side};
 use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::{list, plain};
-use crate::past::lives::LEAST_SUCCESSOR_POSITION;
 
-/// How many worlds are asked at once.
-const JOBS: u8 = 32;
 /// A peer may have stopped too.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -43,21 +37,7 @@ impl Records {
     pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
         let listed = cluster.send(&Request::get("worlds"))?;
         let names = list(&listed["worlds"]).iter().map(|it| plain(&it["name"]));
-        Self::of_named(cluster, names.collect())
-    }
-
-    /// Those of these worlds alone, if each of their histories is live or has a successor of its name. The others then
-    /// have nothing to add about them.
-    pub(super) fn of_peers(cluster: &Cluster, peers: &[(u64, String)]) -> Option<Self> {
-        let records =
-            Self::of_named(cluster, peers.iter().map(|it| it.1.clone()).collect()).ok()?;
-        let (live, departures) = (records.nonces(), records.departures());
-        let is_known = |nonce| live.contains(nonce) || departures.0.contains_key(nonce);
-        peers.iter().all(|it| is_known(&it.0)).then_some(records)
-    }
-
-    fn of_named(cluster: &Cluster, names: BTreeSet<String>) -> Result<Self> {
-        let records = side_by_side(names, JOBS, |name| {
+        let records = side_by_side(Vec::from_iter(names), REQUESTS, |name| {
             Ok(match ask(&Target::named(name.clone(), cluster.clone())) {
                 Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => None,
                 answer => Some((name, answer.unwrap_or_default())),
@@ -98,124 +78,6 @@ impl Records {
         });
         compared.collect()
     }
-
-    /// Whether the world of that name has answered, and has that history.
-    pub(super) fn has(&self, name: &str, nonce: u64) -> bool {
-        self.0.get(name).and_then(nonce_in) == Some(nonce)
-    }
-
-    /// The histories that the live worlds come from, but for those that are live themselves.
-    pub(super) fn departures(&self) -> Departures {
-        let mut departures = Departures::default();
-        for (name, record) in &self.0 {
-            let nonce = nonce_in(record).unwrap_or_default();
-            departures.add(name, nonce, &ancestors_in(record));
-        }
-        for live in self.nonces() {
-            departures.0.remove(&live);
-        }
-        departures
-    }
-
-    pub(super) fn nonces(&self) -> BTreeSet<u64> {
-        self.0.values().filter_map(nonce_in).collect()
-    }
-
-    /// The worlds that have heard from one with any of these names.
-    pub(super) fn peers_of(&self, names: &BTreeSet<String>) -> impl Iterator<Item = String> {
-        let has_heard = |record: &Json| {
-            list(&record["peers"])
-                .iter()
-                .any(|it| names.contains(&plain(&it["world"])))
-        };
-        self.0
-            .iter()
-            .filter(move |it| has_heard(it.1))
-            .map(|it| it.0.clone())
-    }
-
-    pub(super) fn has_peers(&self, name: &str) -> bool {
-        (self.0.get(name)).is_some_and(|it| !list(&it["peers"]).is_empty())
-    }
-
-    /// The worlds that have heard from one which took the place of one of these, whose name and position are given.
-    pub(super) fn peers_of_successors(
-        &self,
-        worlds: &BTreeMap<&str, Position>,
-    ) -> impl Iterator<Item = String> {
-        let is_successor = |peer: &Json| {
-            let heard = Position(peer["position"].as_u64().unwrap_or_default());
-            // A successor opens beyond every position of the world that it follows.
-            (worlds.get(&*plain(&peer["world"])))
-                .is_some_and(|&it| it.max(LEAST_SUCCESSOR_POSITION) < heard && heard.0 < u64::MAX)
-        };
-        let peers = (self.0.iter()).filter(move |it| list(&it.1["peers"]).iter().any(is_successor));
-        peers.map(|it| it.0.clone())
-    }
-
-    pub(super) fn names(&self) -> impl Iterator<Item = &String> {
-        self.0.keys()
-    }
-
-    pub(super) fn unanswered(&self) -> impl Iterator<Item = &str> {
-        let silent = self.0.iter().filter(|it| it.1.is_null());
-        silent.map(|it| it.0.as_str())
-    }
-
-    /// The histories that any of them has heard from.
-    pub(super) fn heard(&self) -> BTreeSet<u64> {
-        self.by_history().into_keys().collect()
-    }
-
-    /// For each history that some world has heard from, the names of those worlds and how far each has heard.
-    pub(super) fn by_history(&self) -> BTreeMap<u64, Vec<(&str, Position)>> {
-        let mut heard = BTreeMap::<_, Vec<_>>::new();
-        for (name, record) in &self.0 {
-            for peer in list(&record["peers"]) {
-                // A node of an earlier release does not say how far.
-                let position = Position(peer["position"].as_u64().unwrap_or(u64::MAX));
-                if let Ok(nonce) = plain(&peer["nonce"]).parse() {
-                    heard
-                        .entry(nonce)
-                        .or_default()
-                        .push((name.as_str(), position));
-                }
-            }
-        }
-        heard
-    }
-
-    /// The worlds that may have heard from a history without saying so, since they did not answer or have too many
-    /// peers to list.
-    pub(super) fn unsure_of(&self, nonce: u64) -> impl Iterator<Item = &str> {
-        let nonce = nonce.to_string();
-        let is_unsure = move |record: &Json| {
-            record.is_null()
-                || record["more_peers"] == true
-                    && list(&record["peers"]).iter().all(|it| it["nonce"] != nonce)
-        };
-        self.0
-            .iter()
-            .filter(move |it| is_unsure(it.1))
-            .map(|it| it.0.as_str())
-    }
-}
-
-fn nonce_in(record: &Json) -> Option<u64> {
-    plain(&record["nonce"]).parse().ok()
-}
-
-/// Those in an answer of the route `outside`.
-pub(super) fn ancestors_in(record: &Json) -> Vec<Ancestor> {
-    let read = |it: &Json| {
-        Some(Ancestor {
-            nonce: nonce_in(it)?,
-            name: plain(&it["world"]),
-            position: Position(it["position"].as_u64()?),
-            succession: serde_json::from_value(it["succession"].clone()).ok()?,
-        })
-    };
-    list(&record["ancestors"]).iter().filter_map(read).collect()
 }
 
 /// Keeps only what is compared, since a fleet's answers are all held at once.
@@ -223,7 +85,6 @@ fn ask(world: &Target) -> Result<Json, Refusal> {
     let mut answer = world.send(Request::get("outside").within(TIMEOUT))?;
     let kept = [
         "nonce",
-        "ancestors",
         "peers",
         "more_peers",
         "queues",

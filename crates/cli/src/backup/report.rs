@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use reprise_archive::Timeline;
 use reprise_past::State;
+use reprise_past::restore::{Failure, LeftOut, LifeId, Plan, Planned};
 use reprise_types::{Escaped, TableId, Timestamp};
 use serde_json::{Value as Json, json};
 
+use super::filling::Filled;
 use super::outbox;
-use super::plan::{Outcome, Planned};
-use super::transfer::Successor;
-use crate::output::{Output, plain, table};
+use crate::access::Access;
+use crate::output::{Output, table};
 use crate::past::show;
 
 const SECRETS: &str = "\na secret opens only under the world's name and the cluster's key that it was sealed with; if \
@@ -22,15 +23,32 @@ fn secrets(state: &State) -> Option<Json> {
     (!names.is_empty()).then(|| json!(names))
 }
 
-/// What is said of one world among several. It has its state unless this is a drill.
-pub(super) fn row(world: &Planned, state: Option<&State>, opened_at: Option<Json>) -> Json {
+/// Notes what a plan does to worlds that it does not fill.
+pub(super) fn consequences(plan: &Plan) {
+    let note = |what: &str, lives: &[LifeId]| {
+        if !lives.is_empty() {
+            let names = Vec::from_iter(lives.iter().map(|it| &*it.name));
+            eprintln!("note: {what}: {}", Escaped(&names.join(", ")));
+        }
+    };
+    note("these deleted worlds are undone too", &plan.undone);
+    note("what these deleted worlds did counts again", &plan.counted_again);
+    for objection in &plan.accepted {
+        eprintln!("note: {}", Escaped(objection));
+    }
+}
+
+/// What is said of one world among several. It has been filled unless this is a dry run.
+pub(super) fn row(world: &Planned, state: Option<&State>, filled: Option<Filled>) -> Json {
+    let is_closed = filled.as_ref().map(|it| it.access != Access::Open);
+    let opened_at = filled.map(|it| it.opened_at);
     json!({
         "world": world.name,
-        "life": world.life.to_string(),
-        "position": world.standing.position,
-        "time": world.standing.time,
-        "rolled_back_from": Some(world.asked).filter(|it| *it != world.standing.position),
-        "closed": world.settings.testers.is_some(),
+        "life": Timeline::first(world.from.nonce).to_string(),
+        "position": world.position,
+        "time": Some(world.time).filter(|_| world.position.0 > 0),
+        "rolled_back_from": Some(world.asked).filter(|it| *it != world.position),
+        "closed": is_closed.unwrap_or(world.settings.testers.is_some()),
         "paused": state.map(|it| it.world.is_paused()),
         "hash": state.map(|it| it.world.hashes().state.to_string()),
         "waiting": state.map(|it| it.world.outside().outbox.waiting()),
@@ -69,60 +87,82 @@ fn listed(rows: &[Json]) -> String {
         }
 }
 
-pub(super) fn together(rows: &[Json], output: Output) -> Result<()> {
+/// Each world's row, or why it could not be filled.
+type Results = BTreeMap<String, Result<Json>>;
+
+pub(super) fn together(results: Results, output: Output) -> Result<()> {
+    let context = |name: String| format!("`{name}` waits to be restored; run this again to go on");
+    let rows = (results.into_iter()).map(|(name, row)| row.map_err(|it| it.context(context(name))));
+    let rows = rows.collect::<Result<Vec<_>>>()?;
     output.show(&json!({"worlds": rows}), || {
-        listed(rows) + "\nthey agree on every message between them; `reprise outbox release` lets each send again"
+        listed(&rows) + "\nthey agree on every message between them; `reprise outbox release` lets each send again"
     })
 }
 
 /// Fails if any world has.
-pub(super) fn all(
-    outcomes: &BTreeMap<String, Outcome>,
-    rows: &[Json],
-    failed: &BTreeMap<String, anyhow::Error>,
-    output: Output,
-) -> Result<()> {
-    let mut done = BTreeMap::<_, Vec<_>>::new();
-    for (world, outcome) in outcomes {
-        done.entry(outcome).or_default().push(world.as_str());
+pub(super) fn all(results: Results, left_out: &BTreeMap<String, LeftOut>, is_dry: bool, output: Output) -> Result<()> {
+    ensure!(!results.is_empty() || !left_out.is_empty(), "the archive has no worlds");
+    let (mut done, mut rows, mut failed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), BTreeMap::new());
+    for (name, result) in results {
+        match result {
+            Ok(row) => {
+                rows.push(row);
+                done.entry(if is_dry { "checked" } else { "restored" }).or_default().push(name);
+            }
+            Err(error) => _ = failed.insert(name, format!("{error:#}")),
+        }
     }
-    let failed = BTreeMap::from_iter(failed.iter().map(|(world, it)| (world, format!("{it:#}"))));
-    ensure!(
-        !done.is_empty() || !failed.is_empty(),
-        "the archive has no worlds"
-    );
-    output.show(
-        &json!({"worlds": done, "states": rows, "failed": failed}),
-        || {
-            let done = done.iter().map(|(outcome, worlds)| {
-                format!(
-                    "{} ({}): {}",
-                    plain(&json!(outcome)),
-                    worlds.len(),
-                    worlds.join(", ")
-                )
-            });
-            let failed = (failed.iter()).map(|(world, error)| format!("failed: {world}: {error}"));
-            let lines = done.chain(failed).map(|it| format!("{}\n", Escaped(&it)));
-            let states = (!rows.is_empty()).then(|| listed(rows) + "\n");
-            String::from_iter(states.into_iter().chain(lines))
-                + "a restored world holds its outbox until `reprise outbox release`"
-        },
-    )?;
-    ensure!(
-        failed.is_empty(),
-        "{} of the worlds have failed; run this again to try only those",
-        failed.len()
-    );
+    for (name, why) in left_out {
+        let outcome = match why {
+            LeftOut::Live => "live",
+            LeftOut::Deleted => "deleted",
+            LeftOut::Pending => "pending",
+            LeftOut::Failed(problem) => {
+                eprintln!("note: `{name}` cannot be restored with the others: {}", Escaped(problem));
+                "left_out"
+            }
+        };
+        done.entry(outcome).or_default().push(name.clone());
+    }
+    summary(&done, &rows, &failed, output)?;
+    ensure!(failed.is_empty(), "{} of the worlds have failed; run this again to try only those", failed.len());
     Ok(())
 }
 
-/// `new` comes with the position that it has opened at.
+/// For a restore of every world that these stand in the way of. It always fails.
+pub(super) fn refused(failures: &BTreeMap<String, Failure>, output: Output) -> Result<()> {
+    let failed = BTreeMap::from_iter(failures.iter().map(|(name, it)| (name.clone(), it.to_string())));
+    summary(&BTreeMap::new(), &[], &failed, output)?;
+    bail!(
+        "{} of the worlds have failed, so none has been restored; mend them, or name them in --except",
+        failed.len()
+    )
+}
+
+fn summary(
+    done: &BTreeMap<&str, Vec<String>>,
+    rows: &[Json],
+    failed: &BTreeMap<String, String>,
+    output: Output,
+) -> Result<()> {
+    let json = json!({"worlds": done, "states": rows, "failed": failed});
+    output.show(&json, || {
+        let outcomes = (done.iter()).map(|(outcome, names)| format!("{outcome} ({}): {}", names.len(), names.join(", ")));
+        let failures = (failed.iter()).map(|(name, error)| format!("failed: {name}: {error}"));
+        let lines = outcomes.chain(failures).map(|it| Escaped(&it).to_string());
+        let states = (!rows.is_empty()).then(|| listed(rows));
+        let advice = "a restored world holds its outbox until `reprise outbox release`";
+        let advice = done.contains_key("restored").then(|| advice.to_owned());
+        Vec::from_iter(states.into_iter().chain(lines).chain(advice)).join("\n")
+    })
+}
+
+/// `new` is the world that has been made and its name, unless this is a dry run.
 pub(super) fn one(
     old: &str,
     life: Option<Timeline>,
     (state, outbox): (&State, Json),
-    new: Option<(&Successor, Json)>,
+    new: Option<(&str, Filled)>,
     output: Output,
 ) -> Result<()> {
     let (world, tables) = (&state.world, state.world.tables());
@@ -131,9 +171,9 @@ pub(super) fn one(
     let (position, hash) = (world.position(), world.hashes().state);
 
     let json = json!({
-        "world": new.as_ref().map(|(it, _)| &it.target.world),
-        "closed": new.as_ref().map(|(it, _)| it.settings.testers.is_some()),
-        "opened_at": new.as_ref().map(|(_, position)| position),
+        "world": new.as_ref().map(|it| it.0),
+        "closed": new.as_ref().map(|it| it.1.access != Access::Open),
+        "opened_at": new.as_ref().map(|it| &it.1.opened_at),
         "paused": world.is_paused(),
         "life": life.map(|it| it.to_string()),
         "position": position,
@@ -155,12 +195,9 @@ pub(super) fn one(
             false => "it runs the module of that moment, so publish any later fix to it too",
         };
         let life = life.map_or_else(String::new, |it| format!(", of life {it}"));
-        let ending = new.map_or_else(String::new, |(new, position)| {
-            format!(
-                "\n{} has that hash, and is open from position {position}\n\
-                 {module}\n{}",
-new.target.world, new.access().describe(&new.target.world)
-            )
+        let ending = new.map_or_else(String::new, |(name, Filled { access, opened_at })| {
+            let access = access.describe(name);
+            format!("\n{name} has that hash, and is open from position {opened_at}\n{module}\n{access}")
         });
         format!(
             "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{life}{ending}{}{}",

@@ -1,470 +1,307 @@
-//! `reprise restore`: worlds are replayed to some point here, as a [plan](super::plan) says, and each is then sent to
-//! the cluster as a new one.
+//! `reprise restore`: worlds are replayed to some point here, and each is then sent to the cluster as a new one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use reprise_archive::Archive;
-use reprise_past::Point;
+use anyhow::{Result, ensure};
+use reprise_directory::{Ledger, Place};
+use reprise_past::restore::{Plan, Planned, Recordings, Refusal};
+use reprise_past::{Point, State, Unrecorded};
 use reprise_types::input::Succession;
-use reprise_types::{Identity, Position, WorldNonce};
+use reprise_types::{FoundingId, Position};
 use serde_json::Value as Json;
 
-use super::attempt::Attempt;
+use super::choice::{self, Origin};
+use super::filling::{self, Filled};
 use super::jobs::side_by_side;
-use super::peers::Records;
-use super::plan::{Outcome, Plan, Planned, Planner, Scope};
-use super::transfer::{self, QUIETLY, Successor, is_live, vacant};
-use super::{outbox, report, rewind, settings};
+use super::planning::{Decision, Planner};
+use super::{directory, outbox, report, rewind, settings, transfer};
 use crate::access::{Access, Testers};
-use crate::api::{Request, Target, path_step};
+use crate::api::{Target, path_step};
 use crate::output::Output;
-use crate::past::live::latest_position;
-use crate::past::lives::{LEAST_SUCCESSOR_POSITION, Lineage};
-use crate::past::{Source, point};
+use crate::past::{Source, live, point};
 
 /// Stands for the name of a world under `--all`.
 const EVERY_WORLD: &str = "-";
-const STRANGER: &str = "the live world of that name was begun afresh, and not restored; delete it, or name it in --except";
+/// For one of many worlds. The bar counts worlds, so no one of them draws its own.
+const QUIETLY: Output = Output { json: true };
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("dry_run")))]
 #[command(mut_arg("world", |it| it.required(false).required_unless_present("all").default_value_if("all", "true", EVERY_WORLD)))]
 #[command(after_help = "Examples:
-  reprise restore --world meadow --at '15m ago' --as mended --archive backups
+  reprise restore --world meadow --at '15m ago' --replace --archive backups
+  reprise restore --world meadow --at '15m ago' --as yesterday --archive backups
   reprise restore --all --archive s3://studio/reprise")]
 pub(crate) struct Restore {
     /// The last moment to keep: a position, a time in UTC (2027-01-04T13:00:00Z), or an age (`15m ago`)
     #[arg(long, value_name = "POINT", value_parser = point, default_value = "latest")]
-    at: Point,
+    pub(super) at: Point,
     /// The new world's name, which no live world may have [default: the old one's]
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: Option<String>,
-    /// Restore every world of the archive that is neither live nor deleted. Run it again to resume
+    /// Restore every world that the cluster had at that point, but for those that are live. Run it again to resume
     #[arg(long, conflicts_with_all = ["name", "data"])]
-    all: bool,
-    /// Leave these worlds out, separated by commas
+    pub(super) all: bool,
+    /// Leave these worlds for later, separated by commas
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = path_step, requires = "all")]
-    except: Vec<String>,
+    pub(super) except: Vec<String>,
+    /// The cluster to restore from, if several have used the archive. The command lists them when it cannot tell
+    #[arg(long = "cluster", id = "source_cluster", value_name = "ID", value_parser = founding_id, conflicts_with = "data")]
+    pub(super) source_cluster: Option<FoundingId>,
     /// How many worlds to restore at once. Each is held in this machine's memory
-    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..), requires = "all")]
-    jobs: u8,
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
+    pub(super) jobs: u8,
     /// Restore these worlds too, under their own names, so that no message between them is lost or doubled
     #[arg(long, value_name = "WORLDS", value_delimiter = ',', value_parser = path_step, conflicts_with_all = ["name", "all"])]
-    with: Vec<String>,
+    pub(super) with: Vec<String>,
+    /// Put the restored worlds in the place of the live ones. Those are deleted only once every check has passed
+    #[arg(long, conflicts_with_all = ["name", "data"])]
+    pub(super) replace: bool,
     /// How much of a world's play may be undone so that it agrees with the others [default: 30s, or six of the
     /// nodes' archive intervals]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    max_rollback: Option<Duration>,
+    pub(super) max_rollback: Option<Duration>,
     /// Take a world whose recording ends before --at to have been idle since. The archives of earlier releases and
     /// data folders cannot show that
     #[arg(long)]
-    assume_idle: bool,
+    pub(super) assume_idle: bool,
     /// Take every world whose deletion has no date to have been deleted before --at. Only archives from before
     /// revision 7 have such deletions
-    #[arg(long, requires = "all")]
-    assume_deleted: bool,
+    #[arg(long)]
+    pub(super) assume_deleted: bool,
     /// Go ahead even if a world that is not restored keeps its side of messages that this undoes
     #[arg(long)]
-    accept_loss: bool,
-    /// Load, replay and check it, but send it nowhere
+    pub(super) accept_loss: bool,
+    /// Replay it and make every check, as if the live worlds that it names had been deleted, but change nothing
     #[arg(long)]
-    dry_run: bool,
+    pub(super) dry_run: bool,
     /// Let players in [default: unless the world was closed, or a closed one has the old or the new name]
     #[arg(long, conflicts_with_all = ["closed", "testers"])]
     open: bool,
-    /// Keep players out, as a fork does. It is for a copy to try things on
+    /// Keep players out, as a fork does. With --as it makes a copy to try things on
     #[arg(long)]
     closed: bool,
     #[command(flatten)]
     testers: Testers,
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
     #[command(flatten)]
-    source: Source,
+    pub(super) source: Source,
+}
+
+fn founding_id(text: &str) -> Result<FoundingId, &'static str> {
+    (u64::from_str_radix(text, 16).map(FoundingId)).map_err(|_| "a cluster's id has 16 hexadecimal digits")
 }
 
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let names = self.names()?;
-        self.check_lives(&names)?;
-        let (mut wanted, mut outcomes) = (Vec::new(), BTreeMap::new());
-        let spares = names
-            .iter()
-            .filter(|it| rewind::is_temporary(it))
-            .cloned()
-            .collect();
-        let mut strangers = Vec::new();
-        let occupants = side_by_side(&names, self.jobs, |it| self.occupant_of(it))?;
-        for (name, occupant) in names.into_iter().zip(occupants) {
-            match occupant {
-                Occupant::None => wanted.push((name, None)),
-                Occupant::Unfinished(attempt) => wanted.push((name, Some(attempt))),
-                Occupant::Stranger => strangers.push(name),
-                Occupant::Live => _ = outcomes.insert(name, Outcome::Live),
-            }
-        }
-        let earlier = wanted.iter().find_map(|(name, it)| Some((name, (*it)?)));
-        let at = earlier.map_or(Ok(self.at), |(name, it)| it.resumed_at(self.at, name))?;
-        let records = match self.all && !self.dry_run && !wanted.is_empty() {
-            true => Records::of(&self.target.cluster)?,
-            false => Records::default(),
-        };
-        let mut planner = Planner {
-            source: &self.source,
-            cluster: &self.target.cluster,
-            scope: self.scope(),
-            at,
-            max_rollback: self.max_rollback,
-            jobs: self.jobs,
-            spares,
-            departures: records.departures(),
-            live: records.nonces(),
-            heard: records.heard(),
-            resumed: None,
-            assumes_idle: self.assume_idle,
-            assumes_deleted: self.assume_deleted,
-            accepts_loss: self.accept_loss,
-        };
-        planner.resumed = planner.resumed_cluster(&records)?;
-        let mut plan = planner.plan(&wanted, output)?;
-        let planned = Vec::from_iter(wanted.into_iter().map(|it| it.0));
-        self.check(&planner, &plan, &planned, &records, output)?;
-        planner.note_missing_terms(&plan);
-        outcomes.append(&mut plan.left_out);
-        let failure = |name| (name, anyhow::anyhow!(STRANGER));
-        plan.failed.extend(strangers.into_iter().map(failure));
-
-        match self.scope() {
-            Scope::All => self.restore_all(plan, outcomes, at, output),
-            Scope::Named => match plan.failed.pop_first() {
-                Some((name, error)) => Err(error.context(format!("cannot replay `{name}`"))),
-                None => report::together(
-                    &self.restore_together(&mut plan.together, at, output)?,
-                    output,
-                ),
-            },
-            Scope::One => match plan.failed.pop_first() {
-                Some((_, error)) => Err(error),
-                None => self.restore_one(&mut plan.alone[0], output),
-            },
-        }
-    }
-
-    fn check(
-        &self,
-        planner: &Planner<'_>,
-        plan: &Plan,
-        planned: &[String],
-        records: &Records,
-        output: Output,
-    ) -> Result<()> {
-        if !self.dry_run && !self.accept_loss && !self.makes_copies()? {
-            ensure!(
-                plan.superseded.is_empty(),
-                "the archive has only one side of the last messages of an earlier world named {}; add --accept-loss",
-                plan.superseded.join(", ")
-            );
-            output.during("comparing with the other worlds", || {
-                planner.check_outsiders(plan, planned)
-            })?;
-        }
-        if !self.accept_loss && (self.all || !self.dry_run && !self.makes_copies()?) {
-            self.check_unambiguous(planner, plan, records)?;
-        }
-        Ok(())
-    }
-
-    fn check_unambiguous(
-        &self,
-        planner: &Planner<'_>,
-        plan: &Plan,
-        records: &Records,
-    ) -> Result<()> {
-        if !self.all {
-            return planner.check_no_earlier_restore(plan);
-        }
-        planner.check_one_cluster(plan)?;
-        planner.check_no_peer_left_out(plan, &self.except)?;
-        match planner.has_live_traders(records)? {
-            true => planner.check_no_earlier_restore(plan),
-            false => Ok(()),
-        }
-    }
-
-    fn scope(&self) -> Scope {
-        match (self.all, self.with.is_empty()) {
-            (true, _) => Scope::All,
-            (false, false) => Scope::Named,
-            (false, true) => Scope::One,
-        }
-    }
-
-    fn names(&self) -> Result<Vec<String>> {
+        let world = &self.target.world;
         ensure!(
-            self.scope() == Scope::One || !matches!(self.at, Point::Position(_)),
+            self.is_one() || !matches!(self.at, Point::Position(_)),
             "a position is one world's; give --at a time"
         );
-        let world = &self.target.world;
-        if !self.all {
-            let names = BTreeSet::from_iter(self.with.iter().chain([world]));
-            return Ok(names.into_iter().cloned().collect());
-        }
-        ensure!(
-            world == EVERY_WORLD,
-            "--all takes no --world, and no REPRISE_WORLD"
-        );
-        let mut worlds = Archive::worlds(&*self.source.bucket()?)?;
-        for name in &self.except {
-            ensure!(worlds.contains(name), "the archive has no world `{name}`");
-        }
-        worlds.retain(|it| !self.except.contains(it));
-        Ok(worlds)
-    }
-
-    fn check_lives(&self, names: &[String]) -> Result<()> {
-        if self.source.life.is_empty() {
+        ensure!(!self.all || world == EVERY_WORLD, "--all takes no --world, and no REPRISE_WORLD");
+        if self.name.is_some() && rewind::is_temporary(world) && !self.dry_run && self.finish_rewind(output)? {
             return Ok(());
         }
-        let known = side_by_side(names, self.jobs, |it| self.source.lives(it))?.concat();
-        for life in &self.source.life {
-            ensure!(
-                known.iter().any(|it| it.life() == *life),
-                "the archive has no life {life} of a world that is to be restored; see `reprise backups`"
-            );
+        if self.makes_copy()? {
+            return self.copy(output);
         }
-        Ok(())
+
+        let decision = match Planner::new(&self, output).decide() {
+            Err(error) if self.all => match error.downcast_ref() {
+                Some(Refusal::Failed(failures)) => return report::refused(failures, output),
+                _ => return Err(error),
+            },
+            decision => decision?,
+        };
+        report::consequences(&decision.plan);
+        match self.is_one() {
+            true => self.fill_one(&decision, output),
+            false => self.fill_many(&decision.plan, &decision.recordings, output),
+        }
     }
 
-    /// Whether the new worlds need not agree with others, since they are closed or stand beside their originals.
-    fn makes_copies(&self) -> Result<bool> {
-        let old = &self.target.world;
-        let is_renamed = self.name.as_ref().is_some_and(|it| it != old);
-        Ok(self.closed
-            || !self.testers.is_empty()
-            || is_renamed && transfer::may_be_listed(old, &self.target.cluster)?)
+    fn is_one(&self) -> bool {
+        !self.all && self.with.is_empty()
     }
 
-    fn successor_of(&self, old: &str) -> Target {
-        let name = self.name.as_deref().unwrap_or(old);
+    pub(super) fn has_cluster(&self) -> bool {
+        !self.target.cluster.urls.is_empty()
+    }
+
+    pub(super) fn named(&self, name: &str) -> Target {
         Target::named(name.to_owned(), self.target.cluster.clone())
     }
 
-    /// A world opens only with its last step, so one that is not live starts again.
-    fn occupant_of(&self, name: &str) -> Result<Occupant> {
-        let new = self.successor_of(name);
-        if self.dry_run || !is_live(&new)? {
-            return Ok(Occupant::None);
-        }
-        let attempt = (self.scope() != Scope::One).then(|| Attempt::of(&new));
-        match attempt.transpose()?.flatten() {
-            Some(attempt) => Ok(Occupant::Unfinished(attempt)),
-            None if self.all && self.was_begun_afresh(&new)? => Ok(Occupant::Stranger),
-            None if self.all => Ok(Occupant::Live),
-            None => vacant(new.world, new.cluster).map(|_| Occupant::None),
+    /// The name that a world comes back under.
+    pub(super) fn new_name<'a>(&'a self, old: &'a str) -> &'a str {
+        self.name.as_deref().unwrap_or(old)
+    }
+
+    /// The access that the flags give, if they give any.
+    pub(super) fn access(&self) -> Option<Access> {
+        match (self.open, self.closed || !self.testers.is_empty()) {
+            (true, _) => Some(Access::Open),
+            (false, is_closed) => is_closed.then(|| self.testers.access()),
         }
     }
 
-    /// Whether a live world took no other's place, though the archive has another that was never deleted.
-    fn was_begun_afresh(&self, live: &Target) -> Result<bool> {
-        let status = live.send(Request::get("status"))?;
-        let is_low = |position| position < LEAST_SUCCESSOR_POSITION;
-        if !status["position"]
-            .as_u64()
-            .map(Position)
-            .is_some_and(is_low)
-        {
+    /// What the new world of one origin is created with.
+    pub(super) fn settings_for(&self, origin: &Origin) -> Result<reprise_types::settings::WorldSettings> {
+        let new = self.named(self.new_name(&origin.life.name));
+        let mut settings = origin.settings.clone();
+        settings.testers = match self.access() {
+            Some(access) => access.testers(),
+            None if self.dry_run => settings.testers,
+            None => origin.testers_for(&new, &self.source)?,
+        };
+        Ok(match new.world == origin.life.name {
+            true => settings,
+            false => settings::under_another_name(settings),
+        })
+    }
+
+    /// Whether the new world takes no other's place: it has a new name, and is closed or stands beside its original.
+    fn makes_copy(&self) -> Result<bool> {
+        let old = &self.target.world;
+        if self.new_name(old) == old {
             return Ok(false);
         }
-        let mut others = self.source.lives(&live.world)?;
-        let own = live.pinned_by(&status).nonce;
-        others.retain(|it| Some(WorldNonce(it.life().nonce)) != own);
-        Ok(match Lineage::of(&live.world, &others)?.worlds.last() {
-            // The copy that gave the status may have been behind.
-            Some(last) => {
-                last.present().deletion()?.is_none() && latest_position(live).is_ok_and(is_low)
-            }
-            None => false,
+        if matches!(self.access(), Some(Access::Closed(_))) || !self.has_cluster() {
+            return Ok(true);
+        }
+        match self.named(old).listed() {
+            Err(refusal) if refusal.is_not_found() => Ok(false),
+            // The name may be another tenant's.
+            Err(refusal) if !refusal.is_forbidden() => Err(refusal.into()),
+            _ => Ok(true),
+        }
+    }
+
+    /// The one world's state at the point, whatever its peers have.
+    fn replay(&self, output: Output) -> Result<(Origin, State, Json)> {
+        let old = &self.target.world;
+        if !self.source.is_folder() {
+            choice::check_lives(&self.source, [&**old].into_iter())?;
+        }
+        let origin = Origin::choose(&self.source, old, self.at, None)?;
+        if let (Some(life), Point::End) = (&origin.archive, self.at) {
+            life.check_end()?;
+        }
+        let past = origin.open(&self.source)?;
+        output.during("replaying", || {
+            let state = live::state_at(&past, self.at, &self.named(old));
+            let state = state.or_else(|error| match error.downcast_ref() {
+                Some(&Unrecorded::LaterTime(end)) if self.assume_idle => past.state_at(Point::Position(end)),
+                _ => Err(error),
+            })?;
+            let outbox = outbox::crossed_since(&past, &state, self.at);
+            Ok((origin, state, outbox))
         })
     }
 
-    fn restore_one(&self, old: &mut Planned, output: Output) -> Result<()> {
-        let new = (!self.dry_run).then(|| self.successor(old)).transpose()?;
-        let mut state = old.state()?;
-        let outbox = output.during("replaying", || {
-            outbox::crossed_since(&old.past, &state, self.at)
-        });
-        let opened = new.as_ref().map(|new| {
-            let former = rewind::rewound_nonce(&old.name, &state.world, &new.target.world);
-            let nonces = Vec::from_iter(old.nonces.iter().copied().chain(former));
-            transfer::restore_alone(&mut state, &nonces, new, output).map(|it| (new, it))
-        });
-        let life = Some(old.life).filter(|_| !self.source.is_folder());
-        report::one(
-            &old.name,
-            life,
-            (&state, outbox),
-            opened.transpose()?,
-            output,
-        )
-    }
-
-    fn restore_together(
-        &self,
-        worlds: &mut [Planned],
-        at: Point,
-        output: Output,
-    ) -> Result<Vec<Json>> {
-        if self.dry_run || worlds.is_empty() {
-            return Ok(worlds
-                .iter()
-                .map(|it| report::row(it, None, None))
-                .collect());
+    fn copy(&self, output: Output) -> Result<()> {
+        let (old, new) = (&self.target.world, self.named(self.new_name(&self.target.world)));
+        if self.has_cluster() {
+            transfer::vacant(new.world.clone(), new.cluster.clone())?;
         }
-        let new = side_by_side(&mut *worlds, self.jobs, |it| self.successor(it))?;
-        transfer::restore_together(
-            &Vec::from_iter(worlds.iter().zip(new)),
-            at,
-            self.jobs,
-            output,
-        )
+        let (origin, mut state, outbox) = self.replay(output)?;
+        let mut made = None;
+        if !self.dry_run {
+            let (settings, original) = (self.settings_for(&origin)?, (&**old, origin.life.nonce));
+            let opened_at = transfer::copy(&mut state, Some(original), &new, &settings, output)?;
+            let access = Access::with(settings.testers.as_deref());
+            made = Some((&*new.world, Filled { access, opened_at }));
+        }
+        report::one(old, origin.timeline(), (&state, outbox), made, output)
     }
 
-    /// A world that fails holds up only those that are tied to others.
-    fn restore_all(
-        &self,
-        mut plan: Plan,
-        mut outcomes: BTreeMap<String, Outcome>,
-        at: Point,
-        output: Output,
-    ) -> Result<()> {
-        let restore = |old: &mut Planned| {
-            if self.dry_run {
-                return Ok(report::row(old, None, None));
-            }
-            let (new, mut state) = (self.successor(old)?, old.state()?);
-            let opened_at = transfer::restore_alone(&mut state, &old.nonces, &new, QUIETLY)?;
-            Ok(report::row(old, Some(&state), Some(opened_at)))
+    /// A rewind's spare has the very state that its rewind has reserved the name for. Says whether the name was pending.
+    fn finish_rewind(&self, output: Output) -> Result<bool> {
+        let (spare, new) = (&self.target.world, self.named(self.new_name(&self.target.world)));
+        let ledger: Ledger = directory::ledger(&new.cluster)?;
+        let source = directory::source_of(&ledger, &new.world);
+        let is_rewound = |it: &Place| ledger.life(it.life).map(|it| it.id) == rewind::rewound_id(spare);
+        let Some(source) = source.filter(is_rewound) else {
+            return Ok(false);
         };
-        let bar = output.bar("restoring worlds", plan.alone.len() as u64);
-        let results = side_by_side(&mut plan.alone, self.jobs, |old| {
-            let row = restore(old);
-            bar.inc(1);
-            Ok((old.name.clone(), row))
+        transfer::vacant(new.world.clone(), new.cluster.clone())?;
+        let (origin, mut state, outbox) = self.replay(output)?;
+        let parent = state.world.ancestors().last();
+        ensure!(
+            parent.is_some_and(|it| (it.nonce, it.position) == (source.life, source.position)),
+            "`{spare}` does not have the state that `{}` waits for",
+            new.world
+        );
+        directory::await_archive(&new.cluster, self.accept_loss)?;
+        let filled = filling::fill(&new, source, Some(&mut state), self.access().as_ref(), output)?;
+        report::one(spare, origin.timeline(), (&state, outbox), Some((&new.world, filled)), output)?;
+        Ok(true)
+    }
+
+    fn fill(&self, world: &Planned, mut state: Option<&mut State>, output: Output) -> Result<Filled> {
+        if let Some(state) = &mut state {
+            let succession = match self.at {
+                Point::End => Succession::Latest,
+                _ => Succession::Chosen,
+            };
+            (state.world).bequeath(Some((&world.from.name, world.from.nonce)), succession);
+        }
+        let source = Place {
+            life: world.from.nonce,
+            position: world.position,
+        };
+        filling::fill(&self.named(&world.name), source, state, self.access().as_ref(), output)
+    }
+
+    fn fill_one(&self, decision: &Decision, output: Output) -> Result<()> {
+        let (world, origin) = (&decision.plan.worlds[0], decision.origins.first());
+        if world.position == Position(0) {
+            return self.fill_many(&decision.plan, &decision.recordings, output);
+        }
+        let origin = origin.filter(|it| it.life == world.from);
+        let (mut state, outbox) = output.during("replaying", || {
+            let state = decision.recordings.state(&world.from, world.position)?;
+            let outbox = match origin {
+                Some(origin) => outbox::crossed_since(&origin.open(&self.source)?, &state, self.at),
+                None => outbox::held(&state),
+            };
+            anyhow::Ok((state, outbox))
         })?;
-        bar.finish_and_clear();
+        let filled = (!self.dry_run).then(|| self.fill(world, Some(&mut state), output));
+        let made = filled.transpose()?.map(|it| (&*world.name, it));
+        let life = origin.map_or(Some(reprise_archive::Timeline::first(world.from.nonce)), Origin::timeline);
+        report::one(&world.from.name, life, (&state, outbox), made, output)
+    }
 
-        let unless_drill = |outcome| {
+    /// A world that fails holds up no other, since its name stays pending.
+    fn fill_many(&self, plan: &Plan, recordings: &Recordings, output: Output) -> Result<()> {
+        let bar = output.bar("restoring worlds", plan.worlds.len() as u64);
+        let fill = |world: &Planned| {
             if self.dry_run {
-                Outcome::Checked
-            } else {
-                outcome
+                return Ok(report::row(world, None, None));
             }
+            let state = (world.position > Position(0)).then(|| recordings.state(&world.from, world.position));
+            let mut state = state.transpose()?;
+            let filled = self.fill(world, state.as_mut(), QUIETLY)?;
+            anyhow::Ok(report::row(world, state.as_ref(), Some(filled)))
         };
-        let mut rows = Vec::new();
-        for (name, result) in results {
-            match result {
-                Ok(row) => {
-                    rows.push(row);
-                    outcomes.insert(name, unless_drill(Outcome::Restored));
-                }
-                Err(error) => _ = plan.failed.insert(name, error),
-            }
+        let mut results = BTreeMap::new();
+        // Templates come last, so that no player is told that a match's name is taken.
+        for are_templates in [false, true] {
+            let worlds = (plan.worlds.iter()).filter(|it| it.settings.template.is_some() == are_templates);
+            results.extend(side_by_side(worlds, self.jobs, |world| {
+                let row = fill(world);
+                bar.inc(1);
+                Ok((world.name.clone(), row))
+            })?);
         }
-        match self.restore_together(&mut plan.together, at, output) {
-            Ok(more) => rows.extend(more),
-            Err(error) => plan.fail_together(&error),
-        }
-        let outcome = unless_drill(Outcome::RestoredTogether);
-        outcomes.extend(plan.together.into_iter().map(|it| (it.name, outcome)));
-        report::all(&outcomes, &rows, &plan.failed, output)
-    }
-
-    /// Also notes in the plan which settings the new world gets.
-    fn successor(&self, old: &mut Planned) -> Result<Successor> {
-        let target = self.successor_of(&old.name);
-        old.settings.testers = self.testers(old, &target)?;
-        if target.world != old.name {
-            old.settings = settings::under_another_name(old.settings.clone());
-        }
-        let settings = old.settings.clone();
-        // A data folder does not say whose log it has, but the state does once the world has been told.
-        let told = Some(old.standing.nonce).filter(|&it| it != 0);
-        let nonce = old.past.recording.nonce().map(|it| it.0).or(told);
-        let from = nonce.map(|it| (old.name.clone(), it));
-        // Under its own name even a closed one has that world's place, since the peers' messages go by name.
-        let succession = match target.world != old.name && self.makes_copies()? {
-            true => Succession::Copy,
-            false => old.succession,
-        };
-        Ok(Successor {
-            target,
-            settings,
-            from,
-            succession,
-        })
-    }
-
-    /// A restored world is closed if the one that it comes from is, or the one whose name it takes.
-    fn testers(&self, old: &Planned, new: &Target) -> Result<Option<Vec<Identity>>> {
-        if self.open {
-            return Ok(None);
-        }
-        if self.closed || !self.testers.is_empty() {
-            return Ok(self.testers.access().testers());
-        }
-        let live = Target::named(old.name.clone(), self.target.cluster.clone());
-        for world in [new, &live] {
-            match Access::of(world) {
-                Ok(Access::Open) => {}
-                // A token need not be for the old name, which may be another tenant's in this cluster.
-                Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => {}
-                // A run that was cut short may have made the world, and not yet named its testers.
-                Ok(Access::Closed(none))
-                    if none.is_empty() && old.settings.testers.is_some() && !is_live(world)? => {}
-                closed => return Ok(closed?.testers()),
-            }
-        }
-        match &old.settings.testers {
-            Some(testers) => Ok(Some(testers.clone())),
-            // The folder has said whether that world was closed, and the archive may be what has failed.
-            None if self.source.is_folder() && new.world == old.name => Ok(None),
-            None => self.last_testers(&new.world, old).with_context(|| {
-                format!(
-                    "cannot tell whether the last `{}` was closed; give --open or --closed",
-                    new.world
-                )
-            }),
+        bar.finish_and_clear();
+        match self.all {
+            true => report::all(results, &plan.left_out, self.dry_run, output),
+            false => report::together(results, output),
         }
     }
-
-    /// A name is taken over only once its world has been deleted, and by then only the archive knows of that.
-    fn last_testers(&self, name: &str, old: &Planned) -> Result<Option<Vec<Identity>>> {
-        let lives = self.source.lives(name)?;
-        let mut is_any_closed = false;
-        for life in lives
-            .iter()
-            .filter(|it| it.life() != old.life || self.source.is_folder())
-        {
-            is_any_closed |= life.settings()?.testers.is_some();
-        }
-        if !is_any_closed {
-            return Ok(None);
-        }
-        match Lineage::of(name, &lives)?.worlds.last() {
-            Some(last) => Ok(last.present().settings()?.testers),
-            None => Ok(None),
-        }
-    }
-}
-
-/// What has a name in the cluster now.
-enum Occupant {
-    None,
-    /// A world that an earlier run opened, before that was cut short.
-    Unfinished(Attempt),
-    /// One that was published there, in place of one that the archive has.
-    Stranger,
-    Live,
 }

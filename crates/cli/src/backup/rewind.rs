@@ -1,9 +1,9 @@
 //! `reprise rewind`: a world that has stopped at a poison input is replaced by a new one of the same
 //! name, which has the state from just before that input.
 //!
-//! The old world must be deleted to free its name. So the state is first restored as a spare world
-//! under a temporary name, which keeps it on as many machines as before. It is also saved in a file,
-//! from which the same command carries on if it is cut short.
+//! A record deletes the old world and reserves its name, so messages wait for the new one. The state is first
+//! restored as a spare world under a temporary name, which keeps it on as many machines as before. It is also saved
+//! in a file, from which the same command carries on if it is cut short.
 //!
 //! **Whatever can be refused for want of room comes before the deletion.** So the rows are put once more into a
 //! *trial* world, beside the spare. The new world then takes the room that the trial and the old world have left,
@@ -16,18 +16,19 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use reprise_directory::{Extent, Heard, Ledger, Life, Line, PendingName, Place, Record, Removal};
 use reprise_os::fs::{OpenOptionsExt, sync_folder};
 use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::{Restoration, Succession};
 use reprise_types::limits::{LEAST_CAP_BYTES, UNCAPPED_QUOTA_BYTES};
 use reprise_types::settings::WorldSettings;
-use reprise_types::{Bytes, Digest, Position, WorldId, wire};
-use reprise_world::World;
+use reprise_types::{Digest, Position, WorldId, wire};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
-use super::transfer::{AMPLE_QUOTA_BYTES, STEP_BYTES, is_live, send};
+use super::directory::{self, Fences};
+use super::transfer::{STEP_BYTES, is_live, send};
 use super::{peers, settings};
 use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
@@ -40,6 +41,8 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const BRIEF_TIMEOUT: Duration = Duration::from_secs(5);
 /// The setting by which a spare shows that its rewind has been cancelled.
 const CANCELLED: &str = "reprise-rewind-cancelled";
+/// A spare has this while it is filled. The world may be over its own quota, and all its rows must come back even so.
+const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
 const POLL: Duration = Duration::from_millis(70);
 
 #[derive(clap::Args)]
@@ -79,9 +82,9 @@ struct Saved {
     /// It comes last, and is for what the fields above leave out.
     #[serde(skip)]
     settings: WorldSettings,
-    /// What the state has taken of other worlds' messages. It is only for the deletion, and is not in the file.
+    /// How far the state has heard from each life, by nonce. It is only for the deletion, and is not in the file.
     #[serde(skip)]
-    final_receipts: Bytes,
+    heard: Vec<(u64, Position)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +113,7 @@ impl Rewind {
         // A lesser token might delete the world, and then be unable to make it again.
         let tokens = self.target.cluster.send(&Request::get("tokens"));
         tokens.context("a rewind needs the cluster's own admin token")?;
+        directory::ledger(&self.target.cluster)?;
 
         let Survey {
             rewind,
@@ -132,7 +136,7 @@ impl Rewind {
             _ => self.take_up(&name, &file)?,
         };
 
-        let opened = saved.restore(&name, output);
+        let opened = saved.restore(&name, self.accept_loss, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
         saved.discard(&self.named(&saved.spare));
         saved.discard(&self.named(&saved.trial()));
@@ -163,7 +167,7 @@ impl Rewind {
         }
         prepared.context("nothing has been deleted")?;
         (saved.write(file)).with_context(|| format!("cannot write {}", file.display()))?;
-        (self.delete_stopped(rewind, &saved.final_receipts)).with_context(|| saved.advice(file))?;
+        (self.delete_stopped(rewind, &saved)).with_context(|| saved.advice(file))?;
         Ok(saved)
     }
 
@@ -244,7 +248,7 @@ impl Rewind {
             steps: steps.collect(),
             access: Access::with(settings.testers.as_deref()),
             settings,
-            final_receipts: world.outside().final_receipts(),
+            heard: (world.outside().correspondents()).map(|(nonce, it)| (*nonce, it.position)).collect(),
             outside: (world.can_reach_outside() || world.outside().bytes() > 0).then(|| {
                 SavedOutside {
                     tables_hash: world.hashes().state,
@@ -299,7 +303,7 @@ impl Rewind {
 
     /// Someone may have installed a fixed binary during the replay, or may yet. So the copies are asked
     /// again, once the world is fenced and their answers can no longer go out of date.
-    fn delete_stopped(&self, rewind: &reprise_past::Rewind, receipts: &[u8]) -> Result<()> {
+    fn delete_stopped(&self, rewind: &reprise_past::Rewind, saved: &Saved) -> Result<()> {
         let place = |it: &reprise_past::Rewind| (it.stop.world, it.position());
         let timeout = if self.accept_loss {
             BRIEF_TIMEOUT
@@ -329,12 +333,35 @@ impl Rewind {
             self.tell_copies(|| Request::put("fence", ""))?;
             thread::sleep(POLL);
         };
-        // A message that is undone here may have had effects in other worlds, so it must not count as refused.
+        // Only a deletion of its own finds out how far a copy has run beyond the input.
         let deleted = match is_lossless {
-            true => self.target.delete_leaving(receipts, self.accept_loss),
-            false => self.target.delete(self.accept_loss),
+            true => self.delete_by_record(saved),
+            false => self.target.delete(self.accept_loss).map_err(Into::into),
         };
         deleted.context("the stopped world cannot be deleted, which --accept-loss would force")
+    }
+
+    fn delete_by_record(&self, saved: &Saved) -> Result<()> {
+        let (cluster, fences) = (&self.target.cluster, fences_of(&self.target));
+        fences.during(|| {
+            let fence = match self.accept_loss {
+                true => fences.force(&self.target)?,
+                false => fences.put_up(&self.target)?.0,
+            };
+            let ledger = directory::ledger(cluster)?;
+            let mut record = saved.record(&self.target.world, &ledger)?;
+            let heard = saved.heard.iter().filter_map(|&(nonce, position)| {
+                let world = ledger.worlds.get(&nonce)?.id;
+                Some(Heard { world, position })
+            });
+            record.removals.push(Removal {
+                world: record.lives[0].id,
+                fence,
+                last: Position(saved.position.0 + 1),
+                heard: heard.collect(),
+            });
+            Ok(directory::write(cluster, &record)?)
+        })
     }
 
     fn unfence(&self, output: Output) -> Result<()> {
@@ -358,6 +385,7 @@ impl Rewind {
              rewind's spare world; publish nothing, and run the rewind again"
         );
         self.mark_spares_as_cancelled()?;
+        fences_of(&self.target.listed()?).lift();
         while self.tell_copies(|| Request::delete("fence"))? {
             ensure!(
                 Instant::now() < deadline,
@@ -413,12 +441,12 @@ pub(super) fn rewound_id(world: &str) -> Option<WorldId> {
     id.parse().ok().map(WorldId)
 }
 
-/// The nonce of that world, if its spare has messages for it. It had sent them to itself, under that `name`.
-pub(super) fn rewound_nonce(spare: &str, state: &World, name: &str) -> Option<u64> {
-    let id = rewound_id(spare)?;
-    let mut receivers =
-        (state.outside().outbox.after(name, 0)).filter_map(|it| it.bound_to.as_ref());
-    receivers.find(|it| it.id == id).map(|it| it.nonce)
+/// Every rewind of one world has the same fence, so a run need not wait for that of one which has died.
+fn fences_of(world: &Target) -> Fences<'_> {
+    Fences {
+        cluster: &world.cluster,
+        id: world.nonce.map_or(0, |it| it.0),
+    }
 }
 
 fn is_cancelled(spare: &Target) -> Result<bool> {
@@ -525,19 +553,59 @@ impl Saved {
         }
     }
 
+    /// The stopped world's nonce, and the position to go back to.
+    fn source(&self) -> Result<Place> {
+        let parent = self.steps.iter().find_map(|step| match step {
+            Restoration::Ancestors(all) => all.last().filter(|it| it.position == self.position),
+            _ => None,
+        });
+        let parent = parent.context("an earlier release began this rewind, and must finish it")?;
+        Ok(Place {
+            life: parent.nonce,
+            position: parent.position,
+        })
+    }
+
+    /// The record that ends the stopped world's line at that position, and reserves the name for it.
+    fn record(&self, name: &str, ledger: &Ledger) -> Result<Record> {
+        let source = self.source()?;
+        let id = rewound_id(&self.spare).context("the saved state names no spare")?;
+        let first = || Life::first(name, source.life, ledger.cluster, id);
+        let life = ledger.life(source.life).cloned().unwrap_or_else(first);
+        Ok(Record {
+            after: ledger.generation,
+            lines: vec![Line {
+                line: life.line,
+                life: life.nonce,
+                extent: Extent::Through(source.position),
+            }],
+            pending: vec![PendingName {
+                name: name.to_owned(),
+                line: life.line,
+                terms: WorldSettings { testers: self.access.testers(), ..self.settings.clone() }.into(),
+            }],
+            lives: vec![life],
+            ..Record::default()
+        })
+    }
+
     /// Makes the new world, unless an earlier run has opened it. Every step may be repeated.
-    fn restore(&self, new: &Target, output: Output) -> Result<Json> {
-        let opened_at = match self.check_dispensable(new)? {
-            Some(position) => position.into(),
-            None => self.make(new, output)?,
-        };
-        settings::give_terms(&self.settings, new)?;
-        Ok(opened_at)
+    fn restore(&self, name: &Target, accepts_loss: bool, output: Output) -> Result<Json> {
+        if let Some(position) = self.check_dispensable(name)? {
+            return Ok(position.into());
+        }
+        // No record tells of a deletion that accepted a loss, until now.
+        let ledger = directory::ledger(&name.cluster)?;
+        if directory::source_of(&ledger, &name.world) != Some(self.source()?) {
+            directory::write(&name.cluster, &self.record(&name.world, &ledger)?)?;
+        }
+        directory::await_archive(&name.cluster, accepts_loss)?;
+        self.make(name, output)
     }
 
     /// Nothing here is refused for want of room.
-    fn make(&self, new: &Target, output: Output) -> Result<Json> {
-        let new = &self.access.create(new, self.bytes(), true)?;
+    fn make(&self, name: &Target, output: Output) -> Result<Json> {
+        let new = &directory::create(name, self.source()?, self.bytes(), true)?.0;
         for node in &self.read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");
@@ -643,7 +711,7 @@ mod tests {
             access: Access::Closed(vec!["tester".into()]),
             outside: None,
             settings: WorldSettings::default(),
-            final_receipts: Bytes::new(),
+            heard: Vec::new(),
         };
 
         saved.write(&path).unwrap();

@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 
 use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
-use crate::output::{list, plain};
+use crate::output::plain;
 
 /// As the directory has them now.
 pub(crate) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
@@ -49,74 +49,21 @@ pub(super) fn under_another_name(settings: WorldSettings) -> WorldSettings {
     }
 }
 
-/// Makes a world a match or a template. It must be open, since a match that is not would be filled from its
-/// template. By then it has its access and its quota.
-pub(super) fn give_terms(settings: &WorldSettings, new: &Target) -> Result<()> {
-    let WorldSettings {
-        testers: _,
-        quota_bytes: _,
-        template,
-        match_of,
-    } = settings;
-    if let Some(terms) = match_of {
-        put_as_owner(new, &adoption(terms))?;
-    }
-    if let Some(TemplateTerms {
+/// A tenant may copy a template, but only the cluster's owner can make the copy one.
+pub(super) fn make_template(new: &Target, terms: &TemplateTerms) -> Result<()> {
+    let TemplateTerms {
         max_matches,
         per_player,
         guests,
         expire_after_s,
-    }) = template
-    {
-        let limits = format!("max_matches={max_matches}&per_player={per_player}");
-        let path = format!("template?{limits}&guests={guests}&expire_after_s={expire_after_s}");
-        if put_as_owner(new, &path)? {
-            adopt_matches(new)?;
-        }
-    }
-    Ok(())
-}
-
-/// A match knows its template by an id, which the world that takes that one's place does not have.
-fn adopt_matches(template: &Target) -> Result<()> {
-    let listed = template.cluster.send(&Request::get("worlds"))?;
-    for world in list(&listed["worlds"]) {
-        let name = plain(&world["name"]);
-        if name.starts_with(&format!("{}--", template.world))
-            && let Some(mut terms) = match_terms(&world["match"]).filter(|it| it.template.is_none())
-        {
-            terms.template = Some(template.world.clone());
-            match Target::named(name, template.cluster.clone())
-                .send(Request::put(adoption(&terms), ""))
-            {
-                // It has expired meanwhile.
-                Err(refusal) if refusal.is_not_found() => {}
-                answer => drop(answer?),
-            }
-        }
-    }
-    Ok(())
-}
-
-/// The path that makes a world a match on these terms.
-fn adoption(terms: &MatchTerms) -> String {
-    let MatchTerms {
-        template,
-        creator,
-        expire_after_s,
     } = terms;
-    let template = String::from_iter(template.iter().map(|it| format!("&template={it}")));
-    format!("match?creator={creator}&expire_after_s={expire_after_s}{template}")
-}
-
-/// A tenant may restore a world, but may not give it what only the cluster's owner can. Says whether it was done.
-pub(super) fn put_as_owner(new: &Target, path: &str) -> Result<bool> {
+    let limits = format!("max_matches={max_matches}&per_player={per_player}");
+    let path = format!("template?{limits}&guests={guests}&expire_after_s={expire_after_s}");
     match new.send(Request::put(path, "")) {
         Err(refusal) if refusal.is_forbidden() => {
-            let (world, what) = (&new.world, path.split('?').next().unwrap_or(path));
-            eprintln!("note: {world} lacks the old world's {what} settings: {refusal}");
-            Ok(false)
+            eprintln!("note: {} lacks the old world's template settings: {refusal}", new.world);
         }
-        answer => Ok(answer.map(|_| true)?),
+        answer => drop(answer?),
     }
+    Ok(())
 }

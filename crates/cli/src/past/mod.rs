@@ -12,14 +12,16 @@ mod replay;
 pub(crate) mod show;
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
 use reprise_archive::{Archive, HeartbeatCache, Timeline};
+use reprise_past::restore::{Jobs, Recordings};
 use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::{FoundingId, Position, Timestamp, WorldNonce};
+use reprise_types::{Position, Timestamp, WorldNonce};
 
 pub(crate) use self::bisect::Bisect;
 pub(crate) use self::changes::Changes;
@@ -54,7 +56,7 @@ pub(crate) struct Source {
     #[arg(skip)]
     pub(crate) nonce: Option<WorldNonce>,
     #[arg(skip)]
-    bucket: std::sync::OnceLock<std::sync::Arc<dyn reprise_archive::Bucket>>,
+    bucket: OnceLock<Arc<dyn reprise_archive::Bucket>>,
     #[arg(skip)]
     heartbeats: HeartbeatCache,
 }
@@ -100,7 +102,7 @@ impl Passage {
 
 impl Source {
     /// A store that throttles is waited for. A wrong address or key fails at once.
-    pub(crate) fn bucket(&self) -> Result<std::sync::Arc<dyn reprise_archive::Bucket>> {
+    pub(crate) fn bucket(&self) -> Result<Arc<dyn reprise_archive::Bucket>> {
         if let Some(bucket) = self.bucket.get() {
             return Ok(bucket.clone());
         }
@@ -148,9 +150,13 @@ impl Source {
         })
     }
 
-    /// When a node of that cluster last vouched for any log.
-    pub(crate) fn last_heartbeat(&self, cluster: FoundingId) -> Result<Option<Timestamp>> {
-        Ok(self.heartbeats.get(&*self.bucket()?)?.latest_of(cluster))
+    /// What a restore is planned from. It reads each life only as far as that went when it was first looked at.
+    pub(crate) fn recordings(&self, jobs: Arc<dyn Jobs>) -> Result<Recordings> {
+        let bucket = (!self.is_folder()).then(|| self.bucket()).transpose()?;
+        let mut recordings = Recordings::new(bucket, runtime()?, jobs);
+        (recordings.threads, recordings.may_run_on) = (threads(), !self.unchecked);
+        self.life.iter().for_each(|&life| recordings.pin(life));
+        Ok(recordings)
     }
 
     pub(crate) fn folder(&self) -> Option<&Path> {
@@ -217,15 +223,23 @@ impl Source {
 }
 
 pub(crate) fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
-    /// Shared, so that a module is compiled once however many worlds run it.
-    static RUNTIME: std::sync::OnceLock<std::sync::Arc<Runtime>> = std::sync::OnceLock::new();
-    let fresh = Runtime::new(Compilation::Parallel)?;
     Ok(Past {
         recording,
-        runtime: RUNTIME.get_or_init(|| fresh).clone(),
-        threads: thread::available_parallelism().map_or(1, usize::from),
+        runtime: runtime()?,
+        threads: threads(),
         may_run_on: true,
     })
+}
+
+/// It is shared, so that a module is compiled once however many worlds run it.
+fn runtime() -> Result<Arc<Runtime>> {
+    static RUNTIME: OnceLock<Arc<Runtime>> = OnceLock::new();
+    let fresh = Runtime::new(Compilation::Parallel)?;
+    Ok(RUNTIME.get_or_init(|| fresh).clone())
+}
+
+fn threads() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Reads a position, `latest`, a time or an age.

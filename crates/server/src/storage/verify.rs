@@ -108,13 +108,25 @@ pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Resu
     Ok(kept)
 }
 
-/// The testers of a world, if a data folder's directory has it closed. One that the directory does not list may have
-/// been closed, and so is taken to be.
-pub fn read_kept_testers(data: &Path, name: &str) -> Result<Option<Vec<reprise_types::Identity>>> {
-    let (_, listing) = read_to_its_end(data)?;
+/// What a data folder's directory says of one world.
+pub struct KeptWorld {
+    /// Its row.
+    pub row: directory::WorldRow,
+    /// Its cluster, if the folder says.
+    pub cluster: Option<reprise_types::FoundingId>,
+    /// Its access, quota and terms.
+    pub settings: reprise_types::settings::WorldSettings,
+}
+
+/// It is `None` if that directory cannot be read, or does not list the name.
+pub fn read_kept_world(data: &Path, name: &str) -> Result<Option<KeptWorld>> {
+    let (recovered, listing) = read_to_its_end(data)?;
     let tables = listing.world.as_ref().map(|it| it.tables());
-    let listed = tables.and_then(|it| Some(directory::testers(it, directory::find(it, name)?.id)));
-    Ok(listed.unwrap_or(Some(Vec::new())))
+    Ok(tables.and_then(|tables| {
+        let row = directory::find(tables, name)?;
+        let settings = directory::settings(tables, row.id);
+        Some(KeptWorld { row, cluster: recovered.founding, settings })
+    }))
 }
 
 /// A node runs on with holes in its log, which hide no later state. But a log that has lost its end would give

@@ -1,0 +1,126 @@
+//! What a restore asks of its cluster's directory: the ledger, the record, and the fences around worlds that it replaces.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use reprise_directory::{FENCE_LEASE, Ledger, Place, Record};
+use reprise_types::{LogIndex, WorldNonce, wire};
+use serde_json::Value as Json;
+
+use crate::api::{Cluster, Refusal, Request, Target};
+use crate::output::plain;
+
+/// How long the archive is given to catch up with the directory, or with a fenced world.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A fence is renewed this many times within its lease.
+const RENEWALS: u32 = 6;
+
+/// What counts in the cluster now. It fails, and says what is needed, if the cluster cannot record a restore.
+pub(super) fn ledger(cluster: &Cluster) -> Result<Ledger> {
+    let answer = match cluster.send(&Request::get("restores")) {
+        Err(refusal) if refusal.is_not_found() => anyhow::bail!(
+            "this cluster runs an earlier release, which cannot record a restore; upgrade its nodes, or use the \
+             `reprise` that they run"
+        ),
+        answer => answer?,
+    };
+    Ok(wire::decode(&hex::decode(plain(&answer["ledger"]))?)?)
+}
+
+/// The state that a name is pending for, or that its world was created to be given.
+pub(super) fn source_of(ledger: &Ledger, name: &str) -> Option<Place> {
+    let created = || ledger.worlds.values().find(|it| it.name == name)?.parent;
+    (ledger.pending.get(name).map(|it| ledger.source(it))).or_else(created)
+}
+
+/// Puts a record into effect, all at once.
+pub(super) fn write(cluster: &Cluster, record: &Record) -> Result<(), Refusal> {
+    let (id, parts) = (rand::random::<u64>(), record.parts());
+    let commit = Request::post(format!("restores/{id}?parts={}", parts.len()), "");
+    for (index, part) in parts.into_iter().enumerate() {
+        cluster.send(&Request::put(format!("restores/{id}/parts/{index}"), part))?;
+    }
+    cluster.send(&commit.repeatable()).map(drop)
+}
+
+/// Waits until the cluster's archive, if it has one, has the directory as it is now. A cluster that was lost before
+/// that would be restored as if no record had been written, although its new worlds had been played.
+pub(super) fn await_archive(cluster: &Cluster, accepts_loss: bool) -> Result<()> {
+    let ask = || cluster.send(&Request::post("restores/archived", "").repeatable());
+    if !accepts_loss {
+        let advice = "mend the cluster's archive and run this again, or add --accept-loss";
+        return patiently(ask).map(drop).context(advice);
+    }
+    if let Err(refusal) = ask() {
+        eprintln!("note: {refusal}");
+    }
+    Ok(())
+}
+
+/// Creates the world of a pending name, on nodes that have room for so many bytes unless it is forced. It may be repeated.
+pub(super) fn create(name: &Target, source: Place, bytes: u64, is_forced: bool) -> Result<(Target, Json), Refusal> {
+    let (life, position) = (WorldNonce(source.life), source.position);
+    let path = format!("?fill={life}&position={position}&bytes={bytes}&force={is_forced}");
+    let answer = name.send(Request::put(path, ""))?;
+    Ok((name.pinned_by(&answer), answer))
+}
+
+/// The fences of one run. A fenced world runs nothing, so a record can delete it just as it was read.
+pub(super) struct Fences<'a> {
+    pub cluster: &'a Cluster,
+    pub id: u64,
+}
+
+impl Fences<'_> {
+    /// Keeps the fences that `work` puts up for as long as it takes, and then lifts those whose worlds are left.
+    pub(super) fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (done, is_done) = mpsc::channel::<()>();
+        let renew = move || {
+            while is_done.recv_timeout(FENCE_LEASE / RENEWALS) == Err(RecvTimeoutError::Timeout) {
+                // A fence that lapses only has the record refused.
+                _ = (self.cluster).send(&Request::put(format!("restores/{}/fences", self.id), ""));
+            }
+        };
+        let outcome = thread::scope(|scope| {
+            let renewer = scope.spawn(renew);
+            let outcome = work();
+            drop(done);
+            renewer.join().expect("it does not panic");
+            outcome
+        });
+        self.lift();
+        outcome
+    }
+
+    /// Gives the fence's number, and the last entry that the world may run, once its archive has that.
+    pub(super) fn put_up(&self, world: &Target) -> Result<(u64, LogIndex)> {
+        let answer = patiently(|| world.send(Request::put(format!("fence?restore={}", self.id), "")))?;
+        let fence = answer["fence"].as_u64().zip(answer["index"].as_u64().map(LogIndex));
+        fence.context("the node does not say where the fence is")
+    }
+
+    /// Gives the fence's number at once, for a world that is known to run nothing more.
+    pub(super) fn force(&self, world: &Target) -> Result<u64> {
+        let answer = world.send(Request::put(format!("fence?restore={}&force=true", self.id), ""))?;
+        (answer["fence"].as_u64()).context("the node does not say which fence it is")
+    }
+
+    pub(super) fn lift(&self) {
+        if let Err(refusal) = (self.cluster).send(&Request::delete(format!("restores/{}", self.id))) {
+            let seconds = FENCE_LEASE.as_secs();
+            eprintln!("note: a world that is still fenced serves again within {seconds} s: {refusal}");
+        }
+    }
+}
+
+fn patiently(ask: impl Fn() -> Result<Json, Refusal>) -> Result<Json, Refusal> {
+    let give_up_at = Instant::now() + ARCHIVE_TIMEOUT;
+    loop {
+        match ask() {
+            Err(refusal) if refusal.is_transient() && Instant::now() < give_up_at => {}
+            answer => return answer,
+        }
+    }
+}
