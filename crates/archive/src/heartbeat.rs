@@ -52,8 +52,6 @@ pub struct Heartbeats {
     pub interval: std::time::Duration,
     /// Each with a number for its node.
     lulls: BTreeMap<Timeline, Vec<(usize, Lull)>>,
-    /// The latest time that any node of a cluster has spoken of, by the cluster's id as a file's name has it.
-    latest: BTreeMap<String, Timestamp>,
 }
 
 /// Those, once they have been needed. Its clones share them.
@@ -215,10 +213,7 @@ impl Heartbeats {
             let heartbeat = Heartbeat::read(bucket, &format!("{HEARTBEATS}/{file}"))
                 .or_else(ArchiveError::or_default_if_damaged)?;
             all.interval = all.interval.max(heartbeat.interval);
-            let cluster = file.split_once('_').map_or(&**file, |it| it.0);
-            let latest = all.latest.entry(cluster.to_owned()).or_default();
             for lull in heartbeat.lulls {
-                *latest = lull.until.max(*latest);
                 all.lulls.entry(lull.life).or_default().push((node, lull));
             }
         }
@@ -232,11 +227,6 @@ impl Heartbeats {
         let nodes = BTreeSet::from_iter(fitting().map(|(node, _)| node));
         let quorum = fitting().map(|(_, it)| usize::from(it.quorum)).max();
         quorum.is_some_and(|it| nodes.len() >= it)
-    }
-
-    /// When a node of this cluster last vouched for any log, by that node's clock.
-    pub fn latest_of(&self, cluster: FoundingId) -> Option<Timestamp> {
-        self.latest.get(&cluster.to_string()).copied()
     }
 
     /// The last entry of a life that any voter has seen in the archive.
