@@ -101,7 +101,7 @@ pub(super) fn together(results: Results, output: Output) -> Result<()> {
 
 /// Fails if any world has.
 pub(super) fn all(results: Results, left_out: &BTreeMap<String, LeftOut>, is_dry: bool, output: Output) -> Result<()> {
-    ensure!(!results.is_empty() || !left_out.is_empty(), "the archive has no worlds");
+    ensure!(!results.is_empty() || !left_out.is_empty(), "the archive has no worlds at that point; a deleted one is restored by name, or with an earlier --at");
     let (mut done, mut rows, mut failed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), BTreeMap::new());
     for (name, result) in results {
         match result {
