@@ -76,6 +76,7 @@ mod repairs;
 mod restore_peers;
 mod restore_plans;
 #[cfg(debug_assertions)]
+mod restore_records;
 mod restore_routes;
 mod restore_seeds;
 mod restore_sequels;
