@@ -186,7 +186,10 @@ impl Worlds {
                 show(output, &answer, "worlds", WORLD_COLUMNS)?;
                 let pending = Vec::from_iter(list(&answer["pending"]).iter().map(plain));
                 if !pending.is_empty() && !output.json {
-                    eprintln!("note: these names wait to be restored: {}", pending.join(", "));
+                    eprintln!(
+                        "note: these names wait to be restored: {}",
+                        pending.join(", ")
+                    );
                 }
                 Ok(())
             }

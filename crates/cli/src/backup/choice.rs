@@ -25,7 +25,12 @@ pub(super) struct Origin {
 
 impl Origin {
     /// Without --life, it fails if several worlds have had the name, unless `facts` are given to choose among them.
-    pub(super) fn choose(source: &Source, name: &str, at: Point, facts: Option<&dyn Facts>) -> Result<Self> {
+    pub(super) fn choose(
+        source: &Source,
+        name: &str,
+        at: Point,
+        facts: Option<&dyn Facts>,
+    ) -> Result<Self> {
         if source.is_folder() {
             return Self::in_folder(source, name);
         }
@@ -68,17 +73,33 @@ impl Origin {
     fn in_folder(source: &Source, name: &str) -> Result<Self> {
         let data = source.folder().expect("the source is a folder");
         let (nonce, home, settings) = match reprise_server::read_kept_world(data, name)? {
-            Some(kept) => (kept.row.nonce, kept.cluster.map(|it| (it, kept.row.id)), kept.settings),
+            Some(kept) => (
+                kept.row.nonce,
+                kept.cluster.map(|it| (it, kept.row.id)),
+                kept.settings,
+            ),
             // Its state says which life it is, once it has been told. It may have been closed, and so is taken to be.
             None => {
                 let opened = source.open(name, Namesakes::Refuse)?.opened()?;
-                let told = opened.map(|it| it.outside().address.nonce).filter(|it| *it != 0);
+                let told = opened
+                    .map(|it| it.outside().address.nonce)
+                    .filter(|it| *it != 0);
                 let testers = Some(Vec::new());
-                (told.unwrap_or_else(rand::random), None, WorldSettings { testers, ..WorldSettings::default() })
+                (
+                    told.unwrap_or_else(rand::random),
+                    None,
+                    WorldSettings {
+                        testers,
+                        ..WorldSettings::default()
+                    },
+                )
             }
         };
         Ok(Self {
-            life: LifeId { name: name.to_owned(), nonce },
+            life: LifeId {
+                name: name.to_owned(),
+                nonce,
+            },
             archive: None,
             home,
             settings,
@@ -97,16 +118,24 @@ impl Origin {
     }
 
     /// A new world is closed if the one that it comes from is, or the one whose name it takes.
-    pub(super) fn testers_for(&self, new: &Target, source: &Source) -> Result<Option<Vec<Identity>>> {
+    pub(super) fn testers_for(
+        &self,
+        new: &Target,
+        source: &Source,
+    ) -> Result<Option<Vec<Identity>>> {
         let own = &self.settings.testers;
         let old = Target::named(self.life.name.clone(), new.cluster.clone());
-        for world in [new, &old].into_iter().filter(|it| !it.cluster.urls.is_empty()) {
+        for world in [new, &old]
+            .into_iter()
+            .filter(|it| !it.cluster.urls.is_empty())
+        {
             match Access::of(world) {
                 Ok(Access::Open) => {}
                 // A token need not be for the old name, which may be another tenant's in this cluster.
                 Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => {}
                 // A run that was cut short may have made the world, and not yet named its testers.
-                Ok(Access::Closed(none)) if none.is_empty() && own.is_some() && !is_live(world)? => {}
+                Ok(Access::Closed(none))
+                    if none.is_empty() && own.is_some() && !is_live(world)? => {}
                 closed => return Ok(closed?.testers()),
             }
         }
@@ -115,8 +144,9 @@ impl Origin {
             return Ok(own.clone());
         }
         let name = &new.world;
-        (self.last_testers(name, source))
-            .with_context(|| format!("cannot tell whether the last `{name}` was closed; give --open or --closed"))
+        (self.last_testers(name, source)).with_context(|| {
+            format!("cannot tell whether the last `{name}` was closed; give --open or --closed")
+        })
     }
 
     /// A name is taken over only once its world has been deleted, and by then only the archive knows of that.
@@ -144,7 +174,11 @@ pub(super) fn id_of(name: &str, life: &Archive) -> LifeId {
 }
 
 /// The one of a name's lives that --life gives, if it gives any.
-pub(super) fn named_life(source: &Source, name: &str, lives: &[Archive]) -> Result<Option<Archive>> {
+pub(super) fn named_life(
+    source: &Source,
+    name: &str,
+    lives: &[Archive],
+) -> Result<Option<Archive>> {
     let mut named = lives.iter().filter(|it| source.life.contains(&it.life()));
     let life = named.next().cloned();
     ensure!(named.next().is_none(), "--life names two lives of `{name}`");
@@ -162,7 +196,9 @@ pub(super) fn check_lives<'a>(source: &Source, names: impl Iterator<Item = &'a s
         unknown.retain(|life| lives.iter().all(|it| it.life() != *life));
     }
     match unknown.first() {
-        Some(life) => bail!("the archive has no life {life} of a world that is to be restored; see `reprise backups`"),
+        Some(life) => bail!(
+            "the archive has no life {life} of a world that is to be restored; see `reprise backups`"
+        ),
         None => Ok(()),
     }
 }

@@ -60,7 +60,12 @@ pub(super) fn await_archive(cluster: &Cluster, accepts_loss: bool) -> Result<()>
 }
 
 /// Creates the world of a pending name, on nodes that have room for so many bytes unless it is forced. It may be repeated.
-pub(super) fn create(name: &Target, source: Place, bytes: u64, is_forced: bool) -> Result<(Target, Json), Refusal> {
+pub(super) fn create(
+    name: &Target,
+    source: Place,
+    bytes: u64,
+    is_forced: bool,
+) -> Result<(Target, Json), Refusal> {
     let (life, position) = (WorldNonce(source.life), source.position);
     let path = format!("?fill={life}&position={position}&bytes={bytes}&force={is_forced}");
     let answer = name.send(Request::put(path, ""))?;
@@ -96,21 +101,30 @@ impl Fences<'_> {
 
     /// Gives the fence's number, and the last entry that the world may run, once its archive has that.
     pub(super) fn put_up(&self, world: &Target) -> Result<(u64, LogIndex)> {
-        let answer = patiently(|| world.send(Request::put(format!("fence?restore={}", self.id), "")))?;
-        let fence = answer["fence"].as_u64().zip(answer["index"].as_u64().map(LogIndex));
+        let answer =
+            patiently(|| world.send(Request::put(format!("fence?restore={}", self.id), "")))?;
+        let fence = answer["fence"]
+            .as_u64()
+            .zip(answer["index"].as_u64().map(LogIndex));
         fence.context("the node does not say where the fence is")
     }
 
     /// Gives the fence's number at once, for a world that is known to run nothing more.
     pub(super) fn force(&self, world: &Target) -> Result<u64> {
-        let answer = world.send(Request::put(format!("fence?restore={}&force=true", self.id), ""))?;
+        let answer = world.send(Request::put(
+            format!("fence?restore={}&force=true", self.id),
+            "",
+        ))?;
         (answer["fence"].as_u64()).context("the node does not say which fence it is")
     }
 
     pub(super) fn lift(&self) {
-        if let Err(refusal) = (self.cluster).send(&Request::delete(format!("restores/{}", self.id))) {
+        if let Err(refusal) = (self.cluster).send(&Request::delete(format!("restores/{}", self.id)))
+        {
             let seconds = FENCE_LEASE.as_secs();
-            eprintln!("note: a world that is still fenced serves again within {seconds} s: {refusal}");
+            eprintln!(
+                "note: a world that is still fenced serves again within {seconds} s: {refusal}"
+            );
         }
     }
 }

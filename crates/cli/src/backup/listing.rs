@@ -61,7 +61,8 @@ impl Lister<'_> {
         let names = Archive::worlds(&*self.source.bucket()?)?;
         let entries = side_by_side(&names, self.jobs, |name| match self.entries_of(name) {
             Err(_) if self.except.contains(name) => Ok(Vec::new()),
-            entries => entries.with_context(|| format!("cannot list `{name}`; mend it, or name it in --except")),
+            entries => entries
+                .with_context(|| format!("cannot list `{name}`; mend it, or name it in --except")),
         })?;
         let (deleted, mut listed): (Vec<_>, Vec<_>) =
             (entries.into_iter().flatten()).partition(|it| it.kind == Kind::Deleted);
@@ -70,7 +71,8 @@ impl Lister<'_> {
 
         let cluster = self.one_cluster(&listed)?;
         // Any other is the stub of a restore, or a world of a cluster that an earlier restore replaced.
-        listed.retain(|it| it.kind != Kind::Unopened || cluster.is_none() || it.cluster() == cluster);
+        listed
+            .retain(|it| it.kind != Kind::Unopened || cluster.is_none() || it.cluster() == cluster);
         listed.retain(|it| !self.except.contains(&it.name) || it.cluster() == cluster);
         self.check_no_peer_left_out(&listed)?;
         if listed.iter().any(|it| it.birth.is_none()) {
@@ -87,17 +89,27 @@ impl Lister<'_> {
     fn entries_of(&self, name: &str) -> Result<Vec<Entry>> {
         let entry = |life: Archive, kind| {
             let (name, birth) = (name.to_owned(), life.birth()?);
-            anyhow::Ok(Entry { name, life, birth, kind })
+            anyhow::Ok(Entry {
+                name,
+                life,
+                birth,
+                kind,
+            })
         };
         let mut lives = self.source.lives(name)?;
         if let Some(life) = named_life(self.source, name, &lives)? {
             return Ok(vec![entry(life, Kind::Chosen)?]);
         }
         if self.cluster.is_some() {
-            lives.retain(|it| it.birth().map_or(true, |it| it.map(|it| it.cluster) == self.cluster));
+            lives.retain(|it| {
+                it.birth()
+                    .map_or(true, |it| it.map(|it| it.cluster) == self.cluster)
+            });
         }
         let lineage = Lineage::of(name, &lives)?;
-        let place = place_at(name, &lineage, self.at, self.facts, |it| was_deleted(it, self.at))?;
+        let place = place_at(name, &lineage, self.at, self.facts, |it| {
+            was_deleted(it, self.at)
+        })?;
 
         let mut entries = Vec::new();
         for world in &lineage.worlds[..place.map_or(0, |it| it + 1)] {
@@ -112,10 +124,14 @@ impl Lister<'_> {
                 return Ok(entries);
             }
         }
-        let unopened = lineage.may_have_run()?.into_iter().map(|it| entry(it, Kind::Unopened));
+        let unopened = lineage
+            .may_have_run()?
+            .into_iter()
+            .map(|it| entry(it, Kind::Unopened));
         let mut unopened = unopened.collect::<Result<Vec<_>>>()?;
         let born = |it: &Entry| it.birth.as_ref().map(|it| it.time);
-        unopened.retain(|it| born(it).is_some_and(|born| self.at.time().is_none_or(|it| born <= it)));
+        unopened
+            .retain(|it| born(it).is_some_and(|born| self.at.time().is_none_or(|it| born <= it)));
         entries.extend(unopened.into_iter().max_by_key(born));
         Ok(entries)
     }
@@ -143,13 +159,17 @@ impl Lister<'_> {
     /// A rewind deleted a world before it made the new one, and deleted its spare only afterwards.
     fn check_no_rewind(&self, deleted: &[Entry], listed: &[Entry]) -> Result<()> {
         let is_settled = |name: &String| {
-            self.except.contains(name) || listed.iter().any(|it| it.name == *name && it.kind != Kind::Unopened)
+            self.except.contains(name)
+                || listed
+                    .iter()
+                    .any(|it| it.name == *name && it.kind != Kind::Unopened)
         };
         for spare in listed.iter().filter(|it| it.kind == Kind::Present) {
             let Some(home) = spare.cluster().zip(rewound_id(&spare.name)) else {
                 continue;
             };
-            let is_rewound = |it: &&Entry| it.birth.as_ref().map(|it| (it.cluster, it.world)) == Some(home);
+            let is_rewound =
+                |it: &&Entry| it.birth.as_ref().map(|it| (it.cluster, it.world)) == Some(home);
             if let Some(Entry { name, .. }) = deleted.iter().find(is_rewound) {
                 ensure!(
                     is_settled(name),
@@ -164,12 +184,17 @@ impl Lister<'_> {
     /// Fails if the worlds are of several clusters, since a restore into the later may have undone the earlier's.
     fn one_cluster(&self, listed: &[Entry]) -> Result<Option<FoundingId>> {
         let mut clusters = BTreeMap::<_, Vec<_>>::new();
-        for entry in listed.iter().filter(|it| it.kind == Kind::Present && !self.except.contains(&it.name)) {
+        for entry in listed
+            .iter()
+            .filter(|it| it.kind == Kind::Present && !self.except.contains(&it.name))
+        {
             if let Some(cluster) = entry.cluster() {
                 clusters.entry(cluster).or_default().push(&*entry.name);
             }
         }
-        let groups = clusters.iter().map(|(cluster, names)| format!("{cluster} has {}", names.join(", ")));
+        let groups = clusters
+            .iter()
+            .map(|(cluster, names)| format!("{cluster} has {}", names.join(", ")));
         ensure!(
             clusters.len() < 2 || self.accepts_loss,
             "the worlds are of different clusters, and an earlier restore may have undone those that it left behind: {}. \
@@ -177,7 +202,10 @@ impl Lister<'_> {
             Vec::from_iter(groups).join("; ")
         );
         let latest = |entries: &mut dyn Iterator<Item = &Entry>| {
-            (entries.filter_map(|it| it.birth.as_ref()).max_by_key(|it| it.time)).map(|it| it.cluster)
+            (entries
+                .filter_map(|it| it.birth.as_ref())
+                .max_by_key(|it| it.time))
+            .map(|it| it.cluster)
         };
         let is_counted = |it: &&Entry| it.cluster().is_some_and(|it| clusters.contains_key(&it));
         Ok(latest(&mut listed.iter().filter(is_counted)).or_else(|| latest(&mut listed.iter())))
@@ -186,18 +214,26 @@ impl Lister<'_> {
     /// Fails if a world has heard from a life that was never deleted, and that a later one of its name has replaced.
     fn check_no_peer_left_out(&self, listed: &[Entry]) -> Result<()> {
         let nonces = BTreeMap::from_iter(listed.iter().map(|it| (&it.name, it.life.life().nonce)));
-        let doubtful = (listed.iter()).filter(|it| !self.accepts_loss && !self.except.contains(&it.name));
+        let doubtful =
+            (listed.iter()).filter(|it| !self.accepts_loss && !self.except.contains(&it.name));
         let pairs = side_by_side(doubtful, self.jobs, |world| {
             // If it cannot be replayed, the plan says why.
-            let standing = self.facts.standing(&id_of(&world.name, &world.life), self.at);
+            let standing = self
+                .facts
+                .standing(&id_of(&world.name, &world.life), self.at);
             for (nonce, peer) in standing.unwrap_or_default().heard {
                 let name = &peer.name;
                 if nonces.get(name).is_some_and(|it| *it != nonce)
                     && let Some(life) = lives::present_of(&self.source.lives(name)?, nonce)
                     && life.deletion()?.is_none()
-                    && (world.cluster().is_none() || life.birth()?.map(|it| it.cluster) == world.cluster())
+                    && (world.cluster().is_none()
+                        || life.birth()?.map(|it| it.cluster) == world.cluster())
                 {
-                    return Ok(Some(format!("`{}` with life {} of `{name}`", world.name, life.life())));
+                    return Ok(Some(format!(
+                        "`{}` with life {} of `{name}`",
+                        world.name,
+                        life.life()
+                    )));
                 }
             }
             Ok(None)
@@ -215,17 +251,38 @@ impl Lister<'_> {
 
     /// A deletion completes a world's archive at once, while those of its peers are an interval behind. So these may
     /// know of messages that the listed worlds' archives lack. The latest come first.
-    fn lately_deleted(&self, deleted: Vec<Entry>, listed: &[Entry], cluster: Option<FoundingId>) -> Result<Vec<Entry>> {
-        let ends = side_by_side(listed, REQUESTS, |it| Ok((last_time(&it.life).unwrap_or_default(), it.life.last_vouched()?)))?;
+    fn lately_deleted(
+        &self,
+        deleted: Vec<Entry>,
+        listed: &[Entry],
+        cluster: Option<FoundingId>,
+    ) -> Result<Vec<Entry>> {
+        let ends = side_by_side(listed, REQUESTS, |it| {
+            Ok((
+                last_time(&it.life).unwrap_or_default(),
+                it.life.last_vouched()?,
+            ))
+        })?;
         // A world's time never goes back, so it may be far ahead of the clocks that date a deletion.
-        let leads = ends.iter().filter_map(|&(last, vouched)| Some(last?.since(vouched?)));
+        let leads = ends
+            .iter()
+            .filter_map(|&(last, vouched)| Some(last?.since(vouched?)));
         let end = ends.iter().filter_map(|it| it.1.or(it.0)).max();
-        let asked = self.at.time().map(|it| it - leads.max().unwrap_or_default());
-        let Some(since) = end.into_iter().chain(asked).min().map(|it| it - self.margin - CLOCK_MARGIN) else {
+        let asked = self
+            .at
+            .time()
+            .map(|it| it - leads.max().unwrap_or_default());
+        let Some(since) = end
+            .into_iter()
+            .chain(asked)
+            .min()
+            .map(|it| it - self.margin - CLOCK_MARGIN)
+        else {
             return Ok(Vec::new());
         };
 
-        let candidates = (deleted.into_iter()).filter(|it| it.cluster() == cluster && !self.except.contains(&it.name));
+        let candidates = (deleted.into_iter())
+            .filter(|it| it.cluster() == cluster && !self.except.contains(&it.name));
         let dated = side_by_side(candidates, REQUESTS, |entry| {
             let time = match entry.life.deletion()?.map(|it| it.time) {
                 Some(Timestamp(0)) => last_time(&entry.life)?,

@@ -83,13 +83,7 @@ impl Records {
 /// Keeps only what is compared, since a fleet's answers are all held at once.
 fn ask(world: &Target) -> Result<Json, Refusal> {
     let mut answer = world.send(Request::get("outside").within(TIMEOUT))?;
-    let kept = [
-        "nonce",
-        "peers",
-        "more_peers",
-        "queues",
-        "outbox",
-    ];
+    let kept = ["nonce", "peers", "more_peers", "queues", "outbox"];
     Ok(kept.map(|it| (it, answer[it].take())).into_iter().collect())
 }
 

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use reprise_directory::{Extent, Ledger, Life, Line, PendingName, Record, Removal};
 use reprise_past::Point;
-use reprise_past::restore::{Facts, LifeId, Plan, Recordings, Refusal, Replaced, Request, Scope, Wanted};
+use reprise_past::restore::{
+    Facts, LifeId, Plan, Recordings, Refusal, Replaced, Request, Scope, Wanted,
+};
 use reprise_types::{Position, WorldNonce};
 
 use super::choice::{self, Origin};
@@ -66,7 +68,10 @@ impl<'a> Planner<'a> {
     pub(super) fn decide(&self) -> Result<Decision> {
         let (flags, cluster) = (self.flags, &self.flags.target.cluster);
         let site = self.site()?;
-        let unfenced = site.replaced.iter().map(|it| Replaced { nonce: it.nonce, fence: None });
+        let unfenced = site.replaced.iter().map(|it| Replaced {
+            nonce: it.nonce,
+            fence: None,
+        });
         let mut decision = self.plan(&site, unfenced.collect())?;
         if flags.dry_run {
             return Ok(decision);
@@ -76,34 +81,64 @@ impl<'a> Planner<'a> {
             if site.replaced.is_empty() && site.empty.is_empty() {
                 directory::write(cluster, record)?;
             } else {
-                let fences = Fences { cluster, id: rand::random() };
+                let fences = Fences {
+                    cluster,
+                    id: rand::random(),
+                };
                 decision = fences.during(|| self.replace(&site, decision, &fences))?;
             }
         }
-        self.output.during("archiving the record", || directory::await_archive(cluster, flags.accept_loss))?;
+        self.output.during("archiving the record", || {
+            directory::await_archive(cluster, flags.accept_loss)
+        })?;
         Ok(decision)
     }
 
     /// Writes a record that deletes worlds.
-    fn replace(&self, site: &Site, mut decision: Decision, fences: &Fences<'_>) -> Result<Decision> {
+    fn replace(
+        &self,
+        site: &Site,
+        mut decision: Decision,
+        fences: &Fences<'_>,
+    ) -> Result<Decision> {
         if !site.replaced.is_empty() {
             drop(decision);
             let fence = |life: &Life| {
-                let fence = Some(fences.put_up(&self.world_of(life)).context("nothing has been deleted")?);
-                Ok(Replaced { nonce: life.nonce, fence })
+                let fence = Some(
+                    fences
+                        .put_up(&self.world_of(life))
+                        .context("nothing has been deleted")?,
+                );
+                Ok(Replaced {
+                    nonce: life.nonce,
+                    fence,
+                })
             };
-            let fenced = self.output.during("fencing", || side_by_side(&site.replaced, REQUESTS, fence))?;
+            let fenced = self
+                .output
+                .during("fencing", || side_by_side(&site.replaced, REQUESTS, fence))?;
             decision = self.plan(&self.site()?, fenced)?;
         }
         let record = (decision.plan.record.as_mut()).context("another restore has come between")?;
         let in_the_way = Vec::from_iter(site.empty.iter().filter(|it| is_in_the_way(it, record)));
-        record.removals.extend(side_by_side(in_the_way, REQUESTS, |life| {
-            let world = self.world_of(life);
-            let (fence, _) = fences.put_up(&world)?;
-            ensure!(!is_live(&world)?, "`{}` has just been given a module, and is never overwritten", life.name);
-            let (world, last, heard) = (life.id, Position(0), Vec::new());
-            Ok(Removal { world, fence, last, heard })
-        })?);
+        record
+            .removals
+            .extend(side_by_side(in_the_way, REQUESTS, |life| {
+                let world = self.world_of(life);
+                let (fence, _) = fences.put_up(&world)?;
+                ensure!(
+                    !is_live(&world)?,
+                    "`{}` has just been given a module, and is never overwritten",
+                    life.name
+                );
+                let (world, last, heard) = (life.id, Position(0), Vec::new());
+                Ok(Removal {
+                    world,
+                    fence,
+                    last,
+                    heard,
+                })
+            })?);
         directory::write(fences.cluster, record)?;
         Ok(decision)
     }
@@ -129,7 +164,9 @@ impl<'a> Planner<'a> {
         }
         let ledger = match directory::ledger(cluster) {
             Err(error) if flags.dry_run => {
-                eprintln!("note: this checks the archive alone, and the restore itself would fail: {error:#}");
+                eprintln!(
+                    "note: this checks the archive alone, and the restore itself would fail: {error:#}"
+                );
                 return Ok(None);
             }
             ledger => ledger?,
@@ -138,7 +175,9 @@ impl<'a> Planner<'a> {
         if !flags.source.is_folder() {
             directory::await_archive(cluster, flags.accept_loss || flags.dry_run)?;
         }
-        let is_running = !ledger.worlds.is_empty() && ledger.pending.is_empty() && self.shares_archive(&ledger)?;
+        let is_running = !ledger.worlds.is_empty()
+            && ledger.pending.is_empty()
+            && self.shares_archive(&ledger)?;
         let is_drill = flags.dry_run && flags.all && !flags.replace && is_running;
         Ok(Some(ledger).filter(|_| !is_drill))
     }
@@ -146,7 +185,10 @@ impl<'a> Planner<'a> {
     /// Whether the ledger's cluster writes to the archive that is restored from.
     fn shares_archive(&self, ledger: &Ledger) -> Result<bool> {
         let source = &self.flags.source;
-        Ok(!source.is_folder() && reprise_archive::Archive::directory(source.bucket()?, ledger.cluster).birth()?.is_some())
+        Ok(!source.is_folder()
+            && reprise_archive::Archive::directory(source.bucket()?, ledger.cluster)
+                .birth()?
+                .is_some())
     }
 
     fn site(&self) -> Result<Site> {
@@ -161,7 +203,8 @@ impl<'a> Planner<'a> {
         };
         let asked = Vec::from_iter(ledger.worlds.values().filter(is_asked).cloned());
         // Under --all, only a world that a run has created may be taken to be in the way.
-        let may_be_empty = |it: &Life| !flags.all || it.parent.is_some_and(|it| it.position > Position(0));
+        let may_be_empty =
+            |it: &Life| !flags.all || it.parent.is_some_and(|it| it.position > Position(0));
         let are_empty = side_by_side(&asked, REQUESTS, |life| {
             // One that cannot answer is left as it is.
             Ok(may_be_empty(life) && is_live(&self.world_of(life)).is_ok_and(|it| !it))
@@ -175,7 +218,9 @@ impl<'a> Planner<'a> {
             }
         }
         for life in &site.empty {
-            take_as_pending(&mut ledger, life, || Ok(settings::of(&self.world_of(life))?))?;
+            take_as_pending(&mut ledger, life, || {
+                Ok(settings::of(&self.world_of(life))?)
+            })?;
         }
         let is_resumed = names.iter().any(|it| ledger.pending.contains_key(*it));
         if flags.replace || flags.dry_run && !flags.all {
@@ -197,8 +242,13 @@ impl<'a> Planner<'a> {
         let is_running = |it: &Ledger| it.newest.0 > 0 && self.shares_archive(it).unwrap_or(false);
         loop {
             let began = Instant::now();
-            let decision = self.output.during("replaying", || self.plan_once(site, replaced.clone()));
-            let refusal = decision.as_ref().err().and_then(|it| it.downcast_ref::<Refusal>());
+            let decision = self
+                .output
+                .during("replaying", || self.plan_once(site, replaced.clone()));
+            let refusal = decision
+                .as_ref()
+                .err()
+                .and_then(|it| it.downcast_ref::<Refusal>());
             if began >= give_up_at
                 || !refusal.is_some_and(Refusal::may_pass_soon)
                 || !site.ledger.as_ref().is_some_and(is_running)
@@ -225,7 +275,9 @@ impl<'a> Planner<'a> {
             ..Request::new(Scope::Named(wanted), flags.at)
         };
         if flags.all {
-            request.scope = Scope::All { except: except.clone() };
+            request.scope = Scope::All {
+                except: except.clone(),
+            };
         }
         let mut plan = recordings.plan(&request);
         if matches!(plan, Err(Refusal::NoDirectory)) {
@@ -249,17 +301,29 @@ impl<'a> Planner<'a> {
         if let (Some(record), Some(access)) = (&mut plan.record, flags.access()) {
             give_access(record, &plan.worlds, &access, flags.all);
         }
-        Ok(Decision { plan, recordings, origins })
+        Ok(Decision {
+            plan,
+            recordings,
+            origins,
+        })
     }
 
     /// The life that each named world comes from.
-    fn choose(&self, site: &Site, recordings: &mut Recordings) -> Result<(Vec<Origin>, Vec<Wanted>)> {
+    fn choose(
+        &self,
+        site: &Site,
+        recordings: &mut Recordings,
+    ) -> Result<(Vec<Origin>, Vec<Wanted>)> {
         let (flags, source) = (self.flags, &self.flags.source);
         let mut names = self.names();
         if !flags.all {
             choice::check_lives(source, names.iter().copied())?;
         }
-        names.retain(|it| site.filled.iter().all(|filled| filled != flags.new_name(it)));
+        names.retain(|it| {
+            site.filled
+                .iter()
+                .all(|filled| filled != flags.new_name(it))
+        });
         let (mut origins, mut wanted) = (Vec::new(), Vec::new());
         for old in names {
             let name = flags.new_name(old).to_owned();
@@ -271,10 +335,18 @@ impl<'a> Planner<'a> {
             let facts = is_chosen_by_time.then_some(&*recordings as &dyn Facts);
             let origin = Origin::choose(source, old, flags.at, facts)?;
             if source.is_folder() {
-                recordings.add_folder(origin.life.nonce, origin.open(source)?.recording, origin.home);
+                recordings.add_folder(
+                    origin.life.nonce,
+                    origin.open(source)?.recording,
+                    origin.home,
+                );
             }
             let (from, settings) = (origin.life.clone(), flags.settings_for(&origin)?);
-            wanted.push(Wanted { name, from, settings });
+            wanted.push(Wanted {
+                name,
+                from,
+                settings,
+            });
             origins.push(origin);
         }
         Ok((origins, wanted))
@@ -285,7 +357,8 @@ impl<'a> Planner<'a> {
         let (flags, name) = (self.flags, self.flags.new_name(old));
         let pending = ledger.pending.get(name)?;
         let from = LifeId::from(ledger.life(ledger.source(pending).life)?);
-        let is_plain = flags.at == Point::End && flags.source.life.is_empty() && !flags.source.is_folder();
+        let is_plain =
+            flags.at == Point::End && flags.source.life.is_empty() && !flags.source.is_folder();
         (is_plain && (name == old || from.name == old)).then(|| Wanted {
             name: name.to_owned(),
             from,
@@ -296,12 +369,25 @@ impl<'a> Planner<'a> {
     /// Whether closed worlds go to a cluster that has had nothing to do with theirs, where no peer of theirs can be.
     fn is_staging(&self, site: &Site, wanted: &[Wanted], facts: &dyn Facts) -> Result<bool> {
         let is_closed = matches!(self.flags.access(), Some(Access::Closed(_)));
-        let Some(ledger) = site.ledger.as_ref().filter(|_| is_closed && !wanted.is_empty()) else {
+        let Some(ledger) = site
+            .ledger
+            .as_ref()
+            .filter(|_| is_closed && !wanted.is_empty())
+        else {
             return Ok(false);
         };
-        let known = BTreeSet::from_iter(ledger.replaced.iter().map(|it| it.cluster).chain([ledger.cluster]));
+        let known = BTreeSet::from_iter(
+            ledger
+                .replaced
+                .iter()
+                .map(|it| it.cluster)
+                .chain([ledger.cluster]),
+        );
         for world in wanted {
-            if facts.birth(&world.from)?.is_some_and(|it| known.contains(&it.cluster)) {
+            if facts
+                .birth(&world.from)?
+                .is_some_and(|it| known.contains(&it.cluster))
+            {
                 return Ok(false);
             }
         }
@@ -312,12 +398,23 @@ impl<'a> Planner<'a> {
     fn check(&self, site: &Site, plan: &Plan) -> Result<()> {
         let (flags, source) = (self.flags, &self.flags.source);
         if let (Some(name), Some(_)) = (site.filled.first(), &plan.record) {
-            bail!("{}. To finish an earlier restore instead, leave out --at", never_overwritten(name));
+            bail!(
+                "{}. To finish an earlier restore instead, leave out --at",
+                never_overwritten(name)
+            );
         }
-        for name in flags.except.iter().filter(|it| !plan.left_out.contains_key(*it)) {
-            ensure!(!source.lives(name)?.is_empty(), lives::unknown_world(&source.bucket()?, name));
+        for name in flags
+            .except
+            .iter()
+            .filter(|it| !plan.left_out.contains_key(*it))
+        {
+            ensure!(
+                !source.lives(name)?.is_empty(),
+                lives::unknown_world(&source.bucket()?, name)
+            );
         }
-        let planned = BTreeMap::from_iter(plan.worlds.iter().map(|it| (it.from.nonce, &*it.from.name)));
+        let planned =
+            BTreeMap::from_iter(plan.worlds.iter().map(|it| (it.from.nonce, &*it.from.name)));
         let live = site.ledger.iter().flat_map(|it| it.worlds.values());
         let restored = BTreeSet::from_iter(live.filter_map(|it| Some(it.parent?.life)));
         for life in source.life.iter().filter(|_| flags.all) {
@@ -332,7 +429,9 @@ impl<'a> Planner<'a> {
 }
 
 fn never_overwritten(name: &str) -> String {
-    format!("`{name}` is live, and is never overwritten; add --replace, or choose a new name with --as")
+    format!(
+        "`{name}` is live, and is never overwritten; add --replace, or choose a new name with --as"
+    )
 }
 
 /// Takes a world with no module out of a ledger. If a run has created it, its name waits for that run's state again.
@@ -345,8 +444,17 @@ fn take_as_pending(
     if let Some(source) = life.parent {
         let (name, line, terms) = (life.name.clone(), life.line, settings()?.into());
         let extent = Extent::Through(source.position);
-        ledger.lines.insert(line, Line { line, life: source.life, extent });
-        ledger.pending.insert(name.clone(), PendingName { name, line, terms });
+        ledger.lines.insert(
+            line,
+            Line {
+                line,
+                life: source.life,
+                extent,
+            },
+        );
+        ledger
+            .pending
+            .insert(name.clone(), PendingName { name, line, terms });
     }
     Ok(())
 }
@@ -358,9 +466,18 @@ fn is_in_the_way(life: &Life, record: &Record) -> bool {
 }
 
 /// A record that is made for some worlds may make their whole cluster pending, and the others keep their own access.
-fn give_access(record: &mut Record, worlds: &[reprise_past::restore::Planned], access: &Access, is_for_all: bool) {
+fn give_access(
+    record: &mut Record,
+    worlds: &[reprise_past::restore::Planned],
+    access: &Access,
+    is_for_all: bool,
+) {
     let names = BTreeSet::from_iter(worlds.iter().map(|it| &it.name));
-    for pending in record.pending.iter_mut().filter(|it| is_for_all || names.contains(&it.name)) {
+    for pending in record
+        .pending
+        .iter_mut()
+        .filter(|it| is_for_all || names.contains(&it.name))
+    {
         pending.terms.0.testers = access.testers();
     }
 }

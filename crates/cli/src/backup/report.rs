@@ -32,7 +32,10 @@ pub(super) fn consequences(plan: &Plan) {
         }
     };
     note("these deleted worlds are undone too", &plan.undone);
-    note("what these deleted worlds did counts again", &plan.counted_again);
+    note(
+        "what these deleted worlds did counts again",
+        &plan.counted_again,
+    );
     for objection in &plan.accepted {
         eprintln!("note: {}", Escaped(objection));
     }
@@ -100,14 +103,25 @@ pub(super) fn together(results: Results, output: Output) -> Result<()> {
 }
 
 /// Fails if any world has.
-pub(super) fn all(results: Results, left_out: &BTreeMap<String, LeftOut>, is_dry: bool, output: Output) -> Result<()> {
-    ensure!(!results.is_empty() || !left_out.is_empty(), "the archive has no worlds at that point; a deleted one is restored by name, or with an earlier --at");
-    let (mut done, mut rows, mut failed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), BTreeMap::new());
+pub(super) fn all(
+    results: Results,
+    left_out: &BTreeMap<String, LeftOut>,
+    is_dry: bool,
+    output: Output,
+) -> Result<()> {
+    ensure!(
+        !results.is_empty() || !left_out.is_empty(),
+        "the archive has no worlds at that point; a deleted one is restored by name, or with an earlier --at"
+    );
+    let (mut done, mut rows, mut failed) =
+        (BTreeMap::<_, Vec<_>>::new(), Vec::new(), BTreeMap::new());
     for (name, result) in results {
         match result {
             Ok(row) => {
                 rows.push(row);
-                done.entry(if is_dry { "checked" } else { "restored" }).or_default().push(name);
+                done.entry(if is_dry { "checked" } else { "restored" })
+                    .or_default()
+                    .push(name);
             }
             Err(error) => _ = failed.insert(name, format!("{error:#}")),
         }
@@ -118,20 +132,31 @@ pub(super) fn all(results: Results, left_out: &BTreeMap<String, LeftOut>, is_dry
             LeftOut::Deleted => "deleted",
             LeftOut::Pending => "pending",
             LeftOut::Failed(problem) => {
-                eprintln!("note: `{name}` cannot be restored with the others: {}", Escaped(problem));
+                eprintln!(
+                    "note: `{name}` cannot be restored with the others: {}",
+                    Escaped(problem)
+                );
                 "left_out"
             }
         };
         done.entry(outcome).or_default().push(name.clone());
     }
     summary(&done, &rows, &failed, output)?;
-    ensure!(failed.is_empty(), "{} of the worlds have failed; run this again to try only those", failed.len());
+    ensure!(
+        failed.is_empty(),
+        "{} of the worlds have failed; run this again to try only those",
+        failed.len()
+    );
     Ok(())
 }
 
 /// For a restore of every world that these stand in the way of. It always fails.
 pub(super) fn refused(failures: &BTreeMap<String, Failure>, output: Output) -> Result<()> {
-    let failed = BTreeMap::from_iter(failures.iter().map(|(name, it)| (name.clone(), it.to_string())));
+    let failed = BTreeMap::from_iter(
+        failures
+            .iter()
+            .map(|(name, it)| (name.clone(), it.to_string())),
+    );
     summary(&BTreeMap::new(), &[], &failed, output)?;
     bail!(
         "{} of the worlds have failed, so none has been restored; mend them, or name them in --except",
@@ -147,7 +172,8 @@ fn summary(
 ) -> Result<()> {
     let json = json!({"worlds": done, "states": rows, "failed": failed});
     output.show(&json, || {
-        let outcomes = (done.iter()).map(|(outcome, names)| format!("{outcome} ({}): {}", names.len(), names.join(", ")));
+        let outcomes = (done.iter())
+            .map(|(outcome, names)| format!("{outcome} ({}): {}", names.len(), names.join(", ")));
         let failures = (failed.iter()).map(|(name, error)| format!("failed: {name}: {error}"));
         let lines = outcomes.chain(failures).map(|it| Escaped(&it).to_string());
         let states = (!rows.is_empty()).then(|| listed(rows));

@@ -91,7 +91,8 @@ pub(crate) struct Restore {
 }
 
 fn founding_id(text: &str) -> Result<FoundingId, &'static str> {
-    (u64::from_str_radix(text, 16).map(FoundingId)).map_err(|_| "a cluster's id has 16 hexadecimal digits")
+    (u64::from_str_radix(text, 16).map(FoundingId))
+        .map_err(|_| "a cluster's id has 16 hexadecimal digits")
 }
 
 impl Restore {
@@ -101,8 +102,15 @@ impl Restore {
             self.is_one() || !matches!(self.at, Point::Position(_)),
             "a position is one world's; give --at a time"
         );
-        ensure!(!self.all || world == EVERY_WORLD, "--all takes no --world, and no REPRISE_WORLD");
-        if self.name.is_some() && rewind::is_temporary(world) && !self.dry_run && self.finish_rewind(output)? {
+        ensure!(
+            !self.all || world == EVERY_WORLD,
+            "--all takes no --world, and no REPRISE_WORLD"
+        );
+        if self.name.is_some()
+            && rewind::is_temporary(world)
+            && !self.dry_run
+            && self.finish_rewind(output)?
+        {
             return Ok(());
         }
         if self.makes_copy()? {
@@ -149,7 +157,10 @@ impl Restore {
     }
 
     /// What the new world of one origin is created with.
-    pub(super) fn settings_for(&self, origin: &Origin) -> Result<reprise_types::settings::WorldSettings> {
+    pub(super) fn settings_for(
+        &self,
+        origin: &Origin,
+    ) -> Result<reprise_types::settings::WorldSettings> {
         let new = self.named(self.new_name(&origin.life.name));
         let mut settings = origin.settings.clone();
         settings.testers = match self.access() {
@@ -194,7 +205,9 @@ impl Restore {
         output.during("replaying", || {
             let state = live::state_at(&past, self.at, &self.named(old));
             let state = state.or_else(|error| match error.downcast_ref() {
-                Some(&Unrecorded::LaterTime(end)) if self.assume_idle => past.state_at(Point::Position(end)),
+                Some(&Unrecorded::LaterTime(end)) if self.assume_idle => {
+                    past.state_at(Point::Position(end))
+                }
                 _ => Err(error),
             })?;
             let outbox = outbox::crossed_since(&past, &state, self.at);
@@ -203,7 +216,10 @@ impl Restore {
     }
 
     fn copy(&self, output: Output) -> Result<()> {
-        let (old, new) = (&self.target.world, self.named(self.new_name(&self.target.world)));
+        let (old, new) = (
+            &self.target.world,
+            self.named(self.new_name(&self.target.world)),
+        );
         if self.has_cluster() {
             transfer::vacant(new.world.clone(), new.cluster.clone())?;
         }
@@ -220,10 +236,14 @@ impl Restore {
 
     /// A rewind's spare has the very state that its rewind has reserved the name for. Says whether the name was pending.
     fn finish_rewind(&self, output: Output) -> Result<bool> {
-        let (spare, new) = (&self.target.world, self.named(self.new_name(&self.target.world)));
+        let (spare, new) = (
+            &self.target.world,
+            self.named(self.new_name(&self.target.world)),
+        );
         let ledger: Ledger = directory::ledger(&new.cluster)?;
         let source = directory::source_of(&ledger, &new.world);
-        let is_rewound = |it: &Place| ledger.life(it.life).map(|it| it.id) == rewind::rewound_id(spare);
+        let is_rewound =
+            |it: &Place| ledger.life(it.life).map(|it| it.id) == rewind::rewound_id(spare);
         let Some(source) = source.filter(is_rewound) else {
             return Ok(false);
         };
@@ -236,12 +256,29 @@ impl Restore {
             new.world
         );
         directory::await_archive(&new.cluster, self.accept_loss)?;
-        let filled = filling::fill(&new, source, Some(&mut state), self.access().as_ref(), output)?;
-        report::one(spare, origin.timeline(), (&state, outbox), Some((&new.world, filled)), output)?;
+        let filled = filling::fill(
+            &new,
+            source,
+            Some(&mut state),
+            self.access().as_ref(),
+            output,
+        )?;
+        report::one(
+            spare,
+            origin.timeline(),
+            (&state, outbox),
+            Some((&new.world, filled)),
+            output,
+        )?;
         Ok(true)
     }
 
-    fn fill(&self, world: &Planned, mut state: Option<&mut State>, output: Output) -> Result<Filled> {
+    fn fill(
+        &self,
+        world: &Planned,
+        mut state: Option<&mut State>,
+        output: Output,
+    ) -> Result<Filled> {
         if let Some(state) = &mut state {
             let succession = match self.at {
                 Point::End => Succession::Latest,
@@ -253,7 +290,13 @@ impl Restore {
             life: world.from.nonce,
             position: world.position,
         };
-        filling::fill(&self.named(&world.name), source, state, self.access().as_ref(), output)
+        filling::fill(
+            &self.named(&world.name),
+            source,
+            state,
+            self.access().as_ref(),
+            output,
+        )
     }
 
     fn fill_one(&self, decision: &Decision, output: Output) -> Result<()> {
@@ -272,7 +315,10 @@ impl Restore {
         })?;
         let filled = (!self.dry_run).then(|| self.fill(world, Some(&mut state), output));
         let made = filled.transpose()?.map(|it| (&*world.name, it));
-        let life = origin.map_or(Some(reprise_archive::Timeline::first(world.from.nonce)), Origin::timeline);
+        let life = origin.map_or(
+            Some(reprise_archive::Timeline::first(world.from.nonce)),
+            Origin::timeline,
+        );
         report::one(&world.from.name, life, (&state, outbox), made, output)
     }
 
@@ -283,7 +329,8 @@ impl Restore {
             if self.dry_run {
                 return Ok(report::row(world, None, None));
             }
-            let state = (world.position > Position(0)).then(|| recordings.state(&world.from, world.position));
+            let state = (world.position > Position(0))
+                .then(|| recordings.state(&world.from, world.position));
             let mut state = state.transpose()?;
             let filled = self.fill(world, state.as_mut(), QUIETLY)?;
             anyhow::Ok(report::row(world, state.as_ref(), Some(filled)))
@@ -291,7 +338,8 @@ impl Restore {
         let mut results = BTreeMap::new();
         // Templates come last, so that no player is told that a match's name is taken.
         for are_templates in [false, true] {
-            let worlds = (plan.worlds.iter()).filter(|it| it.settings.template.is_some() == are_templates);
+            let worlds =
+                (plan.worlds.iter()).filter(|it| it.settings.template.is_some() == are_templates);
             results.extend(side_by_side(worlds, self.jobs, |world| {
                 let row = fill(world);
                 bar.inc(1);

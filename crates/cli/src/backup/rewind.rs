@@ -248,7 +248,9 @@ impl Rewind {
             steps: steps.collect(),
             access: Access::with(settings.testers.as_deref()),
             settings,
-            heard: (world.outside().correspondents()).map(|(nonce, it)| (*nonce, it.position)).collect(),
+            heard: (world.outside().correspondents())
+                .map(|(nonce, it)| (*nonce, it.position))
+                .collect(),
             outside: (world.can_reach_outside() || world.outside().bytes() > 0).then(|| {
                 SavedOutside {
                     tables_hash: world.hashes().state,
@@ -582,7 +584,11 @@ impl Saved {
             pending: vec![PendingName {
                 name: name.to_owned(),
                 line: life.line,
-                terms: WorldSettings { testers: self.access.testers(), ..self.settings.clone() }.into(),
+                terms: WorldSettings {
+                    testers: self.access.testers(),
+                    ..self.settings.clone()
+                }
+                .into(),
             }],
             lives: vec![life],
             ..Record::default()

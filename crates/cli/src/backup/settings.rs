@@ -61,7 +61,10 @@ pub(super) fn make_template(new: &Target, terms: &TemplateTerms) -> Result<()> {
     let path = format!("template?{limits}&guests={guests}&expire_after_s={expire_after_s}");
     match new.send(Request::put(path, "")) {
         Err(refusal) if refusal.is_forbidden() => {
-            eprintln!("note: {} lacks the old world's template settings: {refusal}", new.world);
+            eprintln!(
+                "note: {} lacks the old world's template settings: {refusal}",
+                new.world
+            );
         }
         answer => drop(answer?),
     }

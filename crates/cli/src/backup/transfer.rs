@@ -103,10 +103,11 @@ pub(super) fn send(
     let bar = output.bar("restoring", count);
     let take = |step: Restoration| {
         let request = Request::post("restore", wire::encode(&step)).with_time_to_compile();
-        new.send_once(request).map_err(|it| match it.is_malformed() {
-            true => it.after("the cluster cannot read this state, and may need upgrading"),
-            false => it,
-        })
+        new.send_once(request)
+            .map_err(|it| match it.is_malformed() {
+                true => it.after("the cluster cannot read this state, and may need upgrading"),
+                false => it,
+            })
     };
     let wait =
         |it: ScopedJoinHandle<'_, Result<Json, Refusal>>| it.join().expect("it does not panic");

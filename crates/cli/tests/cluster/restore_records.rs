@@ -31,13 +31,17 @@ fn pay(stage: &mut Stage, from: &'static str, to: &str) {
     stage.worlds = vec![from];
     ship(stage, to);
     let show = format!("outbox show --world {from}");
-    wait_until("the outcome", || stage.order(&show)["outbox"]["waiting"] == 0);
+    wait_until("the outcome", || {
+        stage.order(&show)["outbox"]["waiting"] == 0
+    });
 }
 
 /// Loses a cluster once the archive has all of it, and starts an empty one on that archive.
 fn replace_cluster(old: Stage, folder: &TempDir) -> Stage {
     let until_now = format!("restore --all --at {} {}", now(), flag(folder));
-    wait_until("the archive to have everything", || drill(&until_now).is_ok());
+    wait_until("the archive to have everything", || {
+        drill(&until_now).is_ok()
+    });
     drop(old);
     cluster(folder, &[])
 }
@@ -58,7 +62,8 @@ fn a_dry_run_and_a_replacement_name_every_world_that_is_needed_before_any_is_del
         let refusal = attempt(&stage, &format!("{restore} {how}")).unwrap_err();
         assert_says(refusal, "--with east,north");
     }
-    let nonces = |all: Vec<serde_json::Value>| Vec::from_iter(all.iter().map(|it| it["nonce"].clone()));
+    let nonces =
+        |all: Vec<serde_json::Value>| Vec::from_iter(all.iter().map(|it| it["nonce"].clone()));
     assert_eq!(nonces(stage.listed_worlds()), nonces(before));
 
     stage.order(&format!("{restore} --with east,north --dry-run"));
@@ -72,7 +77,14 @@ fn a_dry_run_and_a_replacement_name_every_world_that_is_needed_before_any_is_del
 fn a_message_just_before_the_fence_refuses_a_replacement_and_the_world_serves_on() {
     let (stage, _folder, archive) = traders();
     let mut restore = stage.command();
-    restore.args(["restore", "--world=west", "--replace", "--at", &now(), &archive]);
+    restore.args([
+        "restore",
+        "--world=west",
+        "--replace",
+        "--at",
+        &now(),
+        &archive,
+    ]);
     let trade = || {
         ship(&stage, "east");
         wait_for_outbox(&stage);
@@ -96,7 +108,10 @@ fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
 
     let answer = stage.order(&format!("restore --all --replace --at {time} {archive}"));
 
-    assert_eq!(answer["worlds"], json!({"restored": ["east", "north", "west"]}));
+    assert_eq!(
+        answer["worlds"],
+        json!({"restored": ["east", "north", "west"]})
+    );
     assert_eq!(stage.listed_worlds().len(), 3);
     assert_eq!(crates(&stage, "west"), [1, 2, 3, 4, 5, 6]);
 }
@@ -111,8 +126,14 @@ fn a_world_that_is_left_for_later_keeps_its_name_and_its_messages_wait_for_it() 
     let first = new.order(&format!("restore --all --except east,north {archive}"));
     new.order("outbox release --world west");
 
-    assert_eq!(first["worlds"], json!({"restored": ["west"], "pending": ["east", "north"]}));
-    assert_says(attempt(&new, "world create east").unwrap_err(), "waiting to be restored");
+    assert_eq!(
+        first["worlds"],
+        json!({"restored": ["west"], "pending": ["east", "north"]})
+    );
+    assert_says(
+        attempt(&new, "world create east").unwrap_err(),
+        "waiting to be restored",
+    );
     new.order("world delete north");
     assert_eq!(pending(&new), json!(["east"]));
 
@@ -132,7 +153,11 @@ fn a_template_is_one_from_its_creation_wherever_its_restore_is_cut_short() {
 
     held_request(stage.command().args(restore), &stage.urls[0], "?fill=");
     assert_eq!(pending(&stage), json!(["west"]));
-    held_request(stage.command().args(restore), &stage.urls[0], "west/restore");
+    held_request(
+        stage.command().args(restore),
+        &stage.urls[0],
+        "west/restore",
+    );
     assert_eq!(stage.listed("west")["template"], terms);
     stage.order(&restore.join(" "));
 
@@ -158,7 +183,15 @@ fn a_restore_that_was_cut_short_gives_way_to_one_that_asks_for_another_state() {
 fn no_position_goes_down_when_an_early_life_follows_quick_restores_and_a_lost_cluster() {
     let (old, folder, archive) = traders();
     let position = |stage: &Stage| {
-        let write = |node| stage.call(node, "west", "stock", &json!({"first": 0, "count": 0}), None);
+        let write = |node| {
+            stage.call(
+                node,
+                "west",
+                "stock",
+                &json!({"first": 0, "count": 0}),
+                None,
+            )
+        };
         stage.insist([0], write).body["position"].as_u64().unwrap()
     };
     let time = now();
@@ -182,15 +215,24 @@ fn a_world_that_a_restore_has_undone_stays_so_when_the_next_cluster_is_lost() {
     pay(&mut first, "west", "young");
     let second = replace_cluster(first, &folder);
     second.order(&format!("restore --all --at {time} {archive}"));
-    second.order(&format!("restore --world west --as look --closed --life {} {archive}", life_of(&second)));
+    second.order(&format!(
+        "restore --world west --as look --closed --life {} {archive}",
+        life_of(&second)
+    ));
     second.order("world delete west --yes");
     let third = replace_cluster(second, &folder);
 
     let answer = third.order(&format!("restore --all {archive}"));
 
-    assert_eq!(answer["worlds"], json!({"restored": ["east", "look", "north"]}));
+    assert_eq!(
+        answer["worlds"],
+        json!({"restored": ["east", "look", "north"]})
+    );
     let refusal = attempt(&third, &format!("restore --world young {archive}"));
-    assert_says(refusal.unwrap_err(), "`young` keeps its side of messages with `west`");
+    assert_says(
+        refusal.unwrap_err(),
+        "`young` keeps its side of messages with `west`",
+    );
 }
 
 /// The present life of the west, once the archive has all of it.
@@ -209,7 +251,10 @@ fn a_cluster_that_cannot_record_a_restore_says_so_and_takes_a_copy() {
     let behind = Stage::of_size(1, "caravan", &[], &["--", "--max-revision=7"]);
     let restore = format!("restore --world west {archive}");
 
-    assert_says(attempt(&behind, &restore).unwrap_err(), "only from revision 8");
+    assert_says(
+        attempt(&behind, &restore).unwrap_err(),
+        "only from revision 8",
+    );
 
     behind.order(&format!("{restore} --as look --closed"));
     assert_eq!(crates(&behind, "look").len(), 6);

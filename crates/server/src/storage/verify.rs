@@ -125,7 +125,11 @@ pub fn read_kept_world(data: &Path, name: &str) -> Result<Option<KeptWorld>> {
     Ok(tables.and_then(|tables| {
         let row = directory::find(tables, name)?;
         let settings = directory::settings(tables, row.id);
-        Some(KeptWorld { row, cluster: recovered.founding, settings })
+        Some(KeptWorld {
+            row,
+            cluster: recovered.founding,
+            settings,
+        })
     }))
 }
 
