@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use reprise_directory::{Extent, Ledger, Life, Line, PendingName, Record, Removal};
+use reprise_directory::{Extent, Ledger, Life, PendingName, Record, Removal};
 use reprise_past::Point;
 use reprise_past::restore::{
     Facts, LifeId, Plan, Recordings, Refusal, Replaced, Request, Scope, Wanted,
@@ -443,15 +443,9 @@ fn take_as_pending(
     ledger.worlds.remove(&life.nonce);
     if let Some(source) = life.parent {
         let (name, line, terms) = (life.name.clone(), life.line, settings()?.into());
-        let extent = Extent::Through(source.position);
-        ledger.lines.insert(
-            line,
-            Line {
-                line,
-                life: source.life,
-                extent,
-            },
-        );
+        if let Some(tip) = ledger.lines.get_mut(&line) {
+            (tip.life, tip.extent) = (source.life, Extent::Through(source.position));
+        }
         ledger
             .pending
             .insert(name.clone(), PendingName { name, line, terms });

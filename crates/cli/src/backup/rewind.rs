@@ -351,7 +351,7 @@ impl Rewind {
                 false => fences.put_up(&self.target)?.0,
             };
             let ledger = directory::ledger(cluster)?;
-            let mut record = saved.record(&self.target.world, &ledger)?;
+            let mut record = saved.record(&self.target.world, &ledger, false)?;
             let heard = saved.heard.iter().filter_map(|&(nonce, position)| {
                 let world = ledger.worlds.get(&nonce)?.id;
                 Some(Heard { world, position })
@@ -569,7 +569,7 @@ impl Saved {
     }
 
     /// The record that ends the stopped world's line at that position, and reserves the name for it.
-    fn record(&self, name: &str, ledger: &Ledger) -> Result<Record> {
+    fn record(&self, name: &str, ledger: &Ledger, has_accepted_loss: bool) -> Result<Record> {
         let source = self.source()?;
         let id = rewound_id(&self.spare).context("the saved state names no spare")?;
         let first = || Life::first(name, source.life, ledger.cluster, id);
@@ -580,6 +580,7 @@ impl Saved {
                 line: life.line,
                 life: life.nonce,
                 extent: Extent::Through(source.position),
+                has_accepted_loss,
             }],
             pending: vec![PendingName {
                 name: name.to_owned(),
@@ -603,7 +604,7 @@ impl Saved {
         // No record tells of a deletion that accepted a loss, until now.
         let ledger = directory::ledger(&name.cluster)?;
         if directory::source_of(&ledger, &name.world) != Some(self.source()?) {
-            directory::write(&name.cluster, &self.record(&name.world, &ledger)?)?;
+            directory::write(&name.cluster, &self.record(&name.world, &ledger, true)?)?;
         }
         directory::await_archive(&name.cluster, accepts_loss)?;
         self.make(name, output)

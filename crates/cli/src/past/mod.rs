@@ -33,6 +33,9 @@ use crate::api::path_step;
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRM_PAUSE: Duration = Duration::from_millis(200);
 
+/// The states that fit in this much stay in memory until a restore sends them. The rest are replayed again.
+const KEPT_BYTES: u64 = 1 << 30;
+
 /// Where a world's past is kept.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where the past is read from")]
@@ -155,6 +158,7 @@ impl Source {
         let bucket = (!self.is_folder()).then(|| self.bucket()).transpose()?;
         let mut recordings = Recordings::new(bucket, runtime()?, jobs);
         (recordings.threads, recordings.may_run_on) = (threads(), !self.unchecked);
+        recordings.keep_bytes = KEPT_BYTES;
         self.life.iter().for_each(|&life| recordings.pin(life));
         Ok(recordings)
     }
