@@ -35,6 +35,12 @@ pub(super) fn source_of(ledger: &Ledger, name: &str) -> Option<Place> {
     (ledger.pending.get(name).map(|it| ledger.source(it))).or_else(created)
 }
 
+/// Whether any restore of a life's line has accepted a loss.
+pub(super) fn has_accepted_loss(ledger: &Ledger, life: u64) -> bool {
+    let line = ledger.life(life).and_then(|it| ledger.lines.get(&it.line));
+    line.is_some_and(|it| it.has_accepted_loss)
+}
+
 /// Puts a record into effect, all at once.
 pub(super) fn write(cluster: &Cluster, record: &Record) -> Result<(), Refusal> {
     let (id, parts) = (rand::random::<u64>(), record.parts());

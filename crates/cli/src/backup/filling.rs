@@ -1,11 +1,9 @@
 //! Giving a pending name its world. The record has settled the state and the terms, and messages wait for pending
 //! names, so worlds may be filled in any order, by any number of runs.
 
-use anyhow::{Context, Result};
-use reprise_directory::Place;
+use anyhow::Result;
+use reprise_directory::{Ledger, Place};
 use reprise_past::State;
-use reprise_types::WorldId;
-use reprise_types::outside::Address;
 use serde_json::Value as Json;
 
 use super::{directory, transfer};
@@ -20,8 +18,9 @@ pub(super) struct Filled {
     pub opened_at: Json,
 }
 
-/// `state` is the one at `source`, unless that had no module. `access` takes the place of the record's.
+/// The `ledger` has the record. `state` is the one at `source`, unless that had no module. `access` takes the place of the record's.
 pub(super) fn fill(
+    ledger: &Ledger,
     name: &Target,
     source: Place,
     state: Option<&mut State>,
@@ -41,15 +40,9 @@ pub(super) fn fill(
         return Ok(filled);
     };
 
-    if state.world.outside().address.name != new.world {
-        let made = created["id"].as_u64().zip(new.nonce);
-        let (id, nonce) = made.context("the node does not say which world it made")?;
-        state.world.follow_rename(&Address {
-            name: new.world.clone(),
-            id: WorldId(id),
-            nonce: nonce.0,
-        });
-    }
+    state
+        .world
+        .prepare_successor(directory::has_accepted_loss(ledger, source.life));
     filled.opened_at = transfer::send_state(state, &new, output)?;
     Ok(filled)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reprise_directory::{Ledger, Place};
-use reprise_past::restore::{Plan, Planned, Recordings, Refusal};
+use reprise_past::restore::{Planned, Refusal};
 use reprise_past::{Point, State, Unrecorded};
 use reprise_types::input::Succession;
 use reprise_types::{FoundingId, Position};
@@ -125,9 +125,13 @@ impl Restore {
             decision => decision?,
         };
         report::consequences(&decision.plan);
+        let ledger = match self.dry_run {
+            true => Ledger::default(),
+            false => directory::ledger(&self.target.cluster)?,
+        };
         match self.is_one() {
-            true => self.fill_one(&decision, output),
-            false => self.fill_many(&decision.plan, &decision.recordings, output),
+            true => self.fill_one(&decision, &ledger, output),
+            false => self.fill_many(&decision, &ledger, output),
         }
     }
 
@@ -257,6 +261,7 @@ impl Restore {
         );
         directory::await_archive(&new.cluster, self.accept_loss)?;
         let filled = filling::fill(
+            &ledger,
             &new,
             source,
             Some(&mut state),
@@ -275,6 +280,7 @@ impl Restore {
 
     fn fill(
         &self,
+        ledger: &Ledger,
         world: &Planned,
         mut state: Option<&mut State>,
         output: Output,
@@ -291,6 +297,7 @@ impl Restore {
             position: world.position,
         };
         filling::fill(
+            ledger,
             &self.named(&world.name),
             source,
             state,
@@ -299,10 +306,10 @@ impl Restore {
         )
     }
 
-    fn fill_one(&self, decision: &Decision, output: Output) -> Result<()> {
+    fn fill_one(&self, decision: &Decision, ledger: &Ledger, output: Output) -> Result<()> {
         let (world, origin) = (&decision.plan.worlds[0], decision.origins.first());
         if world.position == Position(0) {
-            return self.fill_many(&decision.plan, &decision.recordings, output);
+            return self.fill_many(decision, ledger, output);
         }
         let origin = origin.filter(|it| it.life == world.from);
         let (mut state, outbox) = output.during("replaying", || {
@@ -313,7 +320,7 @@ impl Restore {
             };
             anyhow::Ok((state, outbox))
         })?;
-        let filled = (!self.dry_run).then(|| self.fill(world, Some(&mut state), output));
+        let filled = (!self.dry_run).then(|| self.fill(ledger, world, Some(&mut state), output));
         let made = filled.transpose()?.map(|it| (&*world.name, it));
         let life = origin.map_or(
             Some(reprise_archive::Timeline::first(world.from.nonce)),
@@ -323,7 +330,10 @@ impl Restore {
     }
 
     /// A world that fails holds up no other, since its name stays pending.
-    fn fill_many(&self, plan: &Plan, recordings: &Recordings, output: Output) -> Result<()> {
+    fn fill_many(&self, decision: &Decision, ledger: &Ledger, output: Output) -> Result<()> {
+        let Decision {
+            plan, recordings, ..
+        } = decision;
         let bar = output.bar("restoring worlds", plan.worlds.len() as u64);
         let fill = |world: &Planned| {
             if self.dry_run {
@@ -332,7 +342,7 @@ impl Restore {
             let state = (world.position > Position(0))
                 .then(|| recordings.state(&world.from, world.position));
             let mut state = state.transpose()?;
-            let filled = self.fill(world, state.as_mut(), QUIETLY)?;
+            let filled = self.fill(ledger, world, state.as_mut(), QUIETLY)?;
             anyhow::Ok(report::row(world, state.as_ref(), Some(filled)))
         };
         let mut results = BTreeMap::new();

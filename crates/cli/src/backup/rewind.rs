@@ -236,6 +236,9 @@ impl Rewind {
 
         let from = self.target.nonce.map(|it| (&*self.target.world, it.0));
         world.bequeath(from, Succession::Chosen);
+        let ledger = directory::ledger(&self.target.cluster)?;
+        let had_loss = from.is_some_and(|it| directory::has_accepted_loss(&ledger, it.1));
+        world.prepare_successor(had_loss || self.accept_loss);
         let steps = world
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;

@@ -73,9 +73,7 @@ fn step_count(state: &State) -> u64 {
 }
 
 /// Gives a world that has no module the state, and returns the position that it opens at.
-pub(super) fn send_state(state: &mut State, new: &Target, output: Output) -> Result<Json> {
-    // The state may be of a world whose restore by an earlier release was unfinished.
-    state.world.mark_restore(None);
+pub(super) fn send_state(state: &State, new: &Target, output: Output) -> Result<Json> {
     let steps = state.world.restoration(STEP_BYTES);
     // A rewind takes a paused world under one of its own names for its own, and deletes it.
     let steps = (steps.context("the world had no module")?).map(|step| match step {

@@ -258,24 +258,3 @@ impl Outside {
         }
     }
 }
-
-// TEMPORARY: only the command that goes by no record calls these.
-impl crate::World {
-    /// Readies the world to be restored together with another, whose history had `old_nonce`.
-    pub fn rebind(&mut self, old_nonce: u64, new: &Address) {
-        (self.game.outside_mut().outbox).rebind(&new.name, old_nonce, new);
-    }
-
-    /// Says which unfinished restore a state is about to be part of, if any.
-    pub fn mark_restore(&mut self, mark: Option<String>) {
-        (self.game.outside_mut().settings).set(RESTORE_SETTING.to_owned(), mark);
-    }
-
-    /// Readies the world to go on under another name, with the messages that it has sent to itself.
-    pub fn follow_rename(&mut self, new: &Address) {
-        let Outside {
-            outbox, address, ..
-        } = self.game.outside_mut();
-        outbox.bind_all(&address.name, new);
-    }
-}
