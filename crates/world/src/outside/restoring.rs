@@ -2,6 +2,7 @@
 
 use reprise_types::input::Restoration;
 use reprise_types::outside::{Address, Order, Provenance, StreamId, Target};
+use reprise_types::probe::planted;
 use reprise_types::{Bytes, Digest, Features, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -220,7 +221,9 @@ impl Outside {
 
     pub(crate) fn take_provenance(&mut self, provenance: Provenance) {
         self.lineage.is_fork = provenance.is_fork;
-        self.lineage.unsent_after = provenance.unsent_after;
+        if !planted("restores-leave-messages-in-doubt") {
+            self.lineage.unsent_after = provenance.unsent_after;
+        }
     }
 
     /// Makes sure that none of the waiting messages leaves. Their streams and numbers are another world's, whose own

@@ -43,6 +43,7 @@ impl<'a> Operator<'a> {
             census: Census::default(),
             cluster: FoundingId::UNNAMED,
             max_rollback: None,
+            accepts_loss: false,
         };
         operator.found_cluster(settings)?;
         Ok(operator)

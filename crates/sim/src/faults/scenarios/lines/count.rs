@@ -24,6 +24,8 @@ pub(super) struct Census {
     pub(super) stocks: BTreeMap<u64, Vec<u64>>,
     /// The lives that took no other's place, whose crates are only copies.
     pub(super) forks: Vec<u64>,
+    /// Whether a restore has been told to lose or double crates. All that is then owed is that every message settles.
+    pub(super) has_accepted_loss: bool,
     /// The states that have been read from the archive.
     earlier: BTreeMap<Place, Holdings>,
 }
@@ -84,6 +86,9 @@ impl Operator<'_> {
     /// Each crate is in exactly one place: a world that counts, or the outbox of one, on its way.
     pub(super) fn count_crates(&mut self) -> Checked {
         self.take_census();
+        if self.census.has_accepted_loss {
+            return Ok(());
+        }
         let states = self.states_that_count(&self.ledger())?;
         let stocks = self.census.stocks.values().flatten();
         let mut places = BTreeMap::from_iter(stocks.map(|&it| (it, Vec::new())));

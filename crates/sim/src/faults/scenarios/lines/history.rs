@@ -73,7 +73,9 @@ impl Simulation {
         let began = operator.time();
         let mut history = History { operator, began };
         TOWNS[..3].iter().try_for_each(|it| history.trade(it))?;
-        for _ in 0..STEPS {
+        let is_rough = history.operator.sim.dice.one_in(4);
+        for step in 0..STEPS {
+            history.operator.accepts_loss = is_rough && step >= STEPS / 2;
             let act = *history.operator.sim.dice.weighted(&ACTS);
             history.act(act)?;
             let pause = history.operator.sim.dice.millis(1..=1000);

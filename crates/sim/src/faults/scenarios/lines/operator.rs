@@ -39,6 +39,8 @@ pub(super) struct Operator<'a> {
     pub(super) cluster: FoundingId,
     /// How much play a restore may undo, if not the usual.
     pub(super) max_rollback: Option<Duration>,
+    /// Whether its restores go ahead although some message is lost or doubled.
+    pub(super) accepts_loss: bool,
 }
 
 impl Operator<'_> {
@@ -241,6 +243,7 @@ impl Operator<'_> {
         let mut request = Request {
             replaced: replaced.iter().map(unfenced).collect(),
             max_rollback: self.max_rollback,
+            accepts_loss: self.accepts_loss,
             ..Request::new(scope, at)
         };
         self.await_directory()?;
@@ -264,6 +267,10 @@ impl Operator<'_> {
                 "",
                 &RequestKind::Restores(RestoreRequest::LiftFences(restore)),
             )?;
+        }
+        if plan.as_ref().is_ok_and(|it| !it.accepted.is_empty()) {
+            reached("sim: a restore accepts a loss");
+            self.census.has_accepted_loss = true;
         }
         self.say(match &plan {
             Ok(it) => format!("it plans {:?}, and undoes {:?}", places(it), it.undone),
