@@ -108,7 +108,10 @@ const DIRECTED: &[(&str, &str)] = &[
         "deletions-hand-over-nothing",
         "deleted_world_has_heard_more_than_is_archived",
     ),
-    ("restores-leave-messages-in-doubt", "crate_is_bound_to_a_world_that_is_never_born"),
+    (
+        "restores-leave-messages-in-doubt",
+        "crate_is_bound_to_a_world_that_is_never_born",
+    ),
     ("matches-of-forks-send", "match_of_a_fork_ships_a_crate"),
     ("keep-a-dead-route", "busy_senders_receiver_is_deleted"),
     ("fork-keeps-its-messages", "crates_outlast_every_upheaval"),
