@@ -142,6 +142,8 @@ pub enum ArchiveNews {
     Working,
     /// There was no room to keep the entries up to here until it was known to have them.
     Forsaken(LogIndex),
+    /// The archives of old matches cannot be removed, for this reason.
+    ExpiryFailed(String),
     /// The disk is full and has dropped the entries up to here, so a restart would lose any that are unsent.
     OnlyInMemory(LogIndex),
     /// It has failed across an accepted loss. The old life ends at this entry, and the new one must begin later.
@@ -386,6 +388,9 @@ impl fmt::Display for ArchiveNews {
                 out,
                 "a loss was accepted while the archive was failing, so it may have a gap after entry {last}"
             ),
+            Self::ExpiryFailed(problem) => {
+                write!(out, "the archives of old matches cannot expire: {problem}")
+            }
             Self::Forsaken(last) => {
                 write!(
                     out,

@@ -21,6 +21,17 @@ pub trait Bucket: Send + Sync {
     fn folders(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Removes files in any order, and does not mind if some are gone already.
     fn remove(&self, paths: &[String]) -> io::Result<()>;
+    /// Removes a folder with all that it holds, if there is one.
+    fn remove_folder(&self, folder: &str) -> io::Result<()> {
+        let path = |name: &String| format!("{folder}/{name}");
+        for inner in self.folders(folder)? {
+            self.remove_folder(&path(&inner))?;
+        }
+        match &Vec::from_iter(self.files(folder, "")?.iter().map(path))[..] {
+            [] => Ok(()),
+            files => self.remove(files),
+        }
+    }
     /// When a file was written, by the store's own calendar, if it has one.
     fn date(&self, _path: &str) -> io::Result<Option<Timestamp>> {
         Ok(None)

@@ -8,6 +8,7 @@
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
 mod bucket;
+mod ended_matches;
 mod ends;
 mod envelope;
 mod error;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use reprise_types::FoundingId;
 
 pub use bucket::{Bucket, MemoryBucket};
+pub use ended_matches::ListName;
 pub use error::ArchiveError;
 pub use facts::{Birth, Deletion, Facts};
 pub use heartbeat::{Heartbeat, HeartbeatCache, Heartbeats, Lull};

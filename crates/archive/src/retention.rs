@@ -52,7 +52,11 @@ impl Policy {
 }
 
 impl Archive {
-    fn floor(&self, policy: Policy, snapshots: &[SnapshotName]) -> Result<Option<SnapshotName>> {
+    pub(crate) fn floor(
+        &self,
+        policy: Policy,
+        snapshots: &[SnapshotName],
+    ) -> Result<Option<SnapshotName>> {
         let Some((place, newest)) = policy.floor(snapshots).zip(snapshots.last()) else {
             return Ok(None);
         };

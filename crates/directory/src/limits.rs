@@ -33,6 +33,10 @@ pub(crate) const RECENT_RECORDS: usize = 64;
 pub(crate) const MAX_LIVES: u64 = 131_072;
 /// What the final receipts that records have brought may take. It is more than a cluster keeps of its own.
 pub(crate) const ALL_KEPT_RECEIPTS_BYTES: u64 = 24 << 20;
+/// The deleted matches that wait to be filed, which is two hours of thirty a second. The archives of earlier ones stay.
+pub(crate) const MAX_ENDED_MATCHES: u64 = 1 << 18;
+/// The expired matches that are remembered, for a restore that read their archives just before.
+pub(crate) const MAX_EXPIRED_MATCHES: u64 = 1 << 17;
 /// How long a restore's fence stands unless it is renewed.
 pub const FENCE_LEASE: Duration = Duration::from_secs(30);
 

@@ -178,6 +178,9 @@ pub(super) fn create(
         expire_after_s: terms.expire_after_s,
     };
     store.insert(MATCHES, &row.to_packed())?;
+    if Features::at(revision).archives_of_matches_expire {
+        super::restores::note_match_made(store, world)?;
+    }
     Ok(world)
 }
 

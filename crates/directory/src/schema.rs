@@ -11,7 +11,7 @@ use reprise_types::{
 };
 
 use super::restores::{
-    Fence, Filling, Heard, KeptReceipts, Life, Line, PendingName, StagedPart, Summary,
+    EndedMatch, Fence, Filling, Heard, KeptReceipts, Life, Line, PendingName, StagedPart, Summary,
 };
 use super::{
     Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, FinalReceipts, Match, Newcomer,
@@ -47,9 +47,11 @@ pub(super) const HEARD: TableId = TableId(24);
 pub(super) const KEPT_RECEIPTS: TableId = TableId(25);
 pub(super) const STAGED_PARTS: TableId = TableId(26);
 pub(super) const FENCES: TableId = TableId(27);
+pub(super) const ENDED_MATCHES: TableId = TableId(28);
+pub(super) const EXPIRED_MATCHES: TableId = TableId(29);
 /// Of pending names.
 pub(super) const PENDING_BY_LINE: IndexId = IndexId(1);
-/// Of final receipts, kept receipts and lives.
+/// Of final receipts, kept receipts, lives and expired matches.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
 pub(super) const BY_TEMPLATE: IndexId = IndexId(1);
@@ -104,10 +106,12 @@ pub(super) enum Rule {
     RenewFences,
     LiftFences,
     LapseFences,
+    NoteFiled,
+    ExpireMatches,
 }
 
 impl Rule {
-    const ALL: [Self; 43] = [
+    const ALL: [Self; 45] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -151,6 +155,8 @@ impl Rule {
         Self::RenewFences,
         Self::LiftFences,
         Self::LapseFences,
+        Self::NoteFiled,
+        Self::ExpireMatches,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -288,6 +294,11 @@ impl Rule {
             Self::RenewFences => ("renew_fences", vec![restore]),
             Self::LiftFences => ("lift_fences", vec![restore]),
             Self::LapseFences => ("lapse_fences", Vec::new()),
+            Self::NoteFiled => ("note_filed", vec![field::<u64>("through")]),
+            Self::ExpireMatches => {
+                let lives = field::<Vec<(u64, u64)>>("lives");
+                ("expire_matches", vec![field::<u64>("due_through"), lives])
+            }
             _ => unreachable!("the other rules are not for restores"),
         }
     }
@@ -347,7 +358,7 @@ pub fn schema() -> Arc<Schema> {
     Arc::clone(&SCHEMA)
 }
 
-fn tables_for_restores() -> [Table; 8] {
+fn tables_for_restores() -> [Table; 10] {
     // The number that orders the rows by age follows the columns of their type.
     let aged = |mut table: Table| {
         table
@@ -371,6 +382,11 @@ fn tables_for_restores() -> [Table; 8] {
         )),
         table::<StagedPart>("staged_part", vec![unique("caller_and_index", &[0, 1])]),
         table::<Fence>("fence", vec![unique("world", &[0])]),
+        table::<EndedMatch>("ended_match", vec![unique("number", &[0])]),
+        aged(Table {
+            columns: vec![field::<u64>("nonce")],
+            ..table::<()>("expired_match", vec![unique("nonce", &[0])])
+        }),
     ]
 }
 

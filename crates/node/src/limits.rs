@@ -312,3 +312,11 @@ pub(crate) const FINAL_REPLAY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a founder that has just started waits for a later one to dial it, before it dials too.
 pub(crate) const FOUNDER_DIAL_WAIT: Duration = Duration::from_secs(3);
+
+/// How often the directory's primary files the matches that have ended, and looks for those that expire.
+pub(crate) const MATCH_FILING_INTERVAL: Duration = Duration::from_secs(60);
+/// The expiry of a whole list is one call to the directory.
+pub(crate) const MATCHES_PER_LIST: usize = 4096;
+/// How many jobs remove their archives at once, and how many each removes.
+pub(crate) const ERASING_JOBS: usize = 6;
+pub(crate) const MATCHES_PER_ERASING_JOB: usize = 4;

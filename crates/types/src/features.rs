@@ -263,6 +263,8 @@ features! {
 
     // The archive.
 
+    /// The archive of a match expires with the retention, unless a restore has touched it.
+    archives_of_matches_expire: 8,
     /// The directory is archived like any other world.
     archives_directory: 8,
     /// The archive records each world's cluster, settings and end, and each node's heartbeat.

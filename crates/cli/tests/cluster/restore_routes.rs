@@ -126,3 +126,41 @@ fn a_replaced_world_ends_at_its_fence_and_its_name_takes_no_publish_until_it_is_
     stage.order("world delete mischief --yes");
     publish().unwrap();
 }
+
+#[test]
+fn the_archive_of_a_match_expires_with_the_retention_and_that_of_any_other_world_stays() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let archive = format!("--archive={}", folder.path().display());
+    let brief = [
+        "--archive-interval=50ms",
+        "--archive-snapshot-interval=100ms",
+        "--archive-retention=2s",
+    ];
+    let flags = [&["--", &archive, "--snapshot-log-bytes=1"], &brief[..]].concat();
+    let stage = Stage::of_size(1, "mischief", &["arena", "plain"], &flags);
+    stage.order("world template arena --expire-after 0");
+    for key in ["over", "live"] {
+        stage.order(&format!("world match arena {key}"));
+    }
+    for world in ["plain", "arena--over"] {
+        stage.order(&format!("world delete {world} --yes"));
+    }
+    let has = |world| folder.path().join(world).exists();
+    assert!(has("arena--over"));
+
+    // The retention is counted by the directory's snapshots, so its log must grow.
+    let mut bytes = 1 << 30;
+    wait_until("the match's archive to expire", || {
+        bytes += 1;
+        ask(
+            &stage,
+            "PUT",
+            &format!("worlds/arena/quota?bytes={bytes}"),
+            b"",
+        )
+        .unwrap();
+        !has("arena--over")
+    });
+
+    assert_eq!(["arena", "plain", "arena--live"].map(has), [true; 3]);
+}

@@ -7,6 +7,7 @@
 //! name its world. Only the lines that a restore has touched have rows, and ranges of ids stand for all the others.
 
 mod deletion;
+mod expiry;
 mod fences;
 mod filling;
 mod ledger;
@@ -20,6 +21,10 @@ use reprise_types::{Data, Position, WorldId};
 
 pub use self::deletion::{delete_world_leaving, heard_by_deleted, heard_of, last_forced_deletion};
 pub(crate) use self::deletion::{forget, hear, note_forced};
+pub use self::expiry::{
+    Expiry, ended_matches, expire_matches, expiry_of, has_ended_matches, note_filed,
+};
+pub(crate) use self::expiry::{note_match_ended, note_match_made};
 pub use self::fences::{fence, fence_of, fences, lapse_fences, lift_fences, renew_fences};
 pub use self::filling::{Filling, delete_pending, fill};
 pub use self::ledger::Ledger;
@@ -49,7 +54,7 @@ pub enum Receiver {
     Ended {
         /// Its last life.
         last: Address,
-        /// That life's final receipts, if the line goes to the end of it and they are still kept.
+        /// That life's final receipts, if they are true of the line as it stands, and are still kept.
         receipts: Option<Vec<u8>>,
     },
 }
@@ -65,8 +70,11 @@ pub fn receiver(tables: &Tables, to: &Address) -> Option<Receiver> {
     if pending_name_of(tables, tip.line).is_some() {
         return Some(Receiver::Pending);
     }
+    // A line is undone without an accepted loss only if no sender that counts had anything taken by it.
+    let are_receipts_true =
+        tip.extent == Extent::Whole || tip.extent == Extent::Undone && !tip.has_accepted_loss;
     Some(Receiver::Ended {
-        receipts: (tip.extent == Extent::Whole)
+        receipts: are_receipts_true
             .then(|| receipts::of(tables, last.id, last.nonce))
             .flatten(),
         last: Address {
@@ -133,6 +141,8 @@ pub(crate) fn follow(
             let restore: u64 = unpack(arguments);
             fences::lift(store, |it| it.restore == restore);
         }
+        Rule::NoteFiled => expiry::forget_ended(store, unpack(arguments)),
+        Rule::ExpireMatches => expiry::expire(store, unpack(arguments))?,
         Rule::LapseFences => fences::lift(store, |it| it.until <= context.time),
         _ => unreachable!("the other rules are not for restores"),
     }

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Heard, KeptReceipts, Life, Line, NOT_COVERED, PendingName, ReplacedCluster, Span, StagedPart,
-    fence_of, hear, life, line, listed, pending_name_of, put_life, receipts, summary, superseded,
-    unpack_life, update_summary,
+    expiry, fence_of, hear, life, line, listed, pending_name_of, put_life, receipts, summary,
+    superseded, unpack_life, update_summary,
 };
 use crate::limits::{
     MAX_LIVES, MAX_RECORD_PARTS, MAX_STAGED_PARTS, MAX_TESTERS, MAX_TOKENS_RECORD_PARTS,
@@ -244,6 +244,7 @@ fn start_afresh(store: &mut Store) -> Ruled {
     if store.tables().len(WORLDS) > 0 {
         return Err(superseded("the cluster has a live world"));
     }
+    expiry::note_rows_dropped(store)?;
     clear(store, LIVES, |it: (Life, u64)| Some(key(&it.0.nonce)));
     clear(store, LINES, |it: Line| Some(key(&it.line)));
     clear(store, PENDING_NAMES, |it: PendingName| Some(key(&it.name)));
@@ -286,9 +287,14 @@ fn reserve(store: &mut Store, pending: &PendingName, placed: &BTreeSet<u64>) -> 
     if crate::find(tables, name).is_some() || super::is_pending(tables, name) {
         return Err(superseded(format_args!("the name `{name}` is taken")));
     }
-    let has_place = line(tables, pending.line).is_some_and(|it| it.place().is_some());
+    let place = line(tables, pending.line).and_then(|it| it.place());
+    if place.is_some_and(|it| expiry::has_expired(tables, it.life)) {
+        return Err(Refusal(format!(
+            "the archive of the match that `{name}` would come from has expired"
+        )));
+    }
     let testers = pending.terms.0.testers.as_ref().map_or(0, Vec::len);
-    if !placed.contains(&pending.line) || !has_place || testers > MAX_TESTERS {
+    if !placed.contains(&pending.line) || place.is_none() || testers > MAX_TESTERS {
         return Err(Refusal(format!(
             "the record gives `{name}` no position, or too many testers"
         )));
@@ -380,6 +386,9 @@ fn forget_oldest(store: &mut Store) -> Ruled {
     }
 
     let mut forgotten = summary(tables).forgotten;
+    if !dropped.is_empty() {
+        expiry::note_rows_dropped(store)?;
+    }
     for line in lines {
         store.delete(LINES, &key(&line));
     }

@@ -126,6 +126,19 @@ records! {
         bytes: Blob,
     }
 
+    /// A match that has been deleted, and whose archive is to expire.
+    #[derive(Serialize, Deserialize)]
+    EndedMatch {
+        /// Rises with each.
+        number: u64,
+        /// Its id.
+        world: WorldId,
+        /// Its name.
+        name: String,
+        /// Its nonce.
+        nonce: u64,
+    }
+
     /// The one row that is about all restores.
     Summary {
         /// It is always 0.
@@ -146,6 +159,10 @@ records! {
         forced_at: Option<Timestamp>,
         /// The number of the latest fence.
         last_fence: u64,
+        /// The first match that was made under the rule that its archive expires.
+        first_expiring: Option<WorldId>,
+        /// The number of the last match that had ended when the row of a life was last dropped.
+        rows_dropped_after: u64,
     }
 }
 

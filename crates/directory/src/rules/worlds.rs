@@ -188,8 +188,12 @@ pub(super) fn delete_unmoved(
 }
 
 pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
-    if !store.delete(WORLDS, &key(&world.0)) {
+    let Some(row) = crate::world(store.tables(), world) else {
         return Ok(());
+    };
+    store.delete(WORLDS, &key(&world.0));
+    if crate::match_of(store.tables(), world).is_some() {
+        restores::note_match_ended(store, row)?;
     }
     store.insert(DELETIONS, &Deletion { world }.to_packed())?;
     crate::closed::forget(store, world);

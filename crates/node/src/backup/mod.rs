@@ -20,6 +20,7 @@ mod fixture;
 mod gather;
 mod log;
 mod look;
+pub(crate) mod match_expiry;
 mod remainder;
 mod salvage;
 mod snapshots;

@@ -28,6 +28,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, WorldLog};
 
+use crate::backup::match_expiry::MatchExpiry;
 use crate::backup::{Archiver, Holdings};
 use crate::commit::apply_lag::ApplyLag;
 use crate::commit::beginning::Beginner;
@@ -68,6 +69,8 @@ pub(crate) struct WorldCopy {
     fence: Fence,
     finisher: Finisher,
     holder: Holder,
+    /// Only the directory's primary has one.
+    match_expiry: Option<Box<MatchExpiry>>,
     apply_lag: ApplyLag,
     reads: Reads,
     standby: Standby,
@@ -122,6 +125,7 @@ impl WorldCopy {
             fence,
             finisher: Finisher::default(),
             holder: Holder::default(),
+            match_expiry: None,
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             standby: Standby::default(),
@@ -338,6 +342,15 @@ impl WorldCopy {
         self.sleep.dispensable = dispensable;
         self.archive_and_trim(dispensable, context);
         self.finish(context);
+        self.expire_matches(context);
+    }
+
+    fn expire_matches(&mut self, context: &mut Context<'_>) {
+        if context.world != WorldId::DIRECTORY || !self.group.is_primary() || !self.is_serving() {
+            return self.match_expiry = None;
+        }
+        let archive = self.archiver.vouched().map(|it| it.0);
+        (self.match_expiry.get_or_insert_default()).advance(archive, self.group.commit(), context);
     }
 
     fn archive_and_trim(&mut self, dispensable: LogIndex, context: &mut Context<'_>) {

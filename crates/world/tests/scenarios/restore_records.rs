@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use reprise_directory::{
-    self as directory, Extent, FENCE_LEASE, Filling, Grant, Heard, KeptReceipts, Ledger, Life,
-    Line, PendingName, Place, Receiver, Record, Removal, Span, Terms, WholeCut, calls,
+    self as directory, Expiry, Extent, FENCE_LEASE, Filling, Grant, Heard, KeptReceipts, Ledger,
+    Life, Line, PendingName, Place, Receiver, Record, Removal, Span, Template, Terms, WholeCut,
+    calls,
 };
 use reprise_store::Tables;
 use reprise_types::input::{Action, Input, Invocation};
@@ -450,6 +451,67 @@ fn a_world_is_replaced_only_under_the_fence_that_has_held_it_all_along() {
     assert_eq!(directory::last_position(tables, "vale"), Some(Position(90)));
     assert_eq!(directory::last_forced_deletion(tables), None);
     assert_eq!(directory::fences(tables).count(), 0);
+}
+
+#[test]
+fn a_match_expires_only_if_no_restore_has_touched_it_and_is_then_never_made_pending() {
+    let mut cluster = Cluster::new();
+    let arena = cluster.create("arena").unwrap();
+    let terms = Template {
+        max_matches: 9,
+        ..Template::default()
+    };
+    cluster
+        .call(directory::set_template(arena.id, Some(terms)))
+        .unwrap();
+    let play = |cluster: &mut Cluster, key| {
+        let nonce = cluster.draw();
+        let id = cluster.call(directory::create_match(
+            arena.id,
+            key,
+            Identity::OWNER,
+            nonce,
+            &[],
+        ));
+        let life = Life::first(format!("arena--{key}"), nonce, HERE, id.unwrap());
+        cluster.delete(&life, Vec::new());
+        [life]
+    };
+    let [plain, restored] = ["plain", "restored"].map(|key| play(&mut cluster, key));
+    cluster.deleted("no-match");
+    let ended = Vec::from_iter(directory::ended_matches(cluster.tables()));
+    let verdicts = |it: &Cluster| {
+        Vec::from_iter(
+            ended
+                .iter()
+                .map(|row| directory::expiry_of(it.tables(), row)),
+        )
+    };
+    cluster.call(directory::note_filed(2)).unwrap();
+    assert_eq!(directory::ended_matches(cluster.tables()).count(), 0);
+
+    cluster.write(&cluster.plan(&restored)).unwrap();
+    let planned = cluster.plan(&plain);
+    cluster.call(directory::expire_matches(2, &ended)).unwrap();
+    assert_eq!(
+        verdicts(&cluster),
+        [Some(Expiry::Expired), Some(Expiry::Spared)]
+    );
+    assert_refused(cluster.write(&planned), "has expired");
+
+    // A whole cut drops the row, though states from before it still have the name pending.
+    cluster.delete(&arena, Vec::new());
+    let cut = Some(WholeCut::default());
+    cluster
+        .write(&Record {
+            cut,
+            ..cluster.plan(&[])
+        })
+        .unwrap();
+    cluster.call(directory::expire_matches(2, &ended)).unwrap();
+    assert_eq!(verdicts(&cluster)[1], None);
+    cluster.call(directory::expire_matches(3, &ended)).unwrap();
+    assert_eq!(verdicts(&cluster)[1], Some(Expiry::Expired));
 }
 
 #[test]

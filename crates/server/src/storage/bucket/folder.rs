@@ -160,6 +160,18 @@ impl Bucket for FolderBucket {
         folders.iter().try_for_each(|it| self.make_durable(it))
     }
 
+    fn remove_folder(&self, folder: &str) -> io::Result<()> {
+        let folder = self.root.join(folder);
+        match fs::remove_dir_all(&folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            outcome => outcome?,
+        }
+        // An object store has no empty folders, and a listing here should have none either.
+        let mut above = folder.ancestors().skip(1);
+        let kept = above.find(|it| *it == self.root || fs::remove_dir(it).is_err());
+        self.make_durable(kept.unwrap_or(&self.root))
+    }
+
     fn date(&self, path: &str) -> io::Result<Option<Timestamp>> {
         let written = fs::metadata(self.root.join(path))?.modified()?;
         let since_1970 = written.duration_since(UNIX_EPOCH).unwrap_or_default();
