@@ -54,7 +54,7 @@ pub enum Receiver {
     Ended {
         /// Its last life.
         last: Address,
-        /// That life's final receipts, if they are true of the line as it stands, and are still kept.
+        /// That life's final receipts, if they are true of what counts and are still kept.
         receipts: Option<Vec<u8>>,
     },
 }
@@ -70,11 +70,10 @@ pub fn receiver(tables: &Tables, to: &Address) -> Option<Receiver> {
     if pending_name_of(tables, tip.line).is_some() {
         return Some(Receiver::Pending);
     }
-    // A line is undone without an accepted loss only if no sender that counts had anything taken by it.
-    let are_receipts_true =
-        tip.extent == Extent::Whole || tip.extent == Extent::Undone && !tip.has_accepted_loss;
+    // A line is undone only from its end, and only if it has run no message of a sender that counts.
+    let is_refused = tip.extent == Extent::Undone && !tip.has_accepted_loss;
     Some(Receiver::Ended {
-        receipts: are_receipts_true
+        receipts: (tip.extent == Extent::Whole || is_refused)
             .then(|| receipts::of(tables, last.id, last.nonce))
             .flatten(),
         last: Address {

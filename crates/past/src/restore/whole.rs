@@ -21,7 +21,7 @@ use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
 use super::record::{self, Draft};
 use super::session::Session;
-use super::{BIRTH, Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
+use super::{Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
 use crate::Point;
 
 /// A cut, as the states to fill.
@@ -36,8 +36,6 @@ struct Selection<'a> {
     targets: BTreeMap<u64, Target>,
     /// The optional worlds that cannot be restored, by name.
     dropped: BTreeMap<String, Failure>,
-    /// The names of those among them that a member has heard from.
-    missed: BTreeSet<String>,
 }
 
 pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Result<Plan, Refusal> {
@@ -68,18 +66,22 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
             selection.plan(Some(selection.record(session, it, false)?))
         }
         Some(it) if it.can_adopt(selection.cluster) => {
-            let taken = selection.taken_names(it).into_iter();
-            let taken = Vec::from_iter(taken.filter(|it| !except.contains(it)));
+            let (excepted, taken): (Vec<_>, Vec<_>) =
+                (selection.taken_names(it).into_iter()).partition(|it| except.contains(it));
             if !taken.is_empty() {
                 return Err(Refusal::NamesTaken(taken));
             }
+            selection
+                .dropped
+                .extend(excepted.into_iter().map(|it| (it, Failure::NameTaken)));
             selection.plan(Some(selection.record(session, it, true)?))
         }
         Some(it) => selection.plan_beside(session, it, except)?,
     };
-    let dropped = selection.dropped.into_iter();
-    (plan.left_out).extend(dropped.map(|(name, it)| (name, LeftOut::Failed(it.to_string()))));
-    Ok(leave_out(plan, except))
+    let excepted = plan.worlds.extract_if(.., |it| except.contains(&it.name));
+    (plan.left_out).extend(excepted.map(|it| (it.name, LeftOut::Pending)));
+    plan.left_out.extend(selection.failures());
+    Ok(plan)
 }
 
 /// The cluster's own present is in its ledger, which no archive is ahead of.
@@ -120,19 +122,13 @@ fn pending_of(catalog: &Catalog) -> Result<Vec<(Wanted, Position)>> {
     catalog.ledger.pending.values().map(wanted).collect()
 }
 
-fn leave_out(mut plan: Plan, except: &BTreeSet<String>) -> Plan {
-    let excepted = plan.worlds.extract_if(.., |it| except.contains(&it.name));
-    (plan.left_out).extend(excepted.map(|it| (it.name, LeftOut::Pending)));
-    plan
-}
-
-/// The record that makes all the worlds of a lost cluster pending, if these are the first of it to be restored, and the
+/// The plan whose record makes all the worlds of a lost cluster pending, if these are the first of it to be restored, and the
 /// ledger's cluster has been founded to take its place. It has if it writes to the same archive.
 pub(super) fn adopt_for(
     session: &Session,
     catalog: &Catalog,
     wanted: &[Wanted],
-) -> Result<Option<Record>, Refusal> {
+) -> Result<Option<Plan>, Refusal> {
     let (request, Some(first)) = (session.request, wanted.first()) else {
         return Ok(None);
     };
@@ -157,10 +153,21 @@ pub(super) fn adopt_for(
     if !catalog.can_adopt(selection.cluster) {
         return Ok(None);
     }
-    // Such a world may have passed on a message, and no one has asked to do without it.
-    (selection.dropped).retain(|it, _| selection.missed.contains(it) && !request.accepts_loss);
-    Refusal::unless_empty(std::mem::take(&mut selection.dropped))?;
-    Ok(Some(selection.record(session, catalog, true)?))
+    let taken = selection
+        .taken_names(catalog)
+        .into_iter()
+        .filter(|it| !is_named(it));
+    selection
+        .dropped
+        .extend(taken.map(|it| (it, Failure::NameTaken)));
+    if !selection.dropped.is_empty() && !request.accepts_loss {
+        return Err(Refusal::OthersFailed(selection.dropped));
+    }
+    Ok(Some(Plan {
+        record: Some(selection.record(session, catalog, true)?),
+        left_out: selection.failures(),
+        ..Plan::default()
+    }))
 }
 
 impl<'a> Selection<'a> {
@@ -185,14 +192,13 @@ impl<'a> Selection<'a> {
             None => listed_ledger(session, &cut, listing.and_then(|it| it.cluster))?,
         };
         let name_of = |nonce: &u64| cut.listed[nonce].name.clone();
-        let heard = cut.members.values().flat_map(|it| &it.standing.heard);
-        let missed = heard.filter(|it| it.1.position > BIRTH && cut.dropped.contains_key(it.0));
+
         let mut selection = Self {
             cluster: ledger.cluster,
             catalog: Catalog::new(session, ledger, []),
             targets: BTreeMap::new(),
             dropped: (cut.dropped.iter().map(|it| (name_of(it.0), it.1.clone()))).collect(),
-            missed: missed.map(|it| name_of(it.0)).collect(),
+
             source: cut.source,
         };
 
@@ -224,6 +230,12 @@ impl<'a> Selection<'a> {
             }
         }
         Refusal::unless_empty(failures).map(|()| selection)
+    }
+
+    fn failures(&self) -> BTreeMap<String, LeftOut> {
+        let left_out =
+            |(name, it): (&String, &Failure)| (name.clone(), LeftOut::Failed(it.to_string()));
+        self.dropped.iter().map(left_out).collect()
     }
 
     fn plan(&self, record: Option<Record>) -> Plan {
@@ -280,7 +292,7 @@ impl<'a> Selection<'a> {
     fn record(&self, session: &Session, into: &Catalog, keeps: bool) -> Result<Record, Refusal> {
         let (ledger, mut draft) = (&self.catalog.ledger, Draft::new(session, &self.catalog));
         (draft.lives, draft.lines) = (ledger.lives.clone(), ledger.lines.clone());
-        draft.accepts_loss = self.source.is_none() || !self.missed.is_empty();
+        draft.accepts_loss = self.source.is_none() || !self.dropped.is_empty();
         let taken = if keeps {
             self.taken_names(into)
         } else {
