@@ -82,8 +82,17 @@ fn a_fenced_world_stands_still_through_a_failover_and_goes_on_once_the_fence_is_
 }
 
 #[test]
-fn the_fence_of_a_command_that_has_died_lapses() {
-    let stage = Stage::alone("mischief");
+fn a_sleeping_world_is_fenced_and_goes_on_by_itself_if_the_command_dies() {
+    let stage = Stage::of_size(
+        1,
+        "mischief",
+        &["mischief"],
+        &["--", "--sleep-after-ms=300"],
+    );
+    stage.run("write", json!({"text": "before"}));
+    wait_until("the world to sleep", || {
+        crate::sleep::is_asleep(&stage, 0, "mischief")
+    });
     fence(&stage);
     wait_until_fenced(&stage);
 
@@ -105,8 +114,10 @@ fn a_replaced_world_ends_at_its_fence_and_its_name_takes_no_publish_until_it_is_
 
     let nonce = WorldNonce(replace(&stage, &fence).unwrap());
 
-    let archived = ask(&stage, "POST", "restores/archived", b"").unwrap();
-    assert_eq!(archived["archived"], true);
+    for node in NODES {
+        let send = |node| stage.http(node, "POST", "restores/archived", &stage.token, b"");
+        assert_eq!(stage.insist([node], send).body["archived"], true);
+    }
     wait_until("the archive to have its end", || {
         life.deletion().unwrap().is_some()
     });

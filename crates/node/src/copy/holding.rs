@@ -63,6 +63,11 @@ impl WorldCopy {
 
         let tables = context.host.agreed_directory.tables();
         let wanted = directory::fence_of(tables, context.world).map(|it| it.number);
+        if wanted.is_none() && self.fence.hold().is_none() {
+            return self.holder.found = None;
+        }
+        // A copy that is asleep has not been reading its log.
+        self.fence.review(&self.group);
         let Some(number) = self.fence.last_hold(&self.group) else {
             self.holder.found = None;
             if let Some(number) = wanted {
