@@ -21,7 +21,12 @@ impl Replicator {
         let own = config.node;
         let is_new = (self.host.deletions.0.insert((world, ticket), until)).is_none();
         self.host.are_links_stale |= is_new;
-        for voter in self.host.likely_voters(world) {
+        let mut voters = self.host.likely_voters(world);
+        // The directory's likely voters are those among this node's peers.
+        if world == WorldId::DIRECTORY && !voters.contains(&own) {
+            voters.push(own);
+        }
+        for voter in voters {
             let message = message();
             match voter == own {
                 true => self.deliver(own, world, message, now, effects),
