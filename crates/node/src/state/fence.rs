@@ -116,7 +116,8 @@ impl Fence {
 
     /// The same once the whole log has been committed.
     pub(crate) fn last_hold(&self, group: &Group) -> Option<u64> {
-        let later = checks(group, self.searched.1, group.log().last().index);
+        let (log, (_, searched)) = (group.log(), self.searched);
+        let later = checks(group, searched.max(log.base().index), log.last().index);
         later.fold(self.hold(), |hold, (_, check)| match check {
             Check::Hold(number) => hold.or(Some(number)),
             Check::Release => None,
