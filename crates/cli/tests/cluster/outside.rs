@@ -174,6 +174,40 @@ fn a_fork_leaves_the_messages_that_wait_to_its_original() {
 }
 
 #[test]
+fn a_match_of_a_fork_sends_nothing_and_a_match_of_its_original_does() {
+    let folder = TempDir::new().unwrap();
+    let archive = format!("--archive={}", folder.path().display());
+    let flags = ["--", &archive, "--archive-interval=200ms"];
+    let stage = Stage::of_size(1, "caravan", &["west", "east"], &flags);
+    stage.order("messages accept we* --world east");
+    stage.run("stock", json!({"first": 1, "count": 1}));
+    stage.order("world template west --expire-after 0");
+    stage.order(&format!("fork --world west --as west-staging {archive}"));
+    let send = |method: &str, path: &str, body: &str| {
+        let path = format!("worlds/{path}");
+        let send = |node| stage.http(node, method, &path, &stage.token, body.as_bytes());
+        stage.insist([0], send).success().unwrap();
+    };
+
+    for template in ["west-staging", "west"] {
+        send("PUT", &format!("{template}/matches/a"), "");
+        send(
+            "POST",
+            &format!("{template}--a/call/ship"),
+            r#"{"to": "east"}"#,
+        );
+    }
+
+    let outbox = |world| stage.order(&format!("outbox show --world {world}"))["outbox"].take();
+    wait_until("the live match's crate", || {
+        outbox("west--a")["delivered"] == 1
+    });
+    let staged = outbox("west-staging--a");
+    assert!(staged["held"] == true && staged["waiting"] == 1, "{staged}");
+    assert_eq!(outbox("east")["received"], 1);
+}
+
+#[test]
 fn a_player_is_shown_only_triggers_that_every_client_can_read() {
     let stage = Stage::start("caravan", &["west"], &[]);
     let player = Player::starting_at(&stage, 0);

@@ -12,12 +12,13 @@ use reprise_directory::{self as directory, Template};
 use reprise_node::{FleetRequest, RequestKind};
 use reprise_past::Point;
 use reprise_past::restore::{LifeId, Scope, Wanted};
-use reprise_world::outside::Outside;
+use reprise_types::outside::Order;
+use reprise_world::outside::{END, Outside};
 use serde_json::json;
 
 use self::operator::{Operator, TOWNS};
 use super::script::ms;
-use crate::caravans::call;
+use crate::caravans::{call, order};
 use crate::checks::{Checked, Promise, require};
 use crate::simulation::Simulation;
 
@@ -151,6 +152,45 @@ impl Simulation {
 
         operator.lose_cluster()?;
         operator.restore(every_world(), Point::End, &[])?;
+        operator.finish()
+    }
+
+    /// To have read final receipts is to have heard all of their world. That takes no sender back while the receiver
+    /// stands at its end, and bars the sender's return once the receiver has gone back.
+    pub(super) fn crates_bounce_off_a_deleted_world(&mut self) -> Checked {
+        self.settings.sync = ms(15);
+        let mut operator = self.open_two_towns()?;
+        let (before, [west, east]) = (operator.time(), [WEST, EAST].map(|it| operator.life_of(it)));
+        operator.sim.run_for(ms(500))?;
+        operator.ship(WEST, EAST)?;
+        operator.until_answered(WEST)?;
+        // The rest are refused, so that there is always one to send.
+        operator.order(EAST, &order(Order::Accept("town-*".into(), false)))?;
+        let flood = json!({"peers": [EAST], "every_ms": 5, "left": 600});
+        operator.order(WEST, &call("start", &flood))?;
+        operator.sim.run_for(ms(500))?;
+        operator.delete(EAST)?;
+        operator.settle()?;
+        let heard = operator.outside(WEST).correspondent(east.nonce);
+        let has_bounced = heard.is_some_and(|it| it.position == END);
+        require!(Promise::Progress, has_bounced, "no crate bounces");
+        operator.delete(WEST)?;
+
+        let [west, east] = [wanted(west, WEST), wanted(east, EAST)];
+        if operator.sim.dice.one_in(2) {
+            let plan = operator.restore(Scope::Named(vec![west, east]), Point::End, &[])?;
+            let is_whole = plan.worlds.iter().all(|it| it.position == it.asked);
+            require!(Promise::Backup, is_whole, "a world goes back: {plan:?}");
+        } else {
+            operator.restore(Scope::Named(vec![east]), Point::Time(before), &[])?;
+            operator.fill(EAST)?;
+            let plan = operator.record(Scope::Named(vec![west]), Point::End, &[])?;
+            require!(
+                Promise::Backup,
+                plan.is_err(),
+                "the sender returns: {plan:?}"
+            );
+        }
         operator.finish()
     }
 
