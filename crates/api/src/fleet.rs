@@ -77,7 +77,12 @@ impl Api<'_> {
             seating, weight, ..
         } = self.placement(row.id);
         // Only a world that has served is seen to work. Its size may have been announced by its creator.
-        if seating.index > 0 || weight.work_us_per_s > 0 {
+        let has_served = seating.index > 0 || weight.work_us_per_s > 0;
+        // A match's copies say that it has started only once it can be entered, and its restore comes after this.
+        let is_restored_match =
+            matches!(pending.kind, RequestKind::Fleet(FleetRequest::Fill { .. }))
+                && directory::match_of(self.directory.tables(), row.id).is_some();
+        if has_served || is_restored_match {
             return Ok(Step::Respond(self.describe_world(&row)));
         }
         if self.now.since(pending.began_at) >= self.process.config.tuning.request_timeout {
