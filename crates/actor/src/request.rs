@@ -135,7 +135,7 @@ pub enum RestoreRequest {
     Commit { restore: u64, parts: u32 },
     /// `{"archived"}`, once the archive has the directory as it is now. That is false if the cluster has no archive.
     AwaitArchive,
-    /// Fences the request's world. `{"fence", "index"}`, once the archive has all of its log that can be run.
+    /// Fences the request's world. `{"fence", "index", "has_module"}`, once the archive has all of its log that can be run.
     Fence(u64),
     /// The same for a world that a rewind has already fenced in its own log. `{"fence"}`, without waiting for the archive.
     ForceFence(u64),

@@ -153,6 +153,8 @@ impl Remains {
 pub struct Archived {
     /// If a restore has fenced the world, that fence's number and the last entry that can be run. It has them all.
     pub fence: Option<(u64, reprise_types::LogIndex)>,
+    /// Whether the world has a module. One that has stopped is taken to.
+    pub has_module: bool,
     /// The log up to here. It is `None` if there is no archive.
     pub position: Option<Position>,
 }

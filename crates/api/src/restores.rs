@@ -249,7 +249,7 @@ impl Goal {
             }
             (Self::Position(_), _) => Err("its archive has yet to catch up".to_owned()),
             (Self::Fence(goal), Some((fence, index))) if fence == goal => {
-                Ok(json!({"fence": fence, "index": index}))
+                Ok(json!({"fence": fence, "index": index, "has_module": archived.has_module}))
             }
             (Self::Fence(_), _) => Err("its primary has yet to log the fence".to_owned()),
         }

@@ -65,7 +65,10 @@ fn a_fenced_world_stands_still_through_a_failover_and_goes_on_once_the_fence_is_
     stage.run("write", json!({"text": "before"}));
     let (life, primary) = (life_in(&folder, &stage, "mischief"), stage.leader());
 
+    stage.order("world create blank");
+    let blank = ask(&stage, "PUT", "worlds/blank/fence?restore=7", b"").unwrap();
     let first = fence(&stage);
+    assert_eq!([&blank["has_module"], &first["has_module"]], [false, true]);
     assert!(life.end().unwrap().0 >= first["index"].as_u64().unwrap());
     stage.kill(primary).unwrap();
     assert_eq!(fence(&stage), first);

@@ -182,6 +182,7 @@ impl WorldCopy {
             .unwrap_or_default();
         Ok(Archived {
             fence,
+            has_module: self.delivery.progress().is_published || !self.delivery.is_running(),
             position: context.config().archiving.is_some().then_some(position),
         })
     }
