@@ -1,6 +1,6 @@
 //! What counts in the cluster that is restored into: its ledger, and the lives that the ledger has no row for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -24,8 +24,7 @@ pub(super) struct Catalog<'a> {
     pub replaced: BTreeMap<u64, Life>,
     /// The pending names, by line.
     pub pending: BTreeMap<u64, String>,
-    /// The clusters of which the ledger has a life.
-    imported: BTreeSet<FoundingId>,
+    
     /// The lives that were read from the archive.
     found: Memo<u64, Life>,
     needs: Memo<(u64, Position), Arc<Needs>>,
@@ -63,7 +62,7 @@ impl<'a> Catalog<'a> {
             replaced: replaced.collect(),
             ledger,
             pending: BTreeMap::new(),
-            imported: BTreeSet::new(),
+            
             found: Memo::default(),
             needs: Memo::default(),
         };
@@ -74,7 +73,7 @@ impl<'a> Catalog<'a> {
     fn index(&mut self) {
         let pending = self.ledger.pending.values();
         self.pending = pending.map(|it| (it.line, it.name.clone())).collect();
-        self.imported = self.ledger.lives.values().map(|it| it.cluster).collect();
+        
     }
 
     /// Goes on as if the directory had taken a record whose cut only adds to what counts.
@@ -101,9 +100,22 @@ impl<'a> Catalog<'a> {
             || spans.any(|it| it.cluster == cluster)
     }
 
-    /// Whether the ledger has nothing of a cluster, and speaks for every world, so that it can take over a whole cut.
+    /// Whether the ledger speaks for every world, and has nothing that a whole cut of a cluster could disagree with.
     pub(super) fn can_adopt(&self, cluster: FoundingId) -> bool {
-        !self.has_replaced(cluster) && !self.imported.contains(&cluster) && self.ledger.covers("")
+        !self.has_replaced(cluster)
+            && self.ledger.covers("")
+            && self.imported_trader(cluster, |_| true).is_none()
+    }
+
+    /// A life of another cluster that has been restored here by itself, and that may have traded.
+    pub(super) fn imported_trader(&self, cluster: FoundingId, is_asked: impl Fn(&Life) -> bool) -> Option<&Life> {
+        // The archive of one that came from a data folder may be behind.
+        let has_traded = |it: &&Life| {
+            self.ledger.lines.get(&it.line).is_none_or(|it| it.has_accepted_loss)
+                || self.session.facts.has_traded(&it.name)
+        };
+        let lives = self.ledger.lives.values();
+        lives.filter(|it| it.cluster == cluster && is_asked(it)).find(has_traded)
     }
 
     /// A life that has a row, or is listed.

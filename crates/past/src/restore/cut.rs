@@ -272,7 +272,7 @@ impl Attempt<'_> {
             proof.check(session, &world.from, *id)
         });
         if self.drift.is_none() {
-            let live = self.cluster.filter(|_| at == Point::End);
+            let live = self.cluster.filter(|_| at == Point::End && !session.lacks(Rule::Drift));
             let progress = live.map(|it| session.facts.progress(it.id));
             self.drift = Some(progress.transpose()?.unwrap_or_default());
         }

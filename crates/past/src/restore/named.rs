@@ -322,16 +322,15 @@ fn earlier_imports(
     catalog: &Catalog,
     targets: &BTreeMap<u64, Target>,
 ) -> Result<Vec<Conflict>> {
-    let others = (catalog.ledger.lives.values()).filter(|it| !targets.contains_key(&it.line));
-    let imported = BTreeMap::from_iter(others.map(|it| (it.cluster, &it.name)));
-    let mut conflicts = Vec::new();
+    let (mut imported, mut conflicts) = (BTreeMap::new(), Vec::new());
     for target in targets.values().filter(|it| it.standing.has_traded) {
         let life = catalog.life(target.wanted.from.nonce)?;
-        if let Some(&other) = imported.get(&life.cluster)
-            && catalog.tip(&life)? == Tip::Foreign
+        let other = || catalog.imported_trader(life.cluster, |it| !targets.contains_key(&it.line));
+        if catalog.tip(&life)? == Tip::Foreign
             && !session.lacks(Rule::Unrecorded)
+            && let Some(other) = imported.entry(life.cluster).or_insert_with(other)
         {
-            conflicts.push(Conflict::of(&life, Reason::Foreign(other.clone())));
+            conflicts.push(Conflict::of(&life, Reason::Foreign(other.name.clone())));
         }
     }
     Ok(conflicts)

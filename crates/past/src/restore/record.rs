@@ -83,8 +83,7 @@ impl<'a> Draft<'a> {
             Ok(Tip::Known(old)) => Some(old),
             _ => None,
         };
-        // With no record of a line, a loss may have been accepted for it.
-        tip.has_accepted_loss = self.accepts_loss || old.is_none_or(|it| it.has_accepted_loss);
+        tip.has_accepted_loss |= self.accepts_loss || old.is_some_and(|it| it.has_accepted_loss);
         self.lines.insert(tip.line, tip);
         old.iter().for_each(|it| self.add_life(it.life));
         self.add_life(tip.life);
@@ -105,7 +104,11 @@ impl<'a> Draft<'a> {
     /// Makes a name pending for a line, which ends at the target's state.
     pub(super) fn reserve(&mut self, target: &Target, line: u64) -> Result<()> {
         self.pending.push(target.pending(line));
-        self.put(target.tip(line))
+        let life = self.catalog.life(target.wanted.from.nonce)?;
+        // With no record of a line that has traded, a loss may have been accepted for it.
+        let is_known = matches!(self.catalog.tip(&life), Ok(Tip::Known(_)));
+        let has_accepted_loss = !is_known && target.standing.has_traded;
+        self.put(Line { has_accepted_loss, ..target.tip(line) })
     }
 
     /// Makes a deleted life count to its end.

@@ -1,4 +1,4 @@
-//! The planner's rules, by name. A test leaves each out in turn, and must then find a message that is lost or doubled.
+//! The planner's rules, by name. A test leaves each out in turn, and must then fail.
 
 /// See the [module](self).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +15,10 @@ pub enum Rule {
     FutureWorlds,
     /// No cut is made just after a deletion that left no state.
     RecentForced,
+    /// Play that goes on while the ends of the archives are fixed is no lag.
+    Drift,
+    /// A name's next world begins beyond any position that the newest directory knows of.
+    Floors,
     /// A peer is its whole line, and not only the life that was met.
     PeersByLine,
     /// A live peer never agrees.

@@ -21,7 +21,7 @@ use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
 use super::record::{self, Draft};
 use super::session::Session;
-use super::{Failure, LeftOut, LifeId, Plan, Refusal, Wanted, Work};
+use super::{Failure, LeftOut, LifeId, Plan, Refusal, Rule, Wanted, Work};
 use crate::Point;
 
 /// A cut, as the states to fill.
@@ -34,7 +34,9 @@ struct Selection<'a> {
     catalog: Catalog<'a>,
     /// By line.
     targets: BTreeMap<u64, Target>,
-    /// The optional worlds that cannot be restored, by name.
+    /// The lines that the other cluster has already, and that the record leaves alone.
+ imported: BTreeSet<u64>,
+/// The optional worlds that cannot be restored, by name.
     dropped: BTreeMap<String, Failure>,
 }
 
@@ -66,6 +68,7 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
             selection.plan(Some(selection.record(session, it, false)?))
         }
         Some(it) if it.can_adopt(selection.cluster) => {
+            let imported = selection.pass_over_imports(it);
             let (excepted, taken): (Vec<_>, Vec<_>) =
                 (selection.taken_names(it).into_iter()).partition(|it| except.contains(it));
             if !taken.is_empty() {
@@ -74,7 +77,8 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
             selection
                 .dropped
                 .extend(excepted.into_iter().map(|it| (it, Failure::NameTaken)));
-            selection.plan(Some(selection.record(session, it, true)?))
+            let plan = selection.plan(Some(selection.record(session, it, true)?));
+            Plan { left_out: imported, ..plan }
         }
         Some(it) => selection.plan_beside(session, it, except)?,
     };
@@ -153,8 +157,8 @@ pub(super) fn adopt_for(
     if !catalog.can_adopt(selection.cluster) {
         return Ok(None);
     }
-    let taken = selection
-        .taken_names(catalog)
+    selection.pass_over_imports(catalog);
+ let taken = selection.taken_names(catalog)
         .into_iter()
         .filter(|it| !is_named(it));
     selection
@@ -196,7 +200,7 @@ impl<'a> Selection<'a> {
         let mut selection = Self {
             cluster: ledger.cluster,
             catalog: Catalog::new(session, ledger, []),
-            targets: BTreeMap::new(),
+            targets: BTreeMap::new(), imported: BTreeSet::new(),
             dropped: (cut.dropped.iter().map(|it| (name_of(it.0), it.1.clone()))).collect(),
 
             source: cut.source,
@@ -230,6 +234,22 @@ impl<'a> Selection<'a> {
             }
         }
         Refusal::unless_empty(failures).map(|()| selection)
+    }
+
+    /// Takes out the lines of which a catalog has restored some life by name. None of them has traded.
+    fn pass_over_imports(&mut self, into: &Catalog) -> BTreeMap<String, LeftOut> {
+        let (ledger, mut left_out) = (&self.catalog.ledger, BTreeMap::new());
+        for life in ledger.lives.values().chain(ledger.worlds.values()) {
+            let Some(row) = into.row(life.nonce) else { continue };
+            self.imported.insert(life.line);
+            let fate = match (into.ledger.is_live(row.line), into.pending.contains_key(&row.line)) {
+                (true, _) => LeftOut::Live,
+                (_, true) => LeftOut::Pending,
+                _ => LeftOut::Deleted,
+            };
+            left_out.extend(self.targets.remove(&life.line).map(|it| (it.wanted.name, fate)));
+        }
+        left_out
     }
 
     fn failures(&self) -> BTreeMap<String, LeftOut> {
@@ -313,6 +333,8 @@ impl<'a> Selection<'a> {
             draft.put(ending_in(life.line, life.nonce, Extent::Whole))?;
         }
 
+        draft.lives.retain(|_, it| !self.imported.contains(&it.line));
+        draft.lines.retain(|it, _| !self.imported.contains(it));
         let mut record = draft.take_record();
         record.after = into.ledger.generation;
         record.cut = Some(WholeCut {
@@ -329,7 +351,7 @@ impl<'a> Selection<'a> {
             });
             record.receipts = directory::kept_receipts(tables).chain(own).collect();
         }
-        self.add_floors(session, into.ledger.cluster, &mut record)?;
+        if !session.lacks(Rule::Floors) {self.add_floors(session, into.ledger.cluster, &mut record)?;}
         record::remove_replaced(session, into, &mut record);
         Ok(record)
     }

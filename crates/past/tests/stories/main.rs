@@ -5,8 +5,9 @@ mod bisecting;
 #[path = "../../../wal/tests/log/disk.rs"]
 mod disk;
 mod folders;
-mod parting;
+
 mod reading;
 mod rehearsing;
+mod restores;
 mod studio;
 mod trading;

@@ -19,7 +19,7 @@ pub(crate) const ALL: Span = Span {
     to: Point::End,
 };
 
-static RUNTIME: LazyLock<Arc<Runtime>> =
+pub(crate) static RUNTIME: LazyLock<Arc<Runtime>> =
     LazyLock::new(|| Runtime::new(Compilation::Serial).unwrap());
 
 pub(crate) struct Studio {
