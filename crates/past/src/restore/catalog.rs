@@ -24,7 +24,7 @@ pub(super) struct Catalog<'a> {
     pub replaced: BTreeMap<u64, Life>,
     /// The pending names, by line.
     pub pending: BTreeMap<u64, String>,
-    
+
     /// The lives that were read from the archive.
     found: Memo<u64, Life>,
     needs: Memo<(u64, Position), Arc<Needs>>,
@@ -62,7 +62,7 @@ impl<'a> Catalog<'a> {
             replaced: replaced.collect(),
             ledger,
             pending: BTreeMap::new(),
-            
+
             found: Memo::default(),
             needs: Memo::default(),
         };
@@ -73,7 +73,6 @@ impl<'a> Catalog<'a> {
     fn index(&mut self) {
         let pending = self.ledger.pending.values();
         self.pending = pending.map(|it| (it.line, it.name.clone())).collect();
-        
     }
 
     /// Goes on as if the directory had taken a record whose cut only adds to what counts.
@@ -108,14 +107,23 @@ impl<'a> Catalog<'a> {
     }
 
     /// A life of another cluster that has been restored here by itself, and that may have traded.
-    pub(super) fn imported_trader(&self, cluster: FoundingId, is_asked: impl Fn(&Life) -> bool) -> Option<&Life> {
+    pub(super) fn imported_trader(
+        &self,
+        cluster: FoundingId,
+        is_asked: impl Fn(&Life) -> bool,
+    ) -> Option<&Life> {
         // The archive of one that came from a data folder may be behind.
         let has_traded = |it: &&Life| {
-            self.ledger.lines.get(&it.line).is_none_or(|it| it.has_accepted_loss)
+            self.ledger
+                .lines
+                .get(&it.line)
+                .is_none_or(|it| it.has_accepted_loss)
                 || self.session.facts.has_traded(&it.name)
         };
         let lives = self.ledger.lives.values();
-        lives.filter(|it| it.cluster == cluster && is_asked(it)).find(has_traded)
+        lives
+            .filter(|it| it.cluster == cluster && is_asked(it))
+            .find(has_traded)
     }
 
     /// A life that has a row, or is listed.

@@ -272,7 +272,9 @@ impl Attempt<'_> {
             proof.check(session, &world.from, *id)
         });
         if self.drift.is_none() {
-            let live = self.cluster.filter(|_| at == Point::End && !session.lacks(Rule::Drift));
+            let live = self
+                .cluster
+                .filter(|_| at == Point::End && !session.lacks(Rule::Drift));
             let progress = live.map(|it| session.facts.progress(it.id));
             self.drift = Some(progress.transpose()?.unwrap_or_default());
         }

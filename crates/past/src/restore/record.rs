@@ -108,7 +108,10 @@ impl<'a> Draft<'a> {
         // With no record of a line that has traded, a loss may have been accepted for it.
         let is_known = matches!(self.catalog.tip(&life), Ok(Tip::Known(_)));
         let has_accepted_loss = !is_known && target.standing.has_traded;
-        self.put(Line { has_accepted_loss, ..target.tip(line) })
+        self.put(Line {
+            has_accepted_loss,
+            ..target.tip(line)
+        })
     }
 
     /// Makes a deleted life count to its end.

@@ -35,8 +35,8 @@ struct Selection<'a> {
     /// By line.
     targets: BTreeMap<u64, Target>,
     /// The lines that the other cluster has already, and that the record leaves alone.
- imported: BTreeSet<u64>,
-/// The optional worlds that cannot be restored, by name.
+    imported: BTreeSet<u64>,
+    /// The optional worlds that cannot be restored, by name.
     dropped: BTreeMap<String, Failure>,
 }
 
@@ -78,7 +78,10 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
                 .dropped
                 .extend(excepted.into_iter().map(|it| (it, Failure::NameTaken)));
             let plan = selection.plan(Some(selection.record(session, it, true)?));
-            Plan { left_out: imported, ..plan }
+            Plan {
+                left_out: imported,
+                ..plan
+            }
         }
         Some(it) => selection.plan_beside(session, it, except)?,
     };
@@ -158,7 +161,8 @@ pub(super) fn adopt_for(
         return Ok(None);
     }
     selection.pass_over_imports(catalog);
- let taken = selection.taken_names(catalog)
+    let taken = selection
+        .taken_names(catalog)
         .into_iter()
         .filter(|it| !is_named(it));
     selection
@@ -200,7 +204,8 @@ impl<'a> Selection<'a> {
         let mut selection = Self {
             cluster: ledger.cluster,
             catalog: Catalog::new(session, ledger, []),
-            targets: BTreeMap::new(), imported: BTreeSet::new(),
+            targets: BTreeMap::new(),
+            imported: BTreeSet::new(),
             dropped: (cut.dropped.iter().map(|it| (name_of(it.0), it.1.clone()))).collect(),
 
             source: cut.source,
@@ -240,14 +245,23 @@ impl<'a> Selection<'a> {
     fn pass_over_imports(&mut self, into: &Catalog) -> BTreeMap<String, LeftOut> {
         let (ledger, mut left_out) = (&self.catalog.ledger, BTreeMap::new());
         for life in ledger.lives.values().chain(ledger.worlds.values()) {
-            let Some(row) = into.row(life.nonce) else { continue };
+            let Some(row) = into.row(life.nonce) else {
+                continue;
+            };
             self.imported.insert(life.line);
-            let fate = match (into.ledger.is_live(row.line), into.pending.contains_key(&row.line)) {
+            let fate = match (
+                into.ledger.is_live(row.line),
+                into.pending.contains_key(&row.line),
+            ) {
                 (true, _) => LeftOut::Live,
                 (_, true) => LeftOut::Pending,
                 _ => LeftOut::Deleted,
             };
-            left_out.extend(self.targets.remove(&life.line).map(|it| (it.wanted.name, fate)));
+            left_out.extend(
+                self.targets
+                    .remove(&life.line)
+                    .map(|it| (it.wanted.name, fate)),
+            );
         }
         left_out
     }
@@ -333,7 +347,9 @@ impl<'a> Selection<'a> {
             draft.put(ending_in(life.line, life.nonce, Extent::Whole))?;
         }
 
-        draft.lives.retain(|_, it| !self.imported.contains(&it.line));
+        draft
+            .lives
+            .retain(|_, it| !self.imported.contains(&it.line));
         draft.lines.retain(|it, _| !self.imported.contains(it));
         let mut record = draft.take_record();
         record.after = into.ledger.generation;
@@ -351,7 +367,9 @@ impl<'a> Selection<'a> {
             });
             record.receipts = directory::kept_receipts(tables).chain(own).collect();
         }
-        if !session.lacks(Rule::Floors) {self.add_floors(session, into.ledger.cluster, &mut record)?;}
+        if !session.lacks(Rule::Floors) {
+            self.add_floors(session, into.ledger.cluster, &mut record)?;
+        }
         record::remove_replaced(session, into, &mut record);
         Ok(record)
     }

@@ -1,1 +1,125 @@
-//! x
+//! Histories that the generator finds only once in thousands. Each keeps its coins, and does not without its rule.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use reprise_past::Point::{self, End};
+use reprise_past::restore::Rule;
+
+use crate::model::{Lack, LifeNumber, Model, timestamp};
+
+const BOUND: usize = 1;
+const RUN: usize = 2;
+const SETTLED: usize = 3;
+
+/// `history` begins with a hub, which is life 0 and has two coins.
+fn needs(lack: Lack, history: impl Fn(&mut Model)) {
+    let play = |lacks| {
+        let mut model = Model::new();
+        model.lacks = lacks;
+        model.publish("hub", [0, 1], 0);
+        history(&mut model);
+        model.count_coins(&model.tips());
+    };
+    play(None);
+    let outcome = catch_unwind(AssertUnwindSafe(|| play(Some(lack))));
+    assert!(
+        outcome.is_err() || !cfg!(debug_assertions),
+        "it passes without {lack:?}"
+    );
+}
+
+impl Model {
+    fn point(&mut self) -> Point {
+        self.now += 2;
+        Point::Time(timestamp(self.now - 1))
+    }
+
+    /// Deletes the worlds of these names, and restores those lives in their places, unless that is refused.
+    fn replace(&mut self, worlds: &[(&str, LifeNumber)], at: Point) -> Option<Vec<LifeNumber>> {
+        let live = Vec::from_iter(worlds.iter().filter_map(|it| self.find(it.0)));
+        live.into_iter().for_each(|it| self.delete(it));
+        self.restore(&self.named(worlds, at)).ok()?;
+        let lives = Vec::from_iter(worlds.iter().map(|it| self.fill(it.0, 0)));
+        lives.iter().for_each(|&it| self.open(it));
+        Some(lives)
+    }
+
+    fn settle_all(&mut self, life: LifeNumber) {
+        while !self.lives[life].state().outbox.is_empty() {
+            self.advance(life, 0, true);
+        }
+    }
+}
+
+#[test]
+fn a_restored_sender_repeats_a_bound_message_and_then_goes_back_twice_to_before_the_binding() {
+    needs(Lack::Planner(Rule::Forebears), |model| {
+        let (shop, before) = (model.publish("shop", [], 0), model.point());
+        model.pay(0, 0, "shop", BOUND);
+        let second = model.replace(&[("hub", 0)], End).unwrap()[0];
+        // The repeat leaves no trace in the sender's log.
+        model.advance(second, 0, true);
+        model.delete(shop);
+
+        model.replace(&[("hub", 0)], End).unwrap();
+        model.replace(&[("hub", 0)], before);
+    });
+}
+
+#[test]
+fn a_message_is_bound_to_a_life_that_no_longer_counts_and_its_line_is_then_undone() {
+    needs(Lack::FollowsLines, |model| {
+        let (bank, before) = (model.publish("bank", [2], 0), model.point());
+        let shop = model.publish("shop", [], 0);
+        model.pay(0, 0, "shop", BOUND);
+        let on_its_way = model.point();
+        model.advance(0, 0, true);
+        let lives = model
+            .replace(&[("hub", 0), ("shop", shop)], on_its_way)
+            .unwrap();
+        model.pay(bank, 2, "shop", SETTLED);
+        model.delete(lives[1]);
+        model.replace(&[("bank", bank)], before).unwrap();
+
+        // The final receipts of the shop's first life say that the message was delivered.
+        model.settle_all(lives[0]);
+
+        assert!(model.lives[lives[0]].state().coins.contains(&0));
+    });
+}
+
+#[test]
+fn log_that_starts_counting_has_run_a_message_whose_sender_has_since_been_told_otherwise() {
+    needs(Lack::Planner(Rule::GrowthPeers), |model| {
+        let shop = model.publish("shop", [], 0);
+        model.pay(0, 0, "shop", BOUND);
+        let on_its_way = model.point();
+        model.advance(0, 0, true);
+        let lives = model
+            .replace(&[("hub", 0), ("shop", shop)], on_its_way)
+            .unwrap();
+        model.delete(lives[1]);
+        model.settle_all(lives[0]);
+
+        model.replace(&[("shop", shop)], End);
+    });
+}
+
+#[test]
+fn a_world_that_was_deleted_without_its_state_has_passed_on_a_coin_long_after_an_archive_stalled() {
+    needs(Lack::Planner(Rule::Vouching), |model| {
+        let (relay, shop) = (model.publish("relay", [], 0), model.publish("shop", [], 0));
+        model.archive_all();
+        model.pay(0, 0, "relay", RUN);
+        model.pay(relay, 0, "shop", SETTLED);
+        model.delete_without_state(relay);
+        model.now += 3600;
+        model.archive(shop);
+        model.archive_directory();
+        model.lose_cluster();
+
+        if model.restore(&crate::operator::all(End)).is_err() {
+            model.find_cluster_again();
+        }
+    });
+}

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use reprise_archive::Timeline;
 use reprise_past::Point::End;
 use reprise_past::restore::{Recordings, Request, Rule, Serial};
-use reprise_types::input::{Beginning, Input};
 use reprise_types::Revision;
+use reprise_types::input::{Beginning, Input};
 use reprise_world::World;
 
 use super::game::Game;
@@ -18,13 +18,20 @@ use crate::studio::RUNTIME;
 /// The west gives up its last entries, and goes on in an archive that begins with a snapshot of what it keeps.
 fn lose_entries(fleet: &mut Fleet, count: usize) {
     let mut old = fleet.worlds.remove("west").unwrap();
-    let archive = old.archive.in_life(Timeline { era: 1, ..old.archive.life() });
+    let archive = old.archive.in_life(Timeline {
+        era: 1,
+        ..old.archive.life()
+    });
     let mut game = Game::new(World::new(RUNTIME.clone()), old.address, archive);
     old.log.truncate(old.log.len() - count);
     (old.log.iter()).for_each(|it| game.world.apply(it, &mut Default::default()).unwrap());
     (game.archived, game.log) = (old.log.len(), old.log);
     game.archive_snapshot();
-    let beginning = Beginning { era: 1, revision: Revision::NEWEST, predecessors: None };
+    let beginning = Beginning {
+        era: 1,
+        revision: Revision::NEWEST,
+        predecessors: None,
+    };
     game.log(fleet.tick(), Input::Begin(beginning));
     fleet.worlds.insert("west".into(), game);
     fleet.record_facts("west", None);
@@ -43,9 +50,14 @@ fn a_time_before_an_accepted_loss_is_in_the_earlier_era() {
         fleet.restore(all(before));
         assert_eq!(fleet.crates()[0], ("east", vec![1]));
 
-        ["west", "east"].map(|it| fleet.delete(it));
+        for name in ["west", "east"] {
+            fleet.delete(name);
+        }
         let first = Some(reprise_types::FoundingId(fleet.cluster.0 - 1));
-        fleet.restore(Request { cluster: first, ..all(End) });
+        fleet.restore(Request {
+            cluster: first,
+            ..all(End)
+        });
         assert_eq!(fleet.crates()[0], ("east", vec![1, 2, 3]));
     });
 }
@@ -59,7 +71,10 @@ fn the_log_that_a_restore_undoes_is_read_in_every_era() {
         lose_entries(fleet, 1);
         fleet.ship("west", "north");
 
-        assert_eq!(fleet.objections(fleet.replacing(&["west"], before)), ["live east", "live north"]);
+        assert_eq!(
+            fleet.objections(fleet.replacing(&["west"], before)),
+            ["live east", "live north"]
+        );
     });
 }
 
@@ -87,9 +102,20 @@ fn the_past_that_was_lost_can_be_chosen_by_its_life() {
         recordings.pin(Timeline::first(west.nonce));
         let request = super::operator::accepting_loss(fleet.named(&["west"], End));
 
-        assert_eq!(fleet.plan_from(&recordings, request).unwrap().worlds[0].position, lost);
+        assert_eq!(
+            fleet.plan_from(&recordings, request).unwrap().worlds[0].position,
+            lost
+        );
         // A later run is told only the position.
-        assert_eq!(fleet.recordings().state(&west, lost).unwrap().world.position(), lost);
+        assert_eq!(
+            fleet
+                .recordings()
+                .state(&west, lost)
+                .unwrap()
+                .world
+                .position(),
+            lost
+        );
     });
 }
 
@@ -102,7 +128,13 @@ fn a_point_that_has_expired_is_refused_and_a_later_one_is_not() {
         fleet.remove_files(&fleet.life("west"), &format!("log/{:020}", 1));
         fleet.lose();
 
-        assert!(fleet.failure(all(early)).1.to_string().contains("goes back only to"));
+        assert!(
+            fleet
+                .failure(all(early))
+                .1
+                .to_string()
+                .contains("goes back only to")
+        );
         fleet.restore(all(late));
         assert_eq!(fleet.crates()[0], ("east", vec![1]));
     });
@@ -112,7 +144,10 @@ fn a_point_that_has_expired_is_refused_and_a_later_one_is_not() {
 fn with_folders(fleet: &Fleet, mut recordings: Recordings, names: &[&str]) -> Recordings {
     let lost = (fleet.ended.values()).filter(|it| names.contains(&&*it.address.name));
     for game in lost {
-        let home = (reprise_types::FoundingId(fleet.cluster.0 - 1), game.address.id);
+        let home = (
+            reprise_types::FoundingId(fleet.cluster.0 - 1),
+            game.address.id,
+        );
         recordings.add_folder(game.address.nonce, Box::new(game.folder()), Some(home));
     }
     recordings
@@ -122,17 +157,30 @@ fn with_folders(fleet: &Fleet, mut recordings: Recordings, names: &[&str]) -> Re
 fn worlds_are_restored_together_from_a_folder_whether_or_not_there_is_an_archive() {
     for has_archive in [false, true] {
         passes(|fleet| {
-            ["west", "east"].map(|it| fleet.stall(it));
+            for name in ["west", "east"] {
+                fleet.stall(name);
+            }
             fleet.ship("west", "east");
             fleet.lose();
             let recordings = |fleet: &Fleet| {
                 let none = || Recordings::new(None, RUNTIME.clone(), Arc::new(Serial));
-                with_folders(fleet, if has_archive { fleet.recordings() } else { none() }, &["west", "east"])
+                with_folders(
+                    fleet,
+                    if has_archive {
+                        fleet.recordings()
+                    } else {
+                        none()
+                    },
+                    &["west", "east"],
+                )
             };
 
             fleet.restore_from(recordings, fleet.named(&["west", "east"], End));
 
-            assert_eq!(fleet.crates(), [("east", vec![1]), ("west", vec![2, 3, 4, 5, 6])]);
+            assert_eq!(
+                fleet.crates(),
+                [("east", vec![1]), ("west", vec![2, 3, 4, 5, 6])]
+            );
         });
     }
 }
@@ -140,7 +188,9 @@ fn worlds_are_restored_together_from_a_folder_whether_or_not_there_is_an_archive
 #[test]
 fn a_world_from_a_folder_agrees_with_one_that_comes_later_from_the_archive() {
     needs(&[Rule::MembersAgree], |fleet| {
-        ["west", "east"].map(|it| fleet.stall(it));
+        for name in ["west", "east"] {
+            fleet.stall(name);
+        }
         fleet.ship("west", "east");
         fleet.lose();
 
@@ -161,8 +211,13 @@ fn a_folder_that_is_behind_the_archive_does_not_hide_what_followed() {
         let mut recordings = fleet.recordings();
         recordings.add_folder(west.nonce, Box::new(stale), None);
 
-        let refusal = fleet.plan_from(&recordings, fleet.named(&["west"], End)).unwrap_err();
+        let refusal = fleet
+            .plan_from(&recordings, fleet.named(&["west"], End))
+            .unwrap_err();
 
-        assert!(refusal.to_string().contains("`east`, which is live"), "{refusal}");
+        assert!(
+            refusal.to_string().contains("`east`, which is live"),
+            "{refusal}"
+        );
     });
 }

@@ -114,17 +114,28 @@ impl Fleet {
     }
 
     fn found(&mut self) {
-        let founder = Newcomer { name: "a".into(), url: "http://a:1".into(), peer: "a:2".into(), duty: Duty::Votes };
+        let founder = Newcomer {
+            name: "a".into(),
+            url: "http://a:1".into(),
+            peer: "a:2".into(),
+            duty: Duty::Votes,
+        };
         self.commit(calls::found(vec![(founder, Default::default())]));
         let (node, revision, now) = (NodeId(1), Revision::NEWEST, self.tick());
-        self.directory.log(now, Input::Revise(vec![Pledge { node, revision }]));
+        self.directory
+            .log(now, Input::Revise(vec![Pledge { node, revision }]));
     }
 
     pub(super) fn heartbeat(&mut self) {
         let (now, games) = (self.tick(), self.worlds.values().chain([&self.directory]));
-        let (interval, lulls) = (Duration::from_secs(5), games.map(|it| it.lull(now)).collect());
+        let (interval, lulls) = (
+            Duration::from_secs(5),
+            games.map(|it| it.lull(now)).collect(),
+        );
         let heartbeat = Heartbeat { interval, lulls };
-        heartbeat.write(&*self.own_bucket, self.cluster, NodeId(1), true).unwrap();
+        heartbeat
+            .write(&*self.own_bucket, self.cluster, NodeId(1), true)
+            .unwrap();
     }
 
     /// Loses the cluster, and founds an empty one that goes on with its archive.
@@ -158,7 +169,11 @@ impl Fleet {
     /// Starts the log of a world that the directory has just listed.
     pub(super) fn begin(&mut self, name: &str) {
         let row = directory::find(self.tables(), name).unwrap();
-        let address = Address { name: row.name, id: row.id, nonce: row.nonce };
+        let address = Address {
+            name: row.name,
+            id: row.id,
+            nonce: row.nonce,
+        };
         let archive = Archive::new(self.own_bucket.clone(), name, Timeline::first(row.nonce));
         let mut game = Game::new(World::new(RUNTIME.clone()), address.clone(), archive);
         let beginning = Beginning {
@@ -221,9 +236,19 @@ impl Fleet {
     pub(super) fn delete(&mut self, name: &str) -> LifeId {
         let Game { world, address, .. } = &self.worlds[name];
         let heard = world.outside().correspondents();
-        let heard = directory::heard_of(self.tables(), heard.map(|(&nonce, it)| (&*it.name, nonce, it.position)));
-        let receipts = world.is_published().then(|| world.outside().final_receipts());
-        let call = directory::delete_world_leaving(address.id, world.position(), receipts.as_deref(), heard);
+        let heard = directory::heard_of(
+            self.tables(),
+            heard.map(|(&nonce, it)| (&*it.name, nonce, it.position)),
+        );
+        let receipts = world
+            .is_published()
+            .then(|| world.outside().final_receipts());
+        let call = directory::delete_world_leaving(
+            address.id,
+            world.position(),
+            receipts.as_deref(),
+            heard,
+        );
         self.end(name);
         self.commit(call);
         self.life(name)
@@ -247,7 +272,9 @@ impl Fleet {
     /// Removes the files of a life whose paths go on so.
     pub(super) fn remove_files(&self, life: &LifeId, start: &str) {
         let start = format!("{}/{}/{start}", life.name, Timeline::first(life.nonce));
-        self.bucket.contents().retain(|path, _| !path.starts_with(&start));
+        self.bucket
+            .contents()
+            .retain(|path, _| !path.starts_with(&start));
     }
 
     /// Puts a crate in the outbox, and no more.
@@ -278,27 +305,56 @@ impl Fleet {
         let Some(bound) = message.bound_to else {
             let to = self.worlds.get(name).map(|it| it.address.clone());
             return !directory::is_pending(self.tables(), name)
-                && self.hear(from, OutsideInput::Bind { name: queue, through, to });
+                && self.hear(
+                    from,
+                    OutsideInput::Bind {
+                        name: queue,
+                        through,
+                        to,
+                    },
+                );
         };
-        if let Some(receiver) = self.worlds.get(&bound.name).filter(|it| it.address == bound) {
+        if let Some(receiver) = self
+            .worlds
+            .get(&bound.name)
+            .filter(|it| it.address == bound)
+        {
             let receiver = &receiver.world;
-            let receipt = receiver.outside().receipt(message.stream, receiver.position());
-            let parcel = sender.outside().parcel(name, (0, through), sender.position());
+            let receipt = receiver
+                .outside()
+                .receipt(message.stream, receiver.position());
+            let parcel = sender
+                .outside()
+                .parcel(name, (0, through), sender.position());
             return match receipt.filter(|it| it.outcomes.of(through).is_some()) {
                 Some(receipt) => self.hear(from, Settlement::Receipt(receipt).into_input(name)),
-                None => receiver.is_published() && self.hear(&bound.name, OutsideInput::Parcel(parcel.unwrap())),
+                None => {
+                    receiver.is_published()
+                        && self.hear(&bound.name, OutsideInput::Parcel(parcel.unwrap()))
+                }
             };
         }
-        let follow = |to| OutsideInput::Follow { name: queue, from: bound.nonce, to };
+        let follow = |to| OutsideInput::Follow {
+            name: queue,
+            from: bound.nonce,
+            to,
+        };
         let receipts = match directory::receiver(self.tables(), &bound) {
             Some(Receiver::Pending) => return false,
-            Some(Receiver::Live(row)) => return self.hear(from, follow(self.worlds[&row.name].address.clone())),
-            Some(Receiver::Ended { last, .. }) if last.nonce != bound.nonce => return self.hear(from, follow(last)),
+            Some(Receiver::Live(row)) => {
+                return self.hear(from, follow(self.worlds[&row.name].address.clone()));
+            }
+            Some(Receiver::Ended { last, .. }) if last.nonce != bound.nonce => {
+                return self.hear(from, follow(last));
+            }
             Some(Receiver::Ended { receipts, .. }) => receipts,
             None => directory::receipts_of(self.tables(), &bound),
         };
         let ended = receipts.and_then(|it| final_receipt(&it, &bound, message.stream));
-        self.hear(from, ended.unwrap_or(Settlement::Gone(bound)).into_input(name))
+        self.hear(
+            from,
+            ended.unwrap_or(Settlement::Gone(bound)).into_input(name),
+        )
     }
 
     /// Delivers all that waits, and then gives the crates of each live world that has any.
@@ -321,6 +377,14 @@ impl Fleet {
 }
 
 fn new_directory(bucket: Arc<dyn Bucket>, cluster: FoundingId) -> Game {
-    let address = Address { name: String::new(), id: WorldId::DIRECTORY, nonce: cluster.0 };
-    Game::new(World::directory(RUNTIME.clone()), address, Archive::directory(bucket, cluster))
+    let address = Address {
+        name: String::new(),
+        id: WorldId::DIRECTORY,
+        nonce: cluster.0,
+    };
+    Game::new(
+        World::directory(RUNTIME.clone()),
+        address,
+        Archive::directory(bucket, cluster),
+    )
 }

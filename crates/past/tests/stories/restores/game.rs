@@ -27,7 +27,14 @@ pub(super) struct Game {
 
 impl Game {
     pub(super) fn new(world: World, address: Address, archive: Archive) -> Self {
-        Self { world, address, archive, log: Vec::new(), archived: 0, is_stalled: false }
+        Self {
+            world,
+            address,
+            archive,
+            log: Vec::new(),
+            archived: 0,
+            is_stalled: false,
+        }
     }
 
     pub(super) fn last(&self) -> LogIndex {
@@ -36,7 +43,10 @@ impl Game {
 
     pub(super) fn log(&mut self, time: Timestamp, input: impl Into<Input>) -> Output {
         let seed = u128::from(self.address.nonce) << 64 | self.log.len() as u128;
-        let (batch, mut output) = (Batch::new(time, seed.to_le_bytes(), vec![input.into()]), Output::default());
+        let (batch, mut output) = (
+            Batch::new(time, seed.to_le_bytes(), vec![input.into()]),
+            Output::default(),
+        );
         self.world.apply(&batch, &mut output).unwrap();
         self.log.push(batch);
         if !self.is_stalled {
@@ -55,8 +65,11 @@ impl Game {
             action,
         };
         for notice in self.log(time, Input::Keyed(Box::new(keyed))).notices {
-            if let NoticeBody::Answer(answer) = notice.body {
-                assert!(matches!(&answer, Answer::Ran(it) if it.result.is_ok()), "{answer:?}");
+            if let NoticeBody::Answered(answer) = notice.body {
+                assert!(
+                    matches!(&answer, Answer::Ran(it) if it.result.is_ok()),
+                    "{answer:?}"
+                );
             }
         }
     }
@@ -67,7 +80,10 @@ impl Game {
     }
 
     fn entries(&self, after: usize) -> Vec<Entry> {
-        let entry = |batch| Entry { epoch: Epoch(1), data: wire::encode(batch).into() };
+        let entry = |batch| Entry {
+            epoch: Epoch(1),
+            data: wire::encode(batch).into(),
+        };
         self.log[after..].iter().map(entry).collect()
     }
 
@@ -100,9 +116,19 @@ impl Game {
             epoch: Epoch(1),
             configuration: Default::default(),
         };
-        let writer = Writer::new(disk.clone(), label, self.world.freeze(), None, 0, SnapshotOptions::default());
+        let writer = Writer::new(
+            disk.clone(),
+            label,
+            self.world.freeze(),
+            None,
+            0,
+            SnapshotOptions::default(),
+        );
         let snapshot = writer.run().unwrap().record_proof(&*disk).unwrap();
-        let policy = Policy { snapshot_interval: Duration::ZERO, retention: Duration::from_hours(168) };
+        let policy = Policy {
+            snapshot_interval: Duration::ZERO,
+            retention: Duration::from_hours(168),
+        };
         let upload = Upload::plan(self.archive.clone(), policy, disk, snapshot, false);
         assert!(upload.unwrap().unwrap().step(usize::MAX).unwrap().is_none());
     }
@@ -112,13 +138,21 @@ impl Game {
         KeptLog {
             folder: Arc::new(Disk::default()),
             world: self.address.id,
-            log: WorldLog { entries: self.entries(0), commit: self.last(), ..WorldLog::default() },
+            log: WorldLog {
+                entries: self.entries(0),
+                commit: self.last(),
+                ..WorldLog::default()
+            },
         }
     }
 
     pub(super) fn crates(&self) -> Vec<u64> {
         let tables = self.world.tables();
         let rows = tables.schema().table_id("cargo").map(|it| tables.rows(it));
-        Vec::from_iter(rows.into_iter().flatten().map(|it| u64::from_packed(it).unwrap()))
+        Vec::from_iter(
+            rows.into_iter()
+                .flatten()
+                .map(|it| u64::from_packed(it).unwrap()),
+        )
     }
 }

@@ -41,12 +41,21 @@ fn a_world_goes_back_no_further_than_is_allowed() {
         fleet.wait(20);
         fleet.play("west");
         fleet.lose();
-        let request = |seconds| Request { max_rollback: Some(Duration::from_secs(seconds)), assumes_idle: true, ..all(End) };
+        let request = |seconds| Request {
+            max_rollback: Some(Duration::from_secs(seconds)),
+            assumes_idle: true,
+            ..all(End)
+        };
 
         let (world, failure) = fleet.failure(request(10));
 
         assert_eq!(world, "west");
-        assert!(failure.to_string().contains("`east`. Allow that with `--max-rollback 21s`"), "{failure}");
+        assert!(
+            failure
+                .to_string()
+                .contains("`east`. Allow that with `--max-rollback 21s`"),
+            "{failure}"
+        );
         assert_eq!(rolled_back(&fleet.restore(request(21))), ["west"]);
     });
 }
@@ -96,7 +105,10 @@ fn so_it_does_whatever_the_clocks_say() {
         fleet.lose();
 
         assert_eq!(fleet.failure(all(End)), ("east".into(), Failure::Lagging));
-        fleet.restore(Request { max_rollback: Some(Duration::from_hours(1)), ..all(End) });
+        fleet.restore(Request {
+            max_rollback: Some(Duration::from_hours(1)),
+            ..all(End)
+        });
         fleet.assert_each_crate_is_in_one_place();
     });
 }
@@ -185,7 +197,10 @@ fn no_cut_is_made_just_after_a_world_was_deleted_without_its_state() {
         fleet.delete_without_state("relay");
         fleet.lose();
 
-        assert!(matches!(fleet.plan(all(End)), Err(Refusal::RecentForcedDeletion(_))));
+        assert!(matches!(
+            fleet.plan(all(End)),
+            Err(Refusal::RecentForcedDeletion(_))
+        ));
         fleet.restore(accepting_loss(all(End)));
     });
 }
@@ -209,22 +224,42 @@ fn a_message_for_a_world_that_had_ended_is_settled_by_its_final_receipts() {
 fn a_template_and_its_unfilled_match_come_back_with_their_terms() {
     passes(|fleet| {
         let (world, nonce) = (fleet.game("west").address.id, fleet.draw());
-        let terms = Template { world, max_matches: 9, ..Template::default() };
+        let terms = Template {
+            world,
+            max_matches: 9,
+            ..Template::default()
+        };
         fleet.commit(directory::set_template(world, Some(terms)));
-        fleet.commit(directory::create_match(world, "x", Identity::OWNER, nonce, &[]));
+        fleet.commit(directory::create_match(
+            world,
+            "x",
+            Identity::OWNER,
+            nonce,
+            &[],
+        ));
         fleet.begin("west--x");
         fleet.lose();
 
         let plan = fleet.record(all(End));
 
-        let [_, template, unfilled] = &plan.worlds[..] else { panic!("{plan:?}") };
+        let [_, template, unfilled] = &plan.worlds[..] else {
+            panic!("{plan:?}")
+        };
         assert_eq!(unfilled.position, Position(0));
         // The run dies as the worlds are created.
-        [unfilled, template].into_iter().for_each(|it| fleet.create_pending(it));
+        [unfilled, template]
+            .into_iter()
+            .for_each(|it| fleet.create_pending(it));
         let id = fleet.game("west").address.id;
-        assert_eq!(directory::template(fleet.tables(), id).unwrap().max_matches, 9);
+        assert_eq!(
+            directory::template(fleet.tables(), id).unwrap().max_matches,
+            9
+        );
         let own = fleet.game("west--x").address.id;
-        assert_eq!(directory::match_of(fleet.tables(), own).unwrap().template, id);
+        assert_eq!(
+            directory::match_of(fleet.tables(), own).unwrap().template,
+            id
+        );
     });
 }
 
@@ -234,7 +269,9 @@ fn an_earlier_time_does_not_undo_the_closing_of_a_world_or_bring_back_a_quota_th
         let set_quota = |fleet: &mut Fleet, bytes| {
             fleet.commit(directory::set_quota("west", bytes));
             let now = fleet.tick();
-            fleet.game("west").ask(now, reprise_types::input::Action::SetQuota(bytes));
+            fleet
+                .game("west")
+                .ask(now, reprise_types::input::Action::SetQuota(bytes));
         };
         set_quota(fleet, Some(7_654_321));
         let then = fleet.point();
@@ -248,7 +285,10 @@ fn an_earlier_time_does_not_undo_the_closing_of_a_world_or_bring_back_a_quota_th
 
         let id = fleet.game("west").address.id;
         let settings = directory::settings(fleet.tables(), id);
-        assert_eq!((settings.quota_bytes, settings.testers), (None, Some(Vec::new())));
+        assert_eq!(
+            (settings.quota_bytes, settings.testers),
+            (None, Some(Vec::new()))
+        );
     });
 }
 
@@ -256,7 +296,9 @@ fn an_earlier_time_does_not_undo_the_closing_of_a_world_or_bring_back_a_quota_th
 fn a_quota_that_only_the_state_has_outlives_its_cluster() {
     passes(|fleet| {
         let now = fleet.tick();
-        fleet.game("west").ask(now, reprise_types::input::Action::SetQuota(Some(2 << 20)));
+        fleet
+            .game("west")
+            .ask(now, reprise_types::input::Action::SetQuota(Some(2 << 20)));
         fleet.lose();
 
         fleet.restore(all(End));
@@ -287,10 +329,19 @@ fn a_world_that_was_begun_afresh_is_neither_overwritten_nor_taken_for_the_lost_o
         let old = fleet.cluster;
         fleet.lose();
         fleet.publish("east");
-        let from_old = |request| Request { cluster: Some(old), ..request };
+        let from_old = |request| Request {
+            cluster: Some(old),
+            ..request
+        };
 
-        assert_eq!(fleet.plan(all(End)).unwrap_err(), Refusal::AmbiguousCluster(vec![old, fleet.cluster]));
-        assert_eq!(fleet.plan(from_old(all(End))).unwrap_err(), Refusal::NamesTaken(vec!["east".into()]));
+        assert_eq!(
+            fleet.plan(all(End)).unwrap_err(),
+            Refusal::AmbiguousCluster(vec![old, fleet.cluster])
+        );
+        assert_eq!(
+            fleet.plan(from_old(all(End))).unwrap_err(),
+            Refusal::NamesTaken(vec!["east".into()])
+        );
         let plan = fleet.restore(from_old(all_except(&["east"], End)));
 
         assert!(matches!(plan.left_out["east"], LeftOut::Failed(_)));
@@ -310,8 +361,16 @@ fn a_cluster_that_has_gone_on_since_it_was_replaced_must_be_chosen_or_passed_ove
         fleet.cluster = new;
         fleet.heartbeat();
 
-        assert_eq!(fleet.drill(all(End)).unwrap_err(), Refusal::AmbiguousCluster(vec![old, new]));
-        let plan = fleet.drill(Request { cluster: Some(new), ..all(End) }).unwrap();
+        assert_eq!(
+            fleet.drill(all(End)).unwrap_err(),
+            Refusal::AmbiguousCluster(vec![old, new])
+        );
+        let plan = fleet
+            .drill(Request {
+                cluster: Some(new),
+                ..all(End)
+            })
+            .unwrap();
         assert_eq!(plan.worlds[1].from, fleet.life("west"));
     });
 }

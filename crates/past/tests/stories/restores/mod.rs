@@ -39,7 +39,9 @@ fn needs(rules: &[impl Into<Without> + Copy], story: impl Fn(&mut Fleet)) {
     story(&mut Fleet::trading_pair(None));
     for rule in rules.iter().filter(|_| cfg!(debug_assertions)) {
         let without = (*rule).into();
-        let outcome = catch_unwind(AssertUnwindSafe(|| story(&mut Fleet::trading_pair(Some(without)))));
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            story(&mut Fleet::trading_pair(Some(without)))
+        }));
         assert!(outcome.is_err(), "the story passes without {without:?}");
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use reprise_directory::{self as directory, Filling, Place};
 use reprise_past::Point;
 use reprise_past::restore::{
-    Failure, LifeId, Plan, Planned, Reason, Recordings, Refusal, Replaced, Request, Scope, Serial, Wanted,
+    Failure, LifeId, Plan, Planned, Reason, Recordings, Refusal, Replaced, Request, Scope, Serial,
+    Wanted,
 };
 use reprise_types::input::{Action, Succession};
 use reprise_types::{Identity, Position};
@@ -23,12 +24,19 @@ pub(super) fn all_except(names: &[&str], at: Point) -> Request {
 }
 
 pub(super) fn wanted(name: &str, from: &LifeId) -> Wanted {
-    Wanted { name: name.to_owned(), from: from.clone(), settings: Default::default() }
+    Wanted {
+        name: name.to_owned(),
+        from: from.clone(),
+        settings: Default::default(),
+    }
 }
 
 /// These lives, each under its own name.
 pub(super) fn lives(lives: &[&LifeId], at: Point) -> Request {
-    Request::new(Scope::Named(lives.iter().map(|it| wanted(&it.name, it)).collect()), at)
+    Request::new(
+        Scope::Named(lives.iter().map(|it| wanted(&it.name, it)).collect()),
+        at,
+    )
 }
 
 pub(super) fn renamed(life: &LifeId, name: &str, at: Point) -> Request {
@@ -36,7 +44,10 @@ pub(super) fn renamed(life: &LifeId, name: &str, at: Point) -> Request {
 }
 
 pub(super) fn accepting_loss(request: Request) -> Request {
-    Request { accepts_loss: true, ..request }
+    Request {
+        accepts_loss: true,
+        ..request
+    }
 }
 
 pub(super) fn names(plan: &Plan) -> Vec<&str> {
@@ -60,7 +71,12 @@ impl Fleet {
     pub(super) fn replacing(&self, names: &[&str], at: Point) -> Request {
         let live = names.iter().filter_map(|it| self.worlds.get(*it));
         Request {
-            replaced: live.map(|it| Replaced { nonce: it.address.nonce, fence: None }).collect(),
+            replaced: live
+                .map(|it| Replaced {
+                    nonce: it.address.nonce,
+                    fence: None,
+                })
+                .collect(),
             ..self.named(names, at)
         }
     }
@@ -88,7 +104,11 @@ impl Fleet {
         self.plan_from(&self.recordings(), request)
     }
 
-    pub(super) fn plan_from(&self, recordings: &Recordings, mut request: Request) -> Result<Plan, Refusal> {
+    pub(super) fn plan_from(
+        &self,
+        recordings: &Recordings,
+        mut request: Request,
+    ) -> Result<Plan, Refusal> {
         request.ledger = request.ledger.or_else(|| Some(self.ledger()));
         recordings.plan(&self.with_lack(request))
     }
@@ -98,10 +118,18 @@ impl Fleet {
         self.record_from(|fleet| fleet.recordings(), request)
     }
 
-    pub(super) fn record_from(&mut self, recordings: impl Fn(&Self) -> Recordings, mut request: Request) -> Plan {
+    pub(super) fn record_from(
+        &mut self,
+        recordings: impl Fn(&Self) -> Recordings,
+        mut request: Request,
+    ) -> Plan {
         let (run, mut names) = (self.draw(), Vec::new());
         for replaced in &mut request.replaced {
-            let game = self.worlds.values_mut().find(|it| it.address.nonce == replaced.nonce).unwrap();
+            let game = self
+                .worlds
+                .values_mut()
+                .find(|it| it.address.nonce == replaced.nonce)
+                .unwrap();
             game.catch_up();
             let (id, last) = (game.address.id, game.last());
             names.push(game.address.name.clone());
@@ -109,9 +137,14 @@ impl Fleet {
             replaced.fence = directory::fence_of(self.tables(), id).map(|it| (it.number, last));
         }
         self.heartbeat();
-        let plan = self.plan_from(&recordings(self), request).unwrap_or_else(|it| panic!("{it}"));
+        let plan = self
+            .plan_from(&recordings(self), request)
+            .unwrap_or_else(|it| panic!("{it}"));
         names.iter().for_each(|it| self.end(it));
-        let calls = plan.record.iter().flat_map(|it| directory::record_calls(run, Identity::OWNER, it));
+        let calls = plan
+            .record
+            .iter()
+            .flat_map(|it| directory::record_calls(run, Identity::OWNER, it));
         calls.for_each(|it| self.commit(it));
         plan
     }
@@ -121,7 +154,11 @@ impl Fleet {
         self.restore_from(|fleet| fleet.recordings(), request)
     }
 
-    pub(super) fn restore_from(&mut self, recordings: impl Fn(&Self) -> Recordings, request: Request) -> Plan {
+    pub(super) fn restore_from(
+        &mut self,
+        recordings: impl Fn(&Self) -> Recordings,
+        request: Request,
+    ) -> Plan {
         let plan = self.record_from(&recordings, request);
         let recordings = recordings(self);
         for world in &plan.worlds {
@@ -135,7 +172,10 @@ impl Fleet {
     pub(super) fn create_pending(&mut self, world: &Planned) {
         let filling = Filling {
             name: world.name.clone(),
-            source: Place { life: world.from.nonce, position: world.position },
+            source: Place {
+                life: world.from.nonce,
+                position: world.position,
+            },
             nonce: self.draw(),
             cluster: self.cluster,
             caller: Identity::OWNER,
@@ -148,7 +188,10 @@ impl Fleet {
     fn fill(&mut self, world: &Planned, recordings: &Recordings) {
         if world.position > Position(0) {
             let mut state = recordings.state(&world.from, world.position).unwrap().world;
-            state.bequeath(Some((&world.from.name, world.from.nonce)), Succession::Latest);
+            state.bequeath(
+                Some((&world.from.name, world.from.nonce)),
+                Succession::Latest,
+            );
             state.prepare_successor(false);
             self.send_state(&state, &world.name);
         }
@@ -156,9 +199,15 @@ impl Fleet {
 
     /// A copy has no record, and begins a line of its own.
     pub(super) fn copy(&mut self, life: &LifeId, name: &str, at: Point) {
-        let plan = self.plan(Request::new(Scope::Copies(vec![wanted(name, life)]), at)).unwrap();
+        let plan = self
+            .plan(Request::new(Scope::Copies(vec![wanted(name, life)]), at))
+            .unwrap();
         assert!(plan.record.is_none());
-        let mut state = self.recordings().state(life, plan.worlds[0].position).unwrap().world;
+        let mut state = self
+            .recordings()
+            .state(life, plan.worlds[0].position)
+            .unwrap()
+            .world;
         state.bequeath(Some((&life.name, life.nonce)), Succession::Copy);
         state.disown_messages();
         self.create(name);
@@ -193,7 +242,9 @@ impl Fleet {
     /// The other worlds that a refusal asks for, and those that it asks to have deleted.
     pub(super) fn needed(&mut self, request: Request) -> (Vec<String>, Vec<String>) {
         match self.plan(request) {
-            Err(Refusal::Disagreement { needed, to_delete, .. }) => (needed, to_delete),
+            Err(Refusal::Disagreement {
+                needed, to_delete, ..
+            }) => (needed, to_delete),
             other => panic!("{other:?}"),
         }
     }

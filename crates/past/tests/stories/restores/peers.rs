@@ -55,7 +55,10 @@ fn nor_if_its_peer_has_been_deleted_since_and_was_there_before() {
             assert_eq!(fleet.needed(fleet.named(&[world], before)).0, [peer]);
         }
         fleet.restore(fleet.named(&["west", "east"], before));
-        assert_eq!(fleet.crates(), [("east", vec![1]), ("west", vec![2, 3, 4, 5, 6])]);
+        assert_eq!(
+            fleet.crates(),
+            [("east", vec![1]), ("west", vec![2, 3, 4, 5, 6])]
+        );
     });
 }
 
@@ -66,29 +69,53 @@ fn a_message_that_had_yet_to_leave_at_the_point_counts_as_undone() {
         let sent = Point::Position(fleet.game("west").world.position());
         fleet.crates();
 
-        assert_eq!(fleet.objections(fleet.replacing(&["west"], sent)), ["live east"]);
+        assert_eq!(
+            fleet.objections(fleet.replacing(&["west"], sent)),
+            ["live east"]
+        );
     });
 }
 
 #[test]
 fn a_dry_run_names_every_world_that_is_needed_before_any_is_deleted() {
     needs(&[Rule::LivePeers], |fleet| {
-        ["hub", "far", "farther", "idle"].map(|it| fleet.publish(it));
+        for name in ["hub", "far", "farther", "idle"] {
+            fleet.publish(name);
+        }
         (0..2).for_each(|_| fleet.ship("west", "east"));
         let before = fleet.point();
         fleet.publish("young");
-        for (from, to) in [("west", "hub"), ("east", "hub"), ("east", "far"), ("far", "farther"), ("hub", "young")] {
+        for (from, to) in [
+            ("west", "hub"),
+            ("east", "hub"),
+            ("east", "far"),
+            ("far", "farther"),
+            ("hub", "young"),
+        ] {
             fleet.ship(from, to);
         }
 
         let (needed, to_delete) = fleet.needed(fleet.replacing(&["west", "hub"], before));
-        assert_eq!((needed.join(" "), to_delete.join(" ")), ("east far farther".into(), "young".into()));
-        let without_cluster = fleet.drill(fleet.named(&["west", "hub"], before)).unwrap_err();
-        assert!(without_cluster.to_string().contains("--with east,far,farther"), "{without_cluster}");
+        assert_eq!(
+            (needed.join(" "), to_delete.join(" ")),
+            ("east far farther".into(), "young".into())
+        );
+        let without_cluster = fleet
+            .drill(fleet.named(&["west", "hub"], before))
+            .unwrap_err();
+        assert!(
+            without_cluster
+                .to_string()
+                .contains("--with east,far,farther"),
+            "{without_cluster}"
+        );
 
         fleet.delete("young");
         fleet.restore(fleet.replacing(&["west", "hub", "east", "far", "farther"], before));
-        assert_eq!(fleet.crates(), [("east", vec![1, 2]), ("west", vec![3, 4, 5, 6])]);
+        assert_eq!(
+            fleet.crates(),
+            [("east", vec![1, 2]), ("west", vec![3, 4, 5, 6])]
+        );
     });
 }
 
@@ -98,9 +125,14 @@ fn a_world_whose_archive_may_lack_its_end_is_refused_only_if_it_can_trade() {
         fleet.publish_module("bank", "bank");
         fleet.stall("west");
         fleet.ship("west", "east");
-        ["west", "bank"].map(|it| fleet.delete_without_state(it));
+        for name in ["west", "bank"] {
+            fleet.delete_without_state(name);
+        }
 
-        assert_eq!(fleet.objections(fleet.named(&["west"], End)), ["incomplete west"]);
+        assert_eq!(
+            fleet.objections(fleet.named(&["west"], End)),
+            ["incomplete west"]
+        );
         fleet.restore(fleet.named(&["bank"], End));
     });
 }
@@ -114,7 +146,10 @@ fn so_is_one_whose_log_cannot_be_read_beyond_the_point() {
         let west = fleet.delete("west");
         fleet.remove_files(&west, &format!("log/{next:020}"));
 
-        assert_eq!(fleet.objections(lives(&[&west], before)), ["unreadable west"]);
+        assert_eq!(
+            fleet.objections(lives(&[&west], before)),
+            ["unreadable west"]
+        );
     });
 }
 
@@ -125,7 +160,10 @@ fn an_earlier_life_does_not_undo_the_messages_of_a_later_one() {
         fleet.restore(lives(&[&first], End));
         fleet.ship("west", "east");
 
-        assert_eq!(fleet.plan(renamed(&first, "twin", End)).unwrap_err(), Refusal::LinesLive(vec![("west".into(), "west".into())]));
+        assert_eq!(
+            fleet.plan(renamed(&first, "twin", End)).unwrap_err(),
+            Refusal::LinesLive(vec![("west".into(), "west".into())])
+        );
         fleet.delete("west");
         assert_eq!(fleet.objections(lives(&[&first], End)), ["live east"]);
     });
@@ -142,7 +180,10 @@ fn an_earlier_life_does_not_bring_back_a_message_that_its_peer_has_undone() {
             fleet.wait(60);
 
             let at_its_end = Point::Position(fleet.ended[&east.nonce].world.position());
-            assert_eq!(fleet.objections(lives(&[&east], at_its_end)), ["undone west"]);
+            assert_eq!(
+                fleet.objections(lives(&[&east], at_its_end)),
+                ["undone west"]
+            );
         });
     }
 }
@@ -152,7 +193,9 @@ fn worlds_are_restored_together_again_to_a_time_before_their_last_restore() {
     passes(|fleet| {
         let (west, east, before) = (fleet.life("west"), fleet.life("east"), trade(fleet));
         fleet.restore(fleet.replacing(&["west", "east"], End));
-        ["west", "east"].map(|it| fleet.delete(it));
+        for name in ["west", "east"] {
+            fleet.delete(name);
+        }
 
         fleet.restore(lives(&[&west, &east], before));
 
@@ -163,7 +206,11 @@ fn worlds_are_restored_together_again_to_a_time_before_their_last_restore() {
 #[test]
 fn a_world_that_has_come_and_gone_since_the_point_counts_only_for_what_it_passed_on() {
     for to in ["west", "east"] {
-        let rule = if to == "west" { Rule::RecordUndone } else { Rule::LivePeers };
+        let rule = if to == "west" {
+            Rule::RecordUndone
+        } else {
+            Rule::LivePeers
+        };
         needs(&[rule], |fleet| {
             let before = fleet.point();
             fleet.publish("fair");
@@ -253,7 +300,10 @@ fn nor_with_the_life_that_has_undone_it_although_either_was_restored_before() {
                 assert_eq!(rolled_back(&plan), ["shop"]);
             }
             fleet.restore(lives(&[&shop, &payer], End));
-            assert_eq!(fleet.crates(), [("shop", vec![1]), ("west", vec![2, 3, 4, 5, 6])]);
+            assert_eq!(
+                fleet.crates(),
+                [("shop", vec![1]), ("west", vec![2, 3, 4, 5, 6])]
+            );
         });
     }
 }
@@ -265,7 +315,10 @@ fn a_deleted_world_counts_again_if_the_log_that_comes_back_needs_it() {
         fleet.restore(lives(&[&west], before));
         fleet.delete("west");
 
-        assert_eq!(fleet.restore(lives(&[&west], End)).counted_again, [shop.clone()]);
+        assert_eq!(
+            fleet.restore(lives(&[&west], End)).counted_again,
+            [shop.clone()]
+        );
         fleet.restore(lives(&[&shop], End));
 
         fleet.assert_each_crate_is_in_one_place();
@@ -282,9 +335,15 @@ fn a_loss_that_was_accepted_is_not_asked_about_again_until_it_would_be_undone() 
         let (west, last) = (fleet.delete("west"), fleet.delete("east"));
         fleet.wait(60);
 
-        assert_eq!(rolled_back(&fleet.plan(lives(&[&west, &first], End)).unwrap()), ["west"]);
+        assert_eq!(
+            rolled_back(&fleet.plan(lives(&[&west, &first], End)).unwrap()),
+            ["west"]
+        );
         assert!(rolled_back(&fleet.restore(lives(&[&west, &last], End))).is_empty());
-        assert_eq!(fleet.crates(), [("east", vec![2]), ("west", vec![3, 4, 5, 6])]);
+        assert_eq!(
+            fleet.crates(),
+            [("east", vec![2]), ("west", vec![3, 4, 5, 6])]
+        );
     });
 }
 
@@ -306,7 +365,10 @@ fn a_sender_is_not_taken_back_for_final_receipts_that_are_true() {
 
             let plan = fleet.restore(fleet.replacing(&["west", "east"], End));
 
-            assert_eq!((names(&plan), rolled_back(&plan)), (vec!["east", "west"], vec![]));
+            assert_eq!(
+                (names(&plan), rolled_back(&plan)),
+                (vec!["east", "west"], vec![])
+            );
             fleet.assert_each_crate_is_in_one_place();
         });
     }
@@ -347,7 +409,9 @@ fn a_tenant_restores_a_trader_unless_what_it_undoes_reaches_another_tenants_worl
         let late = fleet.point();
         fleet.publish("west-fair");
         fleet.ship("west", "west-fair");
-        ["west-fair", "west", "east"].map(|it| fleet.delete(it));
+        for name in ["west-fair", "west", "east"] {
+            fleet.delete(name);
+        }
         let as_tenant = |fleet: &Fleet, at| Request {
             ledger: Some(fleet.ledger().narrowed_to(vec!["we*".into()])),
             ..fleet.named(&["west"], at)
@@ -356,6 +420,9 @@ fn a_tenant_restores_a_trader_unless_what_it_undoes_reaches_another_tenants_worl
         assert_eq!(fleet.objections(as_tenant(fleet, early)), ["live east"]);
         assert_eq!(fleet.needed(as_tenant(fleet, early)).0, ["east"]);
         assert!(fleet.plan(as_tenant(fleet, End)).is_ok());
-        assert_eq!(fleet.restore(as_tenant(fleet, late)).undone[0].name, "west-fair");
+        assert_eq!(
+            fleet.restore(as_tenant(fleet, late)).undone[0].name,
+            "west-fair"
+        );
     });
 }

@@ -11,7 +11,12 @@ use super::{Fleet, Without, needs, passes};
 
 #[test]
 fn a_restore_in_steps_loses_no_message_in_whatever_order_or_form() {
-    for (behind, first, second) in [("east", "east", "west"), ("east", "west", "east"), ("west", "east", "west"), ("west", "west", "east")] {
+    for (behind, first, second) in [
+        ("east", "east", "west"),
+        ("east", "west", "east"),
+        ("west", "east", "west"),
+        ("west", "west", "east"),
+    ] {
         for is_by_name in [false, true] {
             needs(&[Rule::MembersAgree], |fleet| {
                 lose_at_the_first_message(fleet, behind);
@@ -20,7 +25,10 @@ fn a_restore_in_steps_loses_no_message_in_whatever_order_or_form() {
                     false => all_except(later, End),
                 };
 
-                assert_eq!(names(&fleet.restore(step(fleet, first, &[second]))), [first]);
+                assert_eq!(
+                    names(&fleet.restore(step(fleet, first, &[second]))),
+                    [first]
+                );
                 fleet.crates();
                 assert!(fleet.restore(step(fleet, second, &[])).record.is_none());
 
@@ -32,15 +40,21 @@ fn a_restore_in_steps_loses_no_message_in_whatever_order_or_form() {
 
 #[test]
 fn a_waiting_message_follows_a_receiver_that_has_been_renamed_and_lost_again() {
-    needs(&[Without::Rule(Rule::MembersAgree), Without::LaterDirectories], |fleet| {
-        lose_at_the_first_message(fleet, "east");
-        fleet.restore(renamed(&fleet.life("east"), "eastern", End));
-        fleet.lose();
+    needs(
+        &[Without::Rule(Rule::MembersAgree), Without::LaterDirectories],
+        |fleet| {
+            lose_at_the_first_message(fleet, "east");
+            fleet.restore(renamed(&fleet.life("east"), "eastern", End));
+            fleet.lose();
 
-        assert_eq!(names(&fleet.restore(all(End))), ["eastern", "west"]);
+            assert_eq!(names(&fleet.restore(all(End))), ["eastern", "west"]);
 
-        assert_eq!(fleet.crates(), [("eastern", vec![1]), ("west", vec![2, 3, 4, 5, 6])]);
-    });
+            assert_eq!(
+                fleet.crates(),
+                [("eastern", vec![1]), ("west", vec![2, 3, 4, 5, 6])]
+            );
+        },
+    );
 }
 
 #[test]
@@ -50,12 +64,18 @@ fn a_second_step_to_the_same_time_fills_what_the_first_has_recorded() {
         fleet.ship("west", "east");
         let then = fleet.point();
         fleet.lose();
-        let idle = |request| reprise_past::restore::Request { assumes_idle: true, ..request };
+        let idle = |request| reprise_past::restore::Request {
+            assumes_idle: true,
+            ..request
+        };
         fleet.restore(idle(all_except(&["west"], then)));
 
         for request in [all(then), fleet.named(&["west"], then)] {
             let plan = fleet.plan(idle(request)).unwrap();
-            assert_eq!((rolled_back(&plan), plan.record.is_none()), (vec!["west"], true));
+            assert_eq!(
+                (rolled_back(&plan), plan.record.is_none()),
+                (vec!["west"], true)
+            );
         }
     });
 }
@@ -95,9 +115,21 @@ fn so_it_is_although_the_first_has_passed_its_crate_on_and_gone() {
         assert_eq!(fleet.crates(), [("north", vec![1])]);
 
         fleet.delete("east");
-        let west = fleet.ended.values().find(|it| it.address.name == "west").unwrap().address.nonce;
-        let west = LifeId { name: "west".into(), nonce: west };
-        assert_eq!(fleet.objections(lives(&[&west, &east], after)), ["live north"]);
+        let west = fleet
+            .ended
+            .values()
+            .find(|it| it.address.name == "west")
+            .unwrap()
+            .address
+            .nonce;
+        let west = LifeId {
+            name: "west".into(),
+            nonce: west,
+        };
+        assert_eq!(
+            fleet.objections(lives(&[&west, &east], after)),
+            ["live north"]
+        );
     });
 }
 
@@ -185,7 +217,9 @@ fn a_restore_that_was_played_and_given_up_whole_does_not_bind_the_next() {
         fleet.lose();
         fleet.restore(all(early));
         (0..2).for_each(|_| fleet.ship("west", "east"));
-        ["west", "east"].map(|it| fleet.delete(it));
+        for name in ["west", "east"] {
+            fleet.delete(name);
+        }
 
         fleet.restore(all(late));
 
@@ -209,7 +243,10 @@ fn a_second_run_to_a_time_does_not_bring_back_what_was_played_and_deleted_since_
         let plan = fleet.restore(all(time));
 
         assert_eq!(names(&plan), ["annex"]);
-        assert_eq!(Vec::from_iter(plan.left_out.into_values()), [LeftOut::Live, LeftOut::Deleted]);
+        assert_eq!(
+            Vec::from_iter(plan.left_out.into_values()),
+            [LeftOut::Live, LeftOut::Deleted]
+        );
     });
 }
 
@@ -240,7 +277,10 @@ fn a_later_restore_goes_on_without_the_logs_of_a_lost_clusters_lives() {
         fleet.lose();
         fleet.restore(all(End));
 
-        assert_eq!(fleet.crates(), [("east", vec![1]), ("west", vec![2, 3, 4, 5, 6])]);
+        assert_eq!(
+            fleet.crates(),
+            [("east", vec![1]), ("west", vec![2, 3, 4, 5, 6])]
+        );
     });
 }
 

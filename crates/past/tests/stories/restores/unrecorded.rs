@@ -24,7 +24,8 @@ fn at_seven(fleet: &mut Fleet) {
 fn upgrade(fleet: &mut Fleet) {
     let (node, revision, now) = (NodeId(1), Revision::NEWEST, fleet.tick());
     fleet.revision = revision;
-    (fleet.worlds.values_mut()).for_each(|it| drop(it.log(now, Input::Revise(vec![Pledge { node, revision }]))));
+    (fleet.worlds.values_mut())
+        .for_each(|it| drop(it.log(now, Input::Revise(vec![Pledge { node, revision }]))));
 }
 
 #[test]
@@ -37,7 +38,10 @@ fn a_world_that_began_before_revision_8_is_restored_like_any_other() {
         (0..2).for_each(|_| _ = fleet.advance("west", "east"));
         upgrade(fleet);
 
-        assert_eq!(fleet.objections(fleet.replacing(&["west"], before)), ["live east"]);
+        assert_eq!(
+            fleet.objections(fleet.replacing(&["west"], before)),
+            ["live east"]
+        );
         fleet.restore(fleet.replacing(&["west", "east"], before));
         fleet.assert_each_crate_is_in_one_place();
     });
@@ -49,11 +53,19 @@ fn one_that_ended_before_it_is_refused_if_it_has_traded_and_so_is_its_peer() {
         at_seven(fleet);
         fleet.publish("quiet");
         let before = trade(fleet);
-        ["east", "quiet"].map(|it| fleet.delete(it));
+        for name in ["east", "quiet"] {
+            fleet.delete(name);
+        }
         upgrade(fleet);
 
-        assert_eq!(fleet.objections(fleet.named(&["east"], End)), ["unrecorded east"]);
-        assert_eq!(fleet.objections(fleet.replacing(&["west"], before)), ["unrecorded east"]);
+        assert_eq!(
+            fleet.objections(fleet.named(&["east"], End)),
+            ["unrecorded east"]
+        );
+        assert_eq!(
+            fleet.objections(fleet.replacing(&["west"], before)),
+            ["unrecorded east"]
+        );
         fleet.restore(fleet.named(&["quiet"], End));
         fleet.restore(fleet.replacing(&["west"], End));
         fleet.restore(accepting_loss(fleet.named(&["east"], End)));
@@ -63,13 +75,23 @@ fn one_that_ended_before_it_is_refused_if_it_has_traded_and_so_is_its_peer() {
 /// Loses a cluster whose archive has no directory, and gives the request for the worlds that a lister would find.
 fn lose_and_list(fleet: &mut Fleet, live: &[&str], deleted: &[&str]) -> Request {
     let listed = |names: &[&str]| names.iter().map(|it| wanted(it, &fleet.life(it))).collect();
-    let listing = Listing { cluster: Some(fleet.cluster), worlds: listed(live), deleted: listed(deleted) };
+    let listing = Listing {
+        cluster: Some(fleet.cluster),
+        worlds: listed(live),
+        deleted: listed(deleted),
+    };
     fleet.heartbeat();
-    fleet.bucket.contents().retain(|path, _| !path.starts_with(Archive::DIRECTORY));
+    fleet
+        .bucket
+        .contents()
+        .retain(|path, _| !path.starts_with(Archive::DIRECTORY));
     fleet.directory.is_stalled = true;
     fleet.lose();
     fleet.revision = Revision::NEWEST;
-    Request { listing: Some(listing), ..all(End) }
+    Request {
+        listing: Some(listing),
+        ..all(End)
+    }
 }
 
 #[test]
@@ -79,7 +101,9 @@ fn an_archive_with_no_directory_is_cut_by_a_listing_and_recorded_from_then_on() 
         fleet.publish("quiet");
         fleet.stall("east");
         fleet.ship("west", "east");
-        ["west", "quiet"].map(|it| fleet.delete(it));
+        for name in ["west", "quiet"] {
+            fleet.delete(name);
+        }
         let request = lose_and_list(fleet, &["east"], &["west", "quiet"]);
 
         assert_eq!(fleet.plan(all(End)).unwrap_err(), Refusal::NoDirectory);
@@ -101,7 +125,12 @@ fn there_a_deleted_world_whose_name_was_used_again_does_not_lose_its_last_messag
         let first = fleet.delete("west");
         fleet.publish("west");
         let mut request = lose_and_list(fleet, &["east", "west"], &[]);
-        request.listing.as_mut().unwrap().deleted.push(wanted("west", &first));
+        request
+            .listing
+            .as_mut()
+            .unwrap()
+            .deleted
+            .push(wanted("west", &first));
 
         assert_eq!(fleet.objections(request.clone()), ["superseded west"]);
         fleet.restore(accepting_loss(request));
@@ -115,7 +144,10 @@ fn a_directory_is_not_taken_for_the_last_if_a_later_cluster_has_none() {
         fleet.restore(all(End));
         let own = format!("{}/{}", Archive::DIRECTORY, fleet.cluster);
         fleet.lose();
-        fleet.bucket.contents().retain(|path, _| !path.starts_with(&own));
+        fleet
+            .bucket
+            .contents()
+            .retain(|path, _| !path.starts_with(&own));
 
         assert_eq!(fleet.plan(all(End)).unwrap_err(), Refusal::NoDirectory);
     });
@@ -127,7 +159,10 @@ fn worlds_of_a_cluster_that_is_not_replaced_come_in_only_with_all_their_peers() 
         fleet.ship("west", "east");
         fleet.lose_for(Arc::default());
 
-        assert_eq!(fleet.objections(fleet.named(&["west"], End)), ["foreign east"]);
+        assert_eq!(
+            fleet.objections(fleet.named(&["west"], End)),
+            ["foreign east"]
+        );
         assert_eq!(fleet.needed(fleet.named(&["west"], End)).0, ["east"]);
         fleet.restore(fleet.named(&["west", "east"], End));
 
@@ -160,7 +195,10 @@ fn one_that_never_traded_does_not_keep_the_rest_out() {
 
         let plan = fleet.restore(all(End));
 
-        assert_eq!((names(&plan), &plan.left_out["bank"]), (vec!["east", "west"], &LeftOut::Live));
+        assert_eq!(
+            (names(&plan), &plan.left_out["bank"]),
+            (vec!["east", "west"], &LeftOut::Live)
+        );
         fleet.assert_each_crate_is_in_one_place();
     });
 }

@@ -18,8 +18,18 @@ fn no_restore_to_a_time_settles_for_an_archive_that_ends_too_soon() {
         fleet.lose();
 
         for request in [all(then), fleet.named(&["west", "east"], then)] {
-            assert_eq!(fleet.failure(request.clone()), ("west".into(), Failure::Behind));
-            assert!(fleet.plan(Request { assumes_idle: true, ..request }).is_ok());
+            assert_eq!(
+                fleet.failure(request.clone()),
+                ("west".into(), Failure::Behind)
+            );
+            assert!(
+                fleet
+                    .plan(Request {
+                        assumes_idle: true,
+                        ..request
+                    })
+                    .is_ok()
+            );
         }
     });
 }
@@ -31,10 +41,16 @@ fn nor_for_a_directory_that_may_lack_a_world() {
         fleet.publish("young");
         let then = fleet.point();
 
-        assert_eq!(fleet.failure(all(then)), ("(directory)".into(), Failure::Behind));
+        assert_eq!(
+            fleet.failure(all(then)),
+            ("(directory)".into(), Failure::Behind)
+        );
         fleet.wait(35);
         fleet.lose();
-        assert_eq!(fleet.failure(all(End)), ("(directory)".into(), Failure::Lagging));
+        assert_eq!(
+            fleet.failure(all(End)),
+            ("(directory)".into(), Failure::Lagging)
+        );
     });
 }
 
@@ -47,7 +63,10 @@ fn a_drill_to_a_recent_time_passes_with_the_next_heartbeat_even_if_a_world_has_n
 
         assert!(fleet.drill(all(then)).unwrap_err().may_pass_soon());
         fleet.heartbeat();
-        assert_eq!(names(&fleet.drill(all(then)).unwrap()), ["bare", "east", "west"]);
+        assert_eq!(
+            names(&fleet.drill(all(then)).unwrap()),
+            ["bare", "east", "west"]
+        );
     });
 }
 
@@ -86,7 +105,10 @@ fn a_world_whose_log_has_gone_is_not_said_to_have_had_no_module_nor_replaced_by_
 #[test]
 fn a_drill_notices_that_the_last_files_have_gone() {
     passes(|fleet| {
-        for (name, problem) in [("west", "a node has seen it reach"), ("east", "was deleted at entry")] {
+        for (name, problem) in [
+            ("west", "a node has seen it reach"),
+            ("east", "was deleted at entry"),
+        ] {
             let (life, last) = (fleet.life(name), fleet.game(name).last());
             if name == "east" {
                 fleet.delete(name);
@@ -101,7 +123,8 @@ fn a_drill_notices_that_the_last_files_have_gone() {
 }
 
 #[test]
-fn a_world_that_was_made_just_before_the_loss_is_made_again_although_the_archive_has_nothing_of_it() {
+fn a_world_that_was_made_just_before_the_loss_is_made_again_although_the_archive_has_nothing_of_it()
+{
     passes(|fleet| {
         fleet.wait(100);
         let bucket = std::mem::take(&mut fleet.own_bucket);
@@ -115,7 +138,10 @@ fn a_world_that_was_made_just_before_the_loss_is_made_again_although_the_archive
 
         let plan = fleet.restore(all(End));
 
-        assert_eq!((plan.worlds[1].position, rolled_back(&plan)), (Position(0), vec![]));
+        assert_eq!(
+            (plan.worlds[1].position, rolled_back(&plan)),
+            (Position(0), vec![])
+        );
         fleet.publish("stub");
         assert_eq!(fleet.crates()[0], ("stub", vec![1]));
     });
@@ -162,16 +188,30 @@ fn a_world_that_is_far_behind_takes_no_other_back_if_it_is_excepted() {
         fleet.lose();
 
         assert_eq!(fleet.failure(all(End)), ("east".into(), Failure::Lagging));
-        assert!(matches!(fleet.plan(fleet.named(&["west"], End)), Err(Refusal::OthersFailed(_))));
-        for request in [all_except(&["east"], End), accepting_loss(fleet.named(&["west"], End))] {
+        assert!(matches!(
+            fleet.plan(fleet.named(&["west"], End)),
+            Err(Refusal::OthersFailed(_))
+        ));
+        for request in [
+            all_except(&["east"], End),
+            accepting_loss(fleet.named(&["west"], End)),
+        ] {
             for assumes_idle in [false, true] {
-                let plan = fleet.plan(Request { assumes_idle, ..request.clone() }).unwrap();
+                let plan = fleet
+                    .plan(Request {
+                        assumes_idle,
+                        ..request.clone()
+                    })
+                    .unwrap();
                 assert_eq!(plan.worlds[0].position, played);
                 assert!(matches!(plan.left_out["east"], LeftOut::Failed(_)));
             }
         }
         fleet.restore(all_except(&["east"], End));
-        assert_eq!(fleet.objections(fleet.named(&["east"], End)), ["incomplete east"]);
+        assert_eq!(
+            fleet.objections(fleet.named(&["east"], End)),
+            ["incomplete east"]
+        );
     });
 }
 
@@ -186,7 +226,10 @@ fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
         recordings.add_folder(fleet.life("west").nonce, Box::new(folder), None);
         let time = now - Duration::from_millis(1);
 
-        let refusal = fleet.plan_from(&recordings, fleet.replacing(&["west"], Point::Ago { time, now }));
+        let refusal = fleet.plan_from(
+            &recordings,
+            fleet.replacing(&["west"], Point::Ago { time, now }),
+        );
 
         assert!(refusal.unwrap_err().to_string().contains("s ahead"));
     });
