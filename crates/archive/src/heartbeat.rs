@@ -93,13 +93,6 @@ impl Archive {
         Ok(times.rfind(|&it| heartbeats.was_idle(self.life(), end, it)))
     }
 
-    /// Whether it has had every input of its world's at some time, and no voter has spoken of a later one.
-    pub fn is_whole_as_far_as_known(&self) -> Result<bool> {
-        let (heartbeats, end) = (self.heartbeats.get(&*self.bucket)?, self.end()?);
-        let has_gone_on = heartbeats.of(self.life()).any(|(_, it)| it.after > end);
-        Ok(!has_gone_on && self.whole_until()?.is_some())
-    }
-
     /// When a voter last spoke of it, by that voter's clock.
     pub fn last_vouched(&self) -> Result<Option<Timestamp>> {
         Ok(self.vouchers(&self.heartbeats)?.pop_last())

@@ -1,8 +1,6 @@
 //! The messages, HTTP calls and webhooks that crossed a world's border after some point. A restore to that point
 //! undoes their effects on this side only.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use reprise_types::input::{Action, Input};
 use reprise_types::outside::{Order, Outcome, OutsideInput, Payload, Request, Target, TypedValue};
@@ -34,32 +32,6 @@ impl Past {
             found.len() < MAX_CROSSINGS
         })?;
         Ok(found)
-    }
-
-    /// The worlds whose messages have run here since a state, or to which one has left since. One that only waited then
-    /// would go to whichever world has the name now.
-    pub fn peers_after(&self, state: &World) -> Result<BTreeSet<String>> {
-        let has_route = state.outside().routed_names().next().is_some();
-        let mut peers = BTreeSet::new();
-        self.visit_inputs(state.position(), has_route, |_, input, states| {
-            for outgoing in departures(input, states) {
-                if let Target::World { name, .. } = &outgoing.request.target {
-                    peers.insert(name.clone());
-                }
-            }
-            arrivals(input, states, |peer, _, _| {
-                _ = peers.insert(peer.to_owned())
-            });
-            true
-        })?;
-        peers.remove(WEBHOOK);
-        Ok(peers)
-    }
-
-    /// Whether any message, HTTP call or webhook is recorded to have crossed. This runs no call.
-    pub fn has_dealt_with_others(&self) -> Result<bool> {
-        let first = self.recording.origins()?.first().map(|it| it.index);
-        self.has_crossings(first.unwrap_or_default())
     }
 
     /// Shows `visit` each input after a position, with the states before and after it, while that returns true.

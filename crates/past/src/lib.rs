@@ -12,7 +12,7 @@ mod history;
 mod history_event;
 mod limits;
 mod moment;
-mod parting;
+mod poison;
 mod profile;
 mod reach;
 mod recording;
@@ -20,7 +20,6 @@ mod rehearsal;
 mod replay_cursor;
 pub mod restore;
 mod rewind;
-mod together;
 mod witness;
 
 use std::sync::Arc;
@@ -36,13 +35,12 @@ pub use self::feed::{Commit, Feed, ForeignPosition, MissingTable};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};
-pub use self::parting::Parting;
+pub use self::poison::guarded;
 pub use self::reach::{Reach, last_time, may_be_unopened};
 pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
-pub use self::together::{Cut, Member, Standing, make_consistent};
 pub use self::witness::Refuted;
 
 /// One world's past.

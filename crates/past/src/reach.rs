@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use anyhow::Result;
 use reprise_archive::{Archive, ArchiveError, Coverage, SegmentName};
 use reprise_types::input::{Action, Input, Restoration};
-use reprise_types::outside::Order;
+
 use reprise_types::{LogIndex, Timestamp};
 use reprise_wal::Entry;
 use reprise_world::World;
@@ -88,40 +88,13 @@ impl Past {
     /// The world at some point at which it had a module, if it ever had one. None of that module's calls is run,
     /// since the last may be poison.
     pub fn opened(&self) -> Result<Option<World>> {
-        self.opened_since(&self.origin_before(Point::End)?)
-    }
-
-    fn opened_since(&self, origin: &Origin) -> Result<Option<World>> {
-        let mut cursor = self.play(origin, Point::End)?;
+        let mut cursor = self.play(&self.origin_before(Point::End)?, Point::End)?;
         while !cursor.world.is_published() && cursor.step(Point::End)?.is_some() {}
         Ok(Some(cursor.world).filter(World::is_published))
     }
 
-    /// Whether the world ended with a setting that it had opened with. This too runs no call.
-    pub fn keeps_setting(&self, name: &str) -> Result<bool> {
-        let origin = self.origin_before(Point::End)?;
-        let has_it = |it: World| it.outside().settings().any(|it| it.0 == name);
-        if !self.opened_since(&origin)?.is_some_and(has_it) {
-            return Ok(false);
-        }
-        let removal = Action::Outside(Order::Setting(name.to_owned(), None));
-        let removes = |it: &Input| it.keyed().is_some_and(|it| it.action == removal);
-        Ok(!self.has_input(origin.index, removes)?)
-    }
-
-    /// Whether anyone is recorded to have called one of its reducers.
-    pub fn was_played(&self) -> Result<bool> {
-        let first = self.recording.origins()?.first().map(|it| it.index);
-        self.has_input(first.unwrap_or_default(), |input| {
-            matches!(input, Input::Call(_))
-                || input
-                    .keyed()
-                    .is_some_and(|it| it.action.invocation().is_some())
-        })
-    }
-
     /// Whether the last that the log says of the world's own quota, from about a position on, is that it has none.
-    pub fn has_lifted_quota(&self, since: reprise_types::Position) -> Result<bool> {
+    pub(crate) fn has_lifted_quota(&self, since: reprise_types::Position) -> Result<bool> {
         let is_lifted = std::cell::Cell::new(false);
         self.has_input(self.origin_before(Point::Position(since))?.index, |input| {
             if let Some(Action::SetQuota(bytes)) = input.keyed().map(|it| &it.action) {
@@ -132,14 +105,21 @@ impl Past {
         Ok(is_lifted.get())
     }
 
-    /// The time of the last input that it has.
-    pub(crate) fn last_stamp(&self) -> Result<Option<Timestamp>> {
+    /// Its last entry, and the time of its last input.
+    pub(crate) fn end(&self) -> Result<(LogIndex, Option<Timestamp>)> {
         let origin = self.origin_before(Point::End)?;
-        let mut last = Some(origin.time).filter(|_| origin.index > LogIndex(0));
+        let mut end = (
+            origin.index,
+            Some(origin.time).filter(|_| origin.index > LogIndex(0)),
+        );
         for stretch in self.recording.stretches(origin.index)? {
-            last = last_stamp_among(&stretch?.entries)?.or(last);
+            let stretch = stretch?;
+            end = (
+                stretch.last(),
+                last_stamp_among(&stretch.entries)?.or(end.1),
+            );
         }
-        Ok(last)
+        Ok(end)
     }
 
     /// Whether the log has such an input beyond an entry. Reading a log is far quicker than running it.

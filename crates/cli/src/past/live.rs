@@ -1,10 +1,8 @@
 //! What only the live world can say about its recording: whether that has all of it.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use reprise_past::{Past, Point, State, Unrecorded};
-use reprise_types::{LogIndex, Position, WorldId, whereabouts};
+use reprise_types::Position;
 
 use crate::api::{Request, Target};
 use crate::output::{list, plain};
@@ -24,24 +22,10 @@ pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State
     })
 }
 
-/// A world that was deleted while it was stopped may have its poison input in its archive.
-/// The `flag` is how this command is told where to stop.
+/// As [`reprise_past::guarded`], and an input that aborts this program is named too.
 pub(crate) fn guarded<T>(flag: &str, replay: impl FnOnce() -> Result<T>) -> Result<T> {
     reprise_server::name_input_on_abort();
-    // Only the position is wanted back.
-    whereabouts::enter(WorldId(0), LogIndex(0));
-    let outcome = catch_unwind(AssertUnwindSafe(replay));
-    let culprit = whereabouts::leave().and_then(|(_, place)| place.position);
-    outcome.unwrap_or_else(|panic| {
-        let Some(position) = culprit else {
-            resume_unwind(panic)
-        };
-        let before = position.0.saturating_sub(1);
-        bail!(
-            "the input at position {position} trips a fault in this program; `{flag} {before}` gives \
-             the world before it"
-        )
-    })
+    reprise_past::guarded(flag, replay)
 }
 
 /// The live world's hash, if it can be asked and has acknowledged nothing beyond `position`.

@@ -103,6 +103,8 @@ pub struct Ending {
     pub last: LogIndex,
     /// Whether the world has been deleted, and that is the end of its log.
     pub is_complete: bool,
+    /// Whether its last state is read from a data folder that stops short of that entry.
+    pub is_cut_short: bool,
 }
 
 /// What a deletion hands the directory.
@@ -163,6 +165,13 @@ pub trait Facts: Sync {
     ) -> Result<Dealings>;
     /// The life at its end.
     fn final_state(&self, life: &LifeId) -> Result<FinalState>;
+}
+
+impl Ending {
+    /// Whether the life's last state is all that it ever did.
+    pub(super) fn is_final(self) -> bool {
+        self.is_complete && !self.is_cut_short
+    }
 }
 
 impl LifeId {

@@ -37,7 +37,16 @@ pub(super) fn restore_named(session: &Session, wanted: &[Wanted]) -> Result<Plan
     let adoption = whole::adopt_for(session, &catalog, wanted)?.unwrap_or_default();
     adoption.record.iter().for_each(|it| catalog.adopt(it));
     let targets = read_all(session, wanted, |it| read(session, &catalog, it))?;
-    let mut plan = plan_targets(session, &catalog, targets)?;
+    let mut plan = plan_targets(session, &catalog, targets.clone()).or_else(|refusal| {
+        let back = |it: &Target| back_to_pending(session, &catalog, it);
+        let earlier = targets
+            .iter()
+            .map(|it| back(it).unwrap_or_else(|| it.clone()));
+        match targets.iter().any(|it| back(it).is_some()) {
+            true => plan_targets(session, &catalog, earlier.collect()).or(Err(refusal)),
+            false => Err(refusal),
+        }
+    })?;
     if let Some(record) = adoption.record {
         plan.record = Some(record::join(record, plan.record));
         plan.left_out = adoption.left_out;
@@ -99,28 +108,39 @@ fn at_point(session: &Session, life: &LifeId) -> Result<Arc<Standing>, Failure> 
     Ok(session.standing(life, at)?)
 }
 
+/// The state that a life's line is pending at, if that is of this life.
+fn as_pending(
+    session: &Session,
+    catalog: &Catalog,
+    wanted: &Wanted,
+) -> Option<Result<Target, Failure>> {
+    let tip = catalog
+        .ledger
+        .lines
+        .get(&catalog.line_of(wanted.from.nonce))?;
+    let is_pending = tip.life == wanted.from.nonce && catalog.pending.contains_key(&tip.line);
+    let place = tip.place().filter(|_| is_pending)?;
+    Some(Target::at(session, catalog, wanted, place.position))
+}
+
+/// One cut serves every step. So a target that disagrees at the time that was asked for may still go back to where that
+/// cut has taken it.
+fn back_to_pending(session: &Session, catalog: &Catalog, target: &Target) -> Option<Target> {
+    let pending = as_pending(session, catalog, &target.wanted)?.ok()?;
+    let (then, now, asked) = (&pending.standing, &target.standing, target.asked);
+    let is_near =
+        then.is_open && then.position < asked && now.time.since(then.time) <= session.margin;
+    (is_near && session.request.at.time().is_some()).then_some(Target { asked, ..pending })
+}
+
 fn read(session: &Session, catalog: &Catalog, wanted: &Wanted) -> Result<Target, Failure> {
     let (life, at) = (catalog.find(&wanted.from)?, session.request.at);
-    let pending = (catalog.ledger.lines.get(&life.line))
-        .filter(|it| it.life == life.nonce && catalog.pending.contains_key(&it.line))
-        .and_then(Line::place);
-    let as_pending = pending.map(|it| Target::at(session, catalog, wanted, it.position));
     if at == Point::End
-        && let Some(target) = as_pending
+        && let Some(target) = as_pending(session, catalog, wanted)
     {
         return target;
     }
-
     let target = Target::new(wanted, at_point(session, &wanted.from)?);
-    let asked = target.asked;
-    // The cut that made it pending took it back to agree with the others, and one cut serves every step.
-    if let (Some(Ok(pending)), Some(_)) = (as_pending, at.time())
-        && pending.standing.position < asked
-        && pending.standing.is_open
-        && target.standing.time.since(pending.standing.time) <= session.margin
-    {
-        return Ok(Target { asked, ..pending });
-    }
     if target.standing.is_open || life.parent.is_none() || matches!(at, Point::Position(_)) {
         return target.opened();
     }

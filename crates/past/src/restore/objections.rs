@@ -39,8 +39,7 @@ pub(super) struct Change {
     /// How much of the life counted, and how much will.
     old: Position,
     pub new: Position,
-    /// Whether its line is asked again about the losses that were accepted for it. One that only goes back is not.
-    is_strict: bool,
+
     /// Every life of its line that changes.
     siblings: Arc<Vec<Life>>,
 }
@@ -128,14 +127,14 @@ impl<'a> Proposal<'a> {
         let lives = BTreeMap::from_iter(old.iter().chain(&new).map(|it| (it.0.nonce, &it.0)));
         let differs = |it: &&Life| kept_on(&old, it.nonce) != kept_on(&new, it.nonce);
         let siblings = Arc::new(Vec::from_iter(lives.into_values().filter(differs).cloned()));
-        let is_undone = tip.extent == Extent::Undone && !self.session.lacks(Rule::UndoneWholly);
+
         let change = |life: &Life| {
             let (old, new) = (kept_on(&old, life.nonce), kept_on(&new, life.nonce));
             Change {
                 life: life.clone(),
                 old,
                 new,
-                is_strict: new > old || is_undone,
+
                 siblings: siblings.clone(),
             }
         };
@@ -265,7 +264,7 @@ impl<'a> Proposal<'a> {
             Tip::Unrecorded => return conflict(Reason::Unrecorded(name), None),
         };
 
-        let grows = change.new > change.old;
+        let grows = change.grows();
         if grows && !self.session.lacks(Rule::GrowthHears) && !self.counts(&peer, met.position)? {
             return conflict(Reason::NotCounted(name), self.count_again(&peer));
         }
@@ -316,7 +315,7 @@ impl<'a> Proposal<'a> {
         let mut child = None;
         for (life, position) in path {
             let is_older = |it: &Life| child.is_some_and(|child| has_ended_before(life, child, it));
-            if !change.is_strict && change.siblings.iter().all(is_older) {
+            if !change.grows() && change.siblings.iter().all(is_older) {
                 break;
             }
             child = Some(life);
@@ -346,8 +345,10 @@ impl<'a> Proposal<'a> {
         if may_have_forgotten && !standing.heard.contains_key(&change.life.nonce) {
             return Ok(true);
         }
+        // A line that only goes back is not asked again about the losses that were accepted for it. One that is undone
+        // has no such excuse, since to have heard from any of its lives is to have heard from the first.
         let is_asked = |it: &&(LifeId, Position)| {
-            change.is_strict || change.siblings.iter().any(|own| own.nonce == it.0.nonce)
+            change.grows() || change.siblings.iter().any(|own| own.nonce == it.0.nonce)
         };
         let needs = by_line.get(&change.life.line).into_iter().flatten();
         Ok(!self.all_count(needs.filter(is_asked))?)
@@ -358,6 +359,12 @@ enum Verdict {
     Agrees,
     HasHeardMore,
     Incomplete,
+}
+
+impl Change {
+    fn grows(&self) -> bool {
+        self.new > self.old
+    }
 }
 
 impl Conflict {

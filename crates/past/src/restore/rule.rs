@@ -29,8 +29,7 @@ pub enum Rule {
     GrowthHears,
     /// The peers of such log must agree too.
     GrowthPeers,
-    /// A line that is undone has no excuse for the losses that were accepted.
-    UndoneWholly,
+
     /// The record says which deleted worlds are undone, or count again.
     RecordUndone,
     /// A world that has traded is refused if nothing records what has become of it, or of its peer.

@@ -128,7 +128,7 @@ impl<'a> Session<'a> {
         through: Position,
     ) -> Result<Arc<Dealings>> {
         let end = self.standings.peek(&(life.nonce, Point::End));
-        if end.is_some_and(|it| it.position <= after) && self.ending(life)?.is_complete {
+        if end.is_some_and(|it| it.position <= after) && self.ending(life)?.is_final() {
             return Ok(Arc::default());
         }
         let bound = Some(through).filter(|it| *it != END);
@@ -139,7 +139,7 @@ impl<'a> Session<'a> {
     /// Whether to have heard this much from a life is more than is kept of it.
     pub(super) fn is_beyond(&self, life: &LifeId, heard: Position, kept: Position) -> bool {
         let is_all_kept = || {
-            self.ending(life).is_ok_and(|it| it.is_complete)
+            self.ending(life).is_ok_and(Ending::is_final)
                 && (self.standing(life, Point::End)).is_ok_and(|it| it.position <= kept)
         };
         if heard == END && self.lacks(Rule::MarkIsTheEnd) {

@@ -161,13 +161,19 @@ pub(super) fn adopt_for(
         return Ok(None);
     }
     selection.pass_over_imports(catalog);
-    let taken = selection
-        .taken_names(catalog)
-        .into_iter()
-        .filter(|it| !is_named(it));
+    let mut taken = selection.taken_names(catalog);
+    for life in wanted
+        .iter()
+        .filter_map(|it| selection.catalog.find(&it.from).ok())
+    {
+        // That line is about to get the name that it is wanted under.
+        if let Some(target) = selection.targets.get(&life.line) {
+            taken.remove(&target.wanted.name);
+        }
+    }
     selection
         .dropped
-        .extend(taken.map(|it| (it, Failure::NameTaken)));
+        .extend(taken.into_iter().map(|it| (it, Failure::NameTaken)));
     if !selection.dropped.is_empty() && !request.accepts_loss {
         return Err(Refusal::OthersFailed(selection.dropped));
     }

@@ -167,7 +167,11 @@ impl Facts for Archive<'_> {
             None => (self.fetch(life).archived, self.fetch(life).is_sealed),
         };
         let last = LogIndex(last as u64);
-        Ok(Ending { last, is_complete })
+        Ok(Ending {
+            last,
+            is_complete,
+            is_cut_short: false,
+        })
     }
 
     fn was_idle(&self, life: &LifeId, time: Timestamp) -> Result<bool> {

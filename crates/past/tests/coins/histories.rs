@@ -49,9 +49,11 @@ impl History {
         let (mut model, mut dice) = (Model::new(), ChaCha8Rng::seed_from_u64(seed));
         (model.lacks, model.is_traced) = (lacks, std::env::var_os("REPRISE_TRACE").is_some());
         for (place, name) in (0..).zip(&NAMES[..3]) {
-            let life = model.create(name, dice.random_range(-SKEW..=SKEW));
-            model.lives[life].minted = (place..COINS).step_by(3).collect();
-            model.open(life);
+            model.publish(
+                name,
+                (place..COINS).step_by(3),
+                dice.random_range(-SKEW..=SKEW),
+            );
         }
         model.archive_all();
         model.now = 3 * SKEW;
@@ -449,7 +451,7 @@ fn no_history_loses_or_doubles_a_coin() {
     }
 }
 
-/// The rarest rules have [scenarios](crate::scenarios) instead.
+/// The rules that few histories need have [scenarios](crate::scenarios) instead.
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release build leaves out no rule")]
 fn without_any_one_rule_some_history_does() {
@@ -463,21 +465,12 @@ fn without_any_one_rule_some_history_does() {
         Rule::LivePeers,
         Rule::Forebears,
         Rule::GrowthHears,
-        Rule::GrowthPeers,
-        Rule::UndoneWholly,
         Rule::RecordUndone,
         Rule::Unreadable,
-        Rule::Vouching,
     ];
     let nodes = [Lack::BindingHears, Lack::ReceiptsHear, Lack::FollowsLines];
     for lack in planner.map(Lack::Planner).into_iter().chain(nodes) {
-        println!(
-            "{lack:?}: {:?}",
-            play_all(
-                0..variable("REPRISE_HISTORIES").unwrap_or(HISTORIES),
-                Some(lack)
-            )
-            .err()
-        );
+        let outcome = play_all(0..10 * HISTORIES, Some(lack));
+        assert!(outcome.is_err(), "no history needs {lack:?}");
     }
 }

@@ -171,13 +171,17 @@ impl Model {
             archived: 0,
             lost_at: None,
         });
-        let founder = Newcomer {
-            name: "a".into(),
-            url: "http://a:1".into(),
-            peer: "a:2".into(),
+        let founder = |name: &str| Newcomer {
+            name: name.into(),
+            url: format!("http://{name}:1"),
+            peer: format!("{name}:2"),
             duty: Duty::Votes,
         };
-        self.commit(calls::found(vec![(founder, Default::default())]));
+        self.commit(calls::found(
+            ["a", "b", "c"]
+                .map(|it| (founder(it), Default::default()))
+                .into(),
+        ));
         self.archive_directory();
     }
 
@@ -293,6 +297,26 @@ impl Model {
         );
         assert!(position == 0 || self.lives[parent].log[position].is_open);
         self.add_life(name, Some((parent, position)), skew)
+    }
+
+    /// A world that opens at once with these coins.
+    pub(crate) fn publish(
+        &mut self,
+        name: &str,
+        coins: impl IntoIterator<Item = Coin>,
+        skew: i64,
+    ) -> LifeNumber {
+        let life = self.create(name, skew);
+        self.lives[life].minted = coins.into_iter().collect();
+        self.open(life);
+        life
+    }
+
+    /// Sends a coin, and takes its message so many steps: to its binding, its running or its settling.
+    pub(crate) fn pay(&mut self, life: LifeNumber, coin: Coin, to: &str, steps: usize) {
+        self.send(life, coin, to);
+        (0..steps)
+            .for_each(|_| self.advance(life, self.lives[life].state().outbox.len() - 1, true));
     }
 
     /// Publishes a world, or ends its filling.

@@ -3,13 +3,11 @@
 //! A later era begins at a snapshot, so an earlier point is in an earlier era. No position is used in two of them,
 //! unless they share the log up to there.
 
-use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
 
-use reprise_types::{LogIndex, Position, WorldId, whereabouts};
+use reprise_types::Position;
 use reprise_world::World;
 use reprise_world::outside::Dealings;
 
@@ -21,23 +19,12 @@ pub(super) struct RecordedLife {
     /// In order. It has none if there is only a folder.
     pub eras: Vec<(FixedArchive, Past)>,
     pub folder: Option<Arc<Past>>,
+    /// Whether the archive has entries that the folder lacks.
+    pub is_folder_behind: bool,
 }
 
-/// A world that was deleted while it was stopped may have its poison input in its archive.
 pub(super) fn guarded<T>(replay: impl FnOnce() -> Result<T>) -> Result<T> {
-    // Only the position is wanted back.
-    whereabouts::enter(WorldId(0), LogIndex(0));
-    let outcome = catch_unwind(AssertUnwindSafe(replay));
-    let culprit = whereabouts::leave().and_then(|(_, place)| place.position);
-    outcome.unwrap_or_else(|panic| {
-        let Some(position) = culprit else {
-            resume_unwind(panic)
-        };
-        let before = position.0.saturating_sub(1);
-        bail!(
-            "the input at position {position} trips a fault in this program; `--at {before}` gives the world before it"
-        )
-    })
+    crate::guarded("--at", replay)
 }
 
 /// Where a recording takes up, if this is the error of one that lacks an earlier point.
@@ -64,8 +51,16 @@ impl RecordedLife {
     pub(super) fn state(&self, at: Point) -> Result<State> {
         let mut first_error = None;
         if let Some(folder) = &self.folder {
-            match guarded(|| state_until(folder, at)) {
+            match guarded(|| folder.any_state_at(at)) {
                 Err(error) if start_of(&error).is_some() => first_error = Some(error),
+                Err(error) if self.is_folder_behind && is_beyond_the_end(&error) => {}
+                // A folder cannot show that its world was idle, so the planner has asked the archive.
+                Err(error) => {
+                    let Some(&Unrecorded::LaterTime(end)) = error.downcast_ref() else {
+                        return Err(error);
+                    };
+                    return guarded(|| folder.any_state_at(Point::Position(end)));
+                }
                 state => return state,
             }
         }
@@ -110,7 +105,7 @@ impl RecordedLife {
 
     /// The lives that it deals with after a position and up to a point.
     pub(super) fn dealings(&self, after: Position, mut to: Point) -> Result<Dealings> {
-        let mut peers = BTreeMap::new();
+        let mut peers = Dealings::new();
         // Adds what a recording has, and says where that begins if it is too late.
         let mut add = |past: &Past, to| match guarded(|| past.add_dealings(after, to, &mut peers)) {
             Err(error) => {
@@ -139,12 +134,9 @@ impl RecordedLife {
     }
 }
 
-/// A folder cannot show that its world was idle, so the planner has asked the archive.
-fn state_until(folder: &Past, at: Point) -> Result<State> {
-    folder
-        .any_state_at(at)
-        .or_else(|error| match error.downcast_ref() {
-            Some(&Unrecorded::LaterTime(end)) => folder.any_state_at(Point::Position(end)),
-            _ => Err(error),
-        })
+fn is_beyond_the_end(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(Unrecorded::Later(_) | Unrecorded::LaterTime(_))
+    )
 }

@@ -240,7 +240,14 @@ impl Recordings {
             if eras.len() > 1 && !self.pinned.contains_key(&life.nonce) {
                 check_order(&eras)?;
             }
-            Ok(Arc::new(RecordedLife { eras, folder }))
+            let folder_end = folder.as_ref().map(|it| it.end()).transpose()?;
+            let is_folder_behind =
+                (folder_end.zip(eras.last())).is_some_and(|(it, era)| it.0 < era.0.end);
+            Ok(Arc::new(RecordedLife {
+                eras,
+                folder,
+                is_folder_behind,
+            }))
         })
     }
 
@@ -417,6 +424,7 @@ impl Facts for Recordings {
         let deletion = deletion.transpose()?.flatten();
         Ok(Ending {
             last,
+            is_cut_short: life.is_folder_behind,
             is_complete: deletion.is_some_and(|it| (LogIndex(1)..=last).contains(&it.last)),
         })
     }
@@ -430,8 +438,8 @@ impl Facts for Recordings {
     fn last_time(&self, life: &LifeId) -> Result<Option<Timestamp>> {
         let life = self.life(life)?;
         let archived = life.present().map(FixedArchive::last_time).transpose()?;
-        let kept = life.folder.as_ref().map(|it| it.last_stamp()).transpose()?;
-        Ok(archived.flatten().max(kept.flatten()))
+        let kept = life.folder.as_ref().map(|it| it.end()).transpose()?;
+        Ok(archived.flatten().max(kept.and_then(|it| it.1)))
     }
 
     fn known_position(&self, id: &LifeId) -> Result<Position> {

@@ -207,6 +207,7 @@ fn a_folder_that_is_behind_the_archive_does_not_hide_what_followed() {
     needs(&[Rule::LivePeers], |fleet| {
         let stale = fleet.game("west").folder();
         fleet.ship("west", "east");
+        let (later, reached) = (fleet.point(), fleet.game("west").world.position());
         let west = fleet.delete("west");
         let mut recordings = fleet.recordings();
         recordings.add_folder(west.nonce, Box::new(stale), None);
@@ -219,5 +220,7 @@ fn a_folder_that_is_behind_the_archive_does_not_hide_what_followed() {
             refusal.to_string().contains("`east`, which is live"),
             "{refusal}"
         );
+        let plan = fleet.plan_from(&recordings, fleet.named(&["west"], later));
+        assert_eq!(plan.unwrap().worlds[0].position, reached);
     });
 }

@@ -85,6 +85,7 @@ impl Jobs for Counted {
 /// The requests that a plan of every world makes, the names that those list, and the jobs that it offers.
 fn cost(fleet: &mut Fleet) -> (usize, usize, usize) {
     fleet.directory.archive_snapshot();
+    fleet.wait(60);
     fleet.heartbeat();
     let (bucket, jobs) = (Arc::new(Watched::of(fleet)), Arc::new(Counted::default()));
     let recordings = Recordings::new(Some(bucket.clone()), RUNTIME.clone(), jobs.clone());

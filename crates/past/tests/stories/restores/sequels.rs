@@ -81,6 +81,20 @@ fn a_second_step_to_the_same_time_fills_what_the_first_has_recorded() {
 }
 
 #[test]
+fn a_restore_that_was_cut_short_gives_way_to_one_to_a_later_time() {
+    passes(|fleet| {
+        let early = fleet.point();
+        let (played, late) = (fleet.play("west"), fleet.point());
+        fleet.record(fleet.replacing(&["west"], early));
+
+        assert_eq!(
+            fleet.restore(fleet.named(&["west"], late)).worlds[0].position,
+            played
+        );
+    });
+}
+
+#[test]
 fn a_later_step_to_another_time_is_compared_with_the_first() {
     needs(&[Rule::GrowthHears], |fleet| {
         let (east, before) = (fleet.life("east"), trade(fleet));
