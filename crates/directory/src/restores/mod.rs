@@ -7,6 +7,7 @@
 //! name its world. Only the lines that a restore has touched have rows, and ranges of ids stand for all the others.
 
 mod deletion;
+mod expiry;
 mod fences;
 mod filling;
 mod ledger;
@@ -20,6 +21,10 @@ use reprise_types::{Data, Position, WorldId};
 
 pub use self::deletion::{delete_world_leaving, heard_by_deleted, heard_of, last_forced_deletion};
 pub(crate) use self::deletion::{forget, hear, note_forced};
+pub use self::expiry::{
+    Expiry, ended_matches, expire_matches, expiry_of, has_ended_matches, note_filed,
+};
+pub(crate) use self::expiry::{note_match_ended, note_match_made};
 pub use self::fences::{fence, fence_of, fences, lapse_fences, lift_fences, renew_fences};
 pub use self::filling::{Filling, delete_pending, fill};
 pub use self::ledger::Ledger;
@@ -135,6 +140,8 @@ pub(crate) fn follow(
             let restore: u64 = unpack(arguments);
             fences::lift(store, |it| it.restore == restore);
         }
+        Rule::NoteFiled => expiry::forget_ended(store, unpack(arguments)),
+        Rule::ExpireMatches => expiry::expire(store, unpack(arguments))?,
         Rule::LapseFences => fences::lift(store, |it| it.until <= context.time),
         _ => unreachable!("the other rules are not for restores"),
     }
