@@ -43,6 +43,9 @@ use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
 pub use self::witness::Refuted;
 
+/// A world that takes another's place opens beyond this, at the position that is the time in microseconds.
+pub const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
+
 /// One world's past.
 pub struct Past {
     /// Where it is read from.

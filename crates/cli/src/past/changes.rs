@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use reprise_archive::{Archive, ArchiveError, Timeline};
-use reprise_past::{Commit, ForeignPosition, MissingTable, Past};
+use reprise_past::{Commit, ForeignPosition, LEAST_SUCCESSOR_POSITION, MissingTable, Past};
 use reprise_types::{Escaped, Position};
 
 use super::change_sql::SqlWriter;
-use super::lives::LEAST_SUCCESSOR_POSITION;
+
 use super::{Namesakes, Source};
 use crate::api::path_step;
 

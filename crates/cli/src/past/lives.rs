@@ -7,14 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Birth, Bucket, Timeline};
-use reprise_past::{last_time, may_be_unopened};
-use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
+use reprise_past::{LEAST_SUCCESSOR_POSITION, last_time, may_be_unopened};
+use reprise_types::{FoundingId, LogIndex, Timestamp};
 
 use super::{Namesakes, past_of};
 
 pub(crate) const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
-/// A world that takes another's place opens beyond this, at the position that is the time in microseconds.
-pub(crate) const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
 
 /// The worlds that have had one name.
 pub(crate) struct Lineage {

@@ -101,29 +101,17 @@ impl<'a> Catalog<'a> {
 
     /// Whether the ledger speaks for every world, and has nothing that a whole cut of a cluster could disagree with.
     pub(super) fn can_adopt(&self, cluster: FoundingId) -> bool {
-        !self.has_replaced(cluster)
-            && self.ledger.covers("")
-            && self.imported_trader(cluster, |_| true).is_none()
-    }
-
-    /// A life of another cluster that has been restored here by itself, and that may have traded.
-    pub(super) fn imported_trader(
-        &self,
-        cluster: FoundingId,
-        is_asked: impl Fn(&Life) -> bool,
-    ) -> Option<&Life> {
-        // The archive of one that came from a data folder may be behind.
-        let has_traded = |it: &&Life| {
-            self.ledger
-                .lines
-                .get(&it.line)
-                .is_none_or(|it| it.has_accepted_loss)
+        let mut imported = self
+            .ledger
+            .lives
+            .values()
+            .filter(|it| it.cluster == cluster);
+        // The archive of a life that came from a data folder may be behind.
+        let has_traded = |it: &Life| {
+            (self.ledger.lines.get(&it.line)).is_none_or(|it| it.has_accepted_loss)
                 || self.session.facts.has_traded(&it.name)
         };
-        let lives = self.ledger.lives.values();
-        lives
-            .filter(|it| it.cluster == cluster && is_asked(it))
-            .find(has_traded)
+        !self.has_replaced(cluster) && self.ledger.covers("") && !imported.any(has_traded)
     }
 
     /// A life that has a row, or is listed.
@@ -137,7 +125,7 @@ impl<'a> Catalog<'a> {
         life.with_context(|| format!("the directory has forgotten life {nonce:016x}"))
     }
 
-    /// Any life. One that was made after the cut that its cluster was restored to says itself where it came from.
+    /// Any life. A foreign one says itself where it came from, as does one that was made after its cluster's cut.
     pub(super) fn find(&self, id: &LifeId) -> Result<Life> {
         let (mut descendants, mut next) = (Vec::new(), id.clone());
         let mut life = loop {
@@ -176,9 +164,8 @@ impl<'a> Catalog<'a> {
         });
         let life = Life::first(&id.name, id.nonce, cluster, world);
         let is_in = |spans: &[reprise_directory::Span]| spans.iter().any(|it| it.contains(&life));
-        let may_have_parent = birth.is_some()
-            && self.has_replaced(cluster)
-            && (!is_in(&self.ledger.spans) || is_in(&self.ledger.forgotten));
+        let may_have_parent =
+            birth.is_some() && (!is_in(&self.ledger.spans) || is_in(&self.ledger.forgotten));
         let parent = may_have_parent.then(|| self.session.facts.parent(id));
         Ok((life, parent.transpose()?.flatten()))
     }

@@ -90,8 +90,9 @@ impl Source {
         let had_ended = at.time().is_none_or(|time| Some(time) > last);
         let is_later = |it: &ClusterFacts| had_ended && it.last_heartbeat > last;
         let target = session.request.ledger.as_ref().map(|it| it.cluster);
-        // A later cluster with no directory may have taken this one's place.
-        if (survey.unrecorded.iter()).any(|it| is_later(it) && Some(it.id) != target) {
+        // A later cluster with no directory may have taken this one's place, unless it has only just been founded to.
+        let is_new = |it: &ClusterFacts| Some(it.id) == target && !it.has_directory;
+        if (survey.unrecorded.iter()).any(|it| is_later(it) && !is_new(it)) {
             return Err(Refusal::NoDirectory);
         }
         source.was_lost = survey.founded.iter().any(is_later);

@@ -33,7 +33,7 @@ pub struct Standing {
     pub is_open: bool,
     /// Whether it can send or take messages.
     pub can_trade: bool,
-    /// Whether it or a forebear has sent or taken any.
+    /// Whether it shows that it has sent or taken any. What its forebears have sent may not show.
     pub has_traded: bool,
     /// The lives that it has heard from, by nonce.
     pub heard: Dealings,

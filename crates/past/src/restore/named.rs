@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use reprise_directory::{Extent, Ledger, Line, PendingName};
-use reprise_types::Position;
+use reprise_types::{Position, WorldId};
 
 use super::catalog::{Catalog, Tip, ending_in};
 use super::clusters::Source;
@@ -17,7 +17,7 @@ use super::record::{self, Draft};
 use super::search::{Search, direct_needs};
 use super::session::Session;
 use super::{Failure, LifeId, Plan, Planned, Reason, Refusal, Rule, Standing, Wanted, Work, whole};
-use crate::Point;
+use crate::{LEAST_SUCCESSOR_POSITION, Point};
 
 /// A world that is to be filled from a state that has been read.
 #[derive(Clone)]
@@ -246,7 +246,7 @@ pub(super) fn plan_targets(
     let mut targets = asked.clone();
     let mut proposal = propose(session, catalog, &mut targets)?;
     let mut conflicts = proposal.resolve(|_, _| Vec::new());
-    conflicts.extend(earlier_imports(session, catalog, &targets)?);
+    conflicts.extend(unknown_forebears(session, catalog, &targets)?);
     let objections = BTreeSet::from_iter(conflicts.into_iter().map(|it| it.objection));
     let objections = Vec::from_iter(objections);
     if !objections.is_empty() && !session.request.accepts_loss {
@@ -335,22 +335,25 @@ pub(super) fn propose<'a>(
     Ok(Proposal::new(session, catalog, tips(targets)))
 }
 
-/// A foreign life does not say whom its forebears dealt with. So one that has traded comes in only with all the others
-/// that ever will.
-fn earlier_imports(
+/// Before revision 7 a restored life did not say where it came from, and so not whom its forebears had dealt with.
+fn unknown_forebears(
     session: &Session,
     catalog: &Catalog,
     targets: &BTreeMap<u64, Target>,
 ) -> Result<Vec<Conflict>> {
-    let (mut imported, mut conflicts) = (BTreeMap::new(), Vec::new());
-    for target in targets.values().filter(|it| it.standing.has_traded) {
-        let life = catalog.life(target.wanted.from.nonce)?;
-        let other = || catalog.imported_trader(life.cluster, |it| !targets.contains_key(&it.line));
-        if catalog.tip(&life)? == Tip::Foreign
+    let mut conflicts = Vec::new();
+    for Target {
+        wanted, standing, ..
+    } in targets.values()
+    {
+        let life = catalog.life(wanted.from.nonce)?;
+        if life.id == WorldId::DIRECTORY
+            && standing.position >= LEAST_SUCCESSOR_POSITION
+            && catalog.tip(&life)? == Tip::Foreign
+            && (standing.has_traded || session.facts.has_traded(&life.name))
             && !session.lacks(Rule::Unrecorded)
-            && let Some(other) = imported.entry(life.cluster).or_insert_with(other)
         {
-            conflicts.push(Conflict::of(&life, Reason::Foreign(other.name.clone())));
+            conflicts.push(Conflict::of(&life, Reason::Unrecorded(life.name.clone())));
         }
     }
     Ok(conflicts)

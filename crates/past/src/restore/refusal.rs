@@ -262,7 +262,7 @@ impl fmt::Display for Objection {
             ),
             Reason::Foreign(peer) => write!(
                 out,
-                "`{world}` may have dealt with `{peer}`, and this cluster has not replaced theirs"
+                "`{world}` has dealt with `{peer}`, and this cluster has not replaced theirs"
             ),
             Reason::Unrecorded(peer) if peer == world => write!(
                 out,

@@ -114,7 +114,7 @@ impl Facts for Archive<'_> {
         let cluster = self.cluster(cluster);
         let is_in = |it: &(i64, _)| at.time().is_none_or(|time| timestamp(it.0) <= time);
         let position = cluster.log[1..=cluster.archived].partition_point(is_in);
-        Ok(Some(self.directory_at(cluster, position)))
+        Ok((position >= cluster.floor).then(|| self.directory_at(cluster, position)))
     }
 
     fn directory_within(
@@ -131,6 +131,10 @@ impl Facts for Archive<'_> {
                     .is_none_or(|most| it.position <= *most)
             })
         });
+        ensure!(
+            count > cluster.floor,
+            "the directory does not go back so far"
+        );
         Ok(self.directory_at(cluster, count - 1))
     }
 

@@ -1,5 +1,5 @@
 //! Random histories: trade, deletions, reused names, renames, skewed clocks, lagging archives, worlds that are slow to
-//! open, and clusters that are lost amid restores. Any life may be restored to any time.
+//! open, matches that expire, and clusters that are lost amid restores. Any life may be restored to any time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,7 +17,7 @@ use crate::count::Tips;
 use crate::model::{Lack, LifeNumber, Model, founding, nonce, number, timestamp};
 use crate::operator::{all, replaced};
 
-const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+const NAMES: [&str; 6] = ["a", "b", "c", "d", "a--e", "b--f"];
 const COINS: u32 = 12;
 const SKEW: i64 = 8;
 const STEPS: usize = 400;
@@ -39,6 +39,8 @@ struct History {
     haste: f64,
     /// The chance that a new world opens at once, or in any later step.
     opening: f64,
+    /// How long the directory's past is kept, and with it the archives of matches.
+    retention: i64,
     /// The tips at one version of the directory.
     tips: (u64, Tips),
     counts: Counts,
@@ -65,6 +67,7 @@ impl History {
             pace: one_of(&[0.4, 1.0, 2.5]),
             haste: one_of(&[0.5, 0.8, 1.0]),
             opening: one_of(&[0.3, 0.8, 1.0]),
+            retention: one_of(&[60.0, 150.0, 1000.0]) as i64,
             dice,
             tips: Default::default(),
             counts: Counts::new(),
@@ -147,6 +150,10 @@ impl History {
         }
         if self.chance(self.archiving) {
             self.model.archive_directory();
+        }
+        if self.chance(0.05) {
+            let count = self.model.expire(self.model.now - self.retention);
+            *self.counts.entry("matches expired".into()).or_default() += count as u64;
         }
         for life in self.model.live() {
             self.may_open(life);
@@ -444,8 +451,14 @@ fn no_history_loses_or_doubles_a_coin() {
         "all, same cluster",
         "first in a new cluster",
     ];
-    let reached = (kinds.iter().map(|it| format!("{it}: done")))
-        .chain(["deleted worlds undone", "deleted worlds counted again"].map(String::from));
+    let reached = (kinds.iter().map(|it| format!("{it}: done"))).chain(
+        [
+            "deleted worlds undone",
+            "deleted worlds counted again",
+            "matches expired",
+        ]
+        .map(String::from),
+    );
     for what in reached.filter(|_| count >= HISTORIES) {
         assert!(counts.get(&what) > Some(&(count / 100)), "too few: {what}");
     }

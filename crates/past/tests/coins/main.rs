@@ -10,5 +10,6 @@ mod count;
 mod histories;
 mod model;
 mod operator;
+mod retention;
 mod scale;
 mod scenarios;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use reprise_directory::{
-    self as directory, Context, Duty, Filling, Ledger, Newcomer, Place, Receiver, calls,
+    self as directory, Context, Duty, Filling, Ledger, Newcomer, Place, Receiver, Template, calls,
 };
 use reprise_past::restore::{LifeId, Rule};
 use reprise_store::{Store, Tables};
@@ -67,6 +67,8 @@ pub(crate) struct Cluster {
     /// Each state of its directory, with the time. The first is at position 0.
     pub log: Vec<(i64, Tables)>,
     pub archived: usize,
+    /// The first position that has not expired.
+    pub floor: usize,
     pub lost_at: Option<i64>,
 }
 
@@ -169,6 +171,7 @@ impl Model {
             store: store.into(),
             log,
             archived: 0,
+            floor: 0,
             lost_at: None,
         });
         let founder = |name: &str| Newcomer {
@@ -268,13 +271,26 @@ impl Model {
         life
     }
 
-    /// The world has no module until it is [opened](Self::open).
+    /// The world has no module until it is [opened](Self::open). It is a match if its name fits a live template.
     pub(crate) fn create(&mut self, name: &str, skew: i64) -> LifeNumber {
-        self.commit(calls::create_world(
-            name,
-            nonce(self.lives.len()),
-            Identity::OWNER,
-        ));
+        let nonce = nonce(self.lives.len());
+        let template = name
+            .split_once("--")
+            .and_then(|(name, key)| Some((self.find(name)?, key)));
+        let call = match template {
+            Some((template, key)) => {
+                let world = self.lives[template].id;
+                let terms = Template {
+                    world,
+                    max_matches: 9,
+                    ..Template::default()
+                };
+                self.commit(directory::set_template(world, Some(terms)));
+                directory::create_match(world, key, Identity::OWNER, nonce, &[])
+            }
+            None => calls::create_world(name, nonce, Identity::OWNER),
+        };
+        self.commit(call);
         self.add_life(name, None, skew)
     }
 

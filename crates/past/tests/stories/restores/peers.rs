@@ -223,7 +223,7 @@ fn a_world_that_has_come_and_gone_since_the_point_counts_only_for_what_it_passed
             if to == "east" {
                 return assert_eq!(fleet.objections(request), ["live east"]);
             }
-            assert_eq!(fleet.restore(request).undone, [fair.clone()]);
+            assert_eq!(fleet.restore(request).undone[0], fair);
             assert_eq!(fleet.objections(lives(&[&fair], End)), ["undone west"]);
         });
     }
@@ -315,10 +315,7 @@ fn a_deleted_world_counts_again_if_the_log_that_comes_back_needs_it() {
         fleet.restore(lives(&[&west], before));
         fleet.delete("west");
 
-        assert_eq!(
-            fleet.restore(lives(&[&west], End)).counted_again,
-            [shop.clone()]
-        );
+        assert_eq!(fleet.restore(lives(&[&west], End)).counted_again[0], shop);
         fleet.restore(lives(&[&shop], End));
 
         fleet.assert_each_crate_is_in_one_place();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_archive::Archive;
 use reprise_past::Point::End;
-use reprise_past::restore::{LeftOut, Listing, Refusal, Request, Rule};
+use reprise_past::restore::{LeftOut, LifeId, Listing, Refusal, Request, Rule};
 use reprise_types::input::Input;
 use reprise_types::{NodeId, Pledge, Revision};
 
@@ -154,6 +154,24 @@ fn a_directory_is_not_taken_for_the_last_if_a_later_cluster_has_none() {
 }
 
 #[test]
+fn nor_if_the_later_ones_has_expired() {
+    passes(|fleet| {
+        fleet.lose();
+        fleet.restore(all(End));
+        let then = fleet.point();
+        fleet.publish("young");
+        fleet.directory.archive_snapshot();
+        fleet.remove_files(&LifeId::directory(fleet.cluster), "log");
+        let request = Request {
+            assumes_idle: true,
+            ..all(then)
+        };
+
+        assert_eq!(fleet.plan(request).unwrap_err(), Refusal::NoDirectory);
+    });
+}
+
+#[test]
 fn worlds_of_a_cluster_that_is_not_replaced_come_in_only_with_all_their_peers() {
     needs(&[Rule::Unrecorded], |fleet| {
         fleet.ship("west", "east");
@@ -173,15 +191,46 @@ fn worlds_of_a_cluster_that_is_not_replaced_come_in_only_with_all_their_peers() 
 
 #[test]
 fn and_not_one_by_one_although_restores_have_hidden_that_they_traded() {
-    needs(&[Rule::Unrecorded], |fleet| {
+    needs(&[Rule::GrowthHears], |fleet| {
         let (west, before) = (fleet.life("west"), trade(fleet));
         fleet.restore(fleet.replacing(&["east"], End));
         fleet.lose_for(Arc::default());
         fleet.restore(lives(&[&west], before));
 
         for request in [fleet.named(&["east"], End), all(End)] {
-            assert_eq!(fleet.objections(request), ["foreign west"]);
+            assert_eq!(fleet.objections(request), ["undone west"]);
         }
+    });
+}
+
+#[test]
+fn nor_together_if_a_forebear_has_heard_what_an_archive_lacks() {
+    needs(&[Rule::GrowthHears], |fleet| {
+        fleet.stall("east");
+        fleet.ship("west", "east");
+        fleet.restore(fleet.replacing(&["west"], End));
+        fleet.lose_for(Arc::default());
+
+        assert_eq!(
+            fleet.objections(fleet.named(&["west", "east"], End)),
+            ["undone east"]
+        );
+    });
+}
+
+#[test]
+fn nor_if_a_release_that_recorded_no_forebears_has_restored_one_of_them() {
+    needs(&[Rule::Unrecorded], |fleet| {
+        fleet.ship("west", "east");
+        fleet.restore(fleet.replacing(&["west"], End));
+        fleet.lose_for(Arc::default());
+        fleet.remove_files(&fleet.life("west"), "access");
+
+        assert!(
+            fleet
+                .objections(fleet.named(&["west"], End))
+                .contains(&"unrecorded west".into())
+        );
     });
 }
 
