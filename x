@@ -391,6 +391,7 @@ nightly_seeds() {
     same_trace
     SCENARIO_SEEDS=${SCENARIO_SEEDS:-40} cargo nextest run --locked --workspace --test seeds every_directed_scenario
     RESTORE_SEEDS=$first..$((first + 30)) cargo nextest run --locked --workspace --test cluster restore_seeds
+    REPRISE_FIRST_HISTORY=$first REPRISE_HISTORIES=20000 cargo nextest run --locked --workspace --test coins no_history
     planted sim --seeds "$first..$((first + ${NIGHTLY_SEEDS:-20000}))"
 }
 

@@ -65,7 +65,7 @@ impl Past {
     }
 
     /// Most worlds have none.
-    pub(crate) fn has_crossings(&self, after: LogIndex) -> Result<bool> {
+    fn has_crossings(&self, after: LogIndex) -> Result<bool> {
         let crosses = |input: &Input| match input {
             Input::Outside(it) => !matches!(**it, OutsideInput::Identify(_)),
             other => webhook_in(other).is_some(),

@@ -102,11 +102,17 @@ impl<'a> ReplayCursor<'a> {
 
     /// Runs the next input, unless it begins after `to`, and leaves what it did in `output`.
     pub(crate) fn run_next(&mut self, to: Point, output: &mut Output) -> Result<bool> {
+        Ok(self.run_input(to, output)?.is_some())
+    }
+
+    /// The same, and returns that input.
+    pub(crate) fn run_input(&mut self, to: Point, output: &mut Output) -> Result<Option<Input>> {
         output.clear();
-        let Some(batch) = self.take_input(to)? else {
-            return Ok(false);
+        let Some(mut batch) = self.take_input(to)? else {
+            return Ok(None);
         };
-        Ok(self.world.apply(&batch, output).map(|()| true)?)
+        self.world.apply(&batch, output)?;
+        Ok(batch.inputs.pop())
     }
 
     /// Looks again for entries that the recording has gained.

@@ -76,10 +76,7 @@ records! {
     ReplacedCluster {
         /// Which.
         cluster: FoundingId,
-        /// The era in which the archive of its directory then ended.
-        era: u64,
-        /// The position there.
-        position: Position,
+        
         /// Its last heartbeat by then. Its worlds may go on while its directory stands still.
         heartbeat: Timestamp,
     }

@@ -55,12 +55,14 @@ pub struct Bounds {
 }
 
 /// The first input with which a life went beyond some bounds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Rollback {
     /// Where it stood just before.
     pub before: Position,
     /// The input's time.
     pub time: Timestamp,
+    /// The name of the world that it has heard from.
+    pub peer: Option<String>,
 }
 
 /// A cluster that has written to the archive.

@@ -73,6 +73,15 @@ fn archived_catalog<'a>(
 ) -> Result<Catalog<'a>, Refusal> {
     let ledger = match Source::choose(session, Point::End) {
         Err(Refusal::NoDirectory) => Ledger::default(),
+        Err(Refusal::AmbiguousCluster(all)) => {
+            let birth = wanted.first().map(|it| session.facts.birth(&it.from));
+            let own = birth
+                .transpose()?
+                .flatten()
+                .filter(|it| all.contains(&it.cluster));
+            let own = own.ok_or(Refusal::AmbiguousCluster(all))?;
+            Source::of(session, own.cluster, Point::End)?.ledger
+        }
         source => source?.ledger,
     };
     let before = Catalog::new(session, ledger, []);

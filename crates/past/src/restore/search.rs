@@ -187,9 +187,13 @@ impl<'a> Search<'a> {
         let rollback = self.session.facts.rollback(life, from, bounds)?;
         let undone = member.asked.time.since(rollback.time);
         if undone > self.limit {
-            let first = bounds.positions.keys().next();
             return Err(Failure::TooFarBack {
-                peer: first.map(|it| member.standing.heard[it].name.clone()),
+                peer: rollback.peer.filter(|it| {
+                    bounds
+                        .positions
+                        .keys()
+                        .any(|nonce| member.standing.heard[nonce].name == *it)
+                }),
                 seconds: undone.as_secs() + 1,
                 position: rollback.before,
             });

@@ -385,7 +385,6 @@ impl<'a> Selection<'a> {
         let entry = |cluster, heartbeat: Option<Timestamp>| ReplacedCluster {
             cluster,
             heartbeat: heartbeat.unwrap_or_default(),
-            ..ReplacedCluster::default()
         };
         let earlier = self.catalog.ledger.replaced.iter().copied();
         let present = session.facts.clusters()?.into_iter();

@@ -236,6 +236,7 @@ impl Facts for Archive<'_> {
         Ok(Rollback {
             before: Position(first as u64 - 1),
             time: timestamp(log[first].time),
+            peer: log[first].met.map(|it| self.peer(it).1.name),
         })
     }
 

@@ -1,9 +1,13 @@
 //! What the planner reads from one recording by replaying it.
 
+use std::cell::Cell;
+
 use anyhow::{Result, ensure};
-use reprise_types::Position;
-use reprise_types::outside::{Address, Target};
-use reprise_world::outside::{Dealing, Dealings};
+use reprise_types::input::Input;
+use reprise_types::outside::{Address, OutsideInput, Target};
+use reprise_types::{LogIndex, Position};
+use reprise_world::limits::ROUTE_LIFETIME;
+use reprise_world::outside::{Dealing, Dealings, Outside};
 use reprise_world::{Output, World};
 
 use crate::restore::{Bounds, Rollback, Standing};
@@ -22,7 +26,7 @@ impl Standing {
             time: world.time(),
             is_open: world.is_published(),
             can_trade: world.can_reach_outside() || outside.accepted().next().is_some(),
-            has_traded: outside.news() > 0,
+            has_traded: has_traded(outside),
             heard: heard.collect(),
             may_have_forgotten: outside.may_have_forgotten_peers(),
             newest_heard: outside.newest_heard(),
@@ -87,20 +91,26 @@ impl Past {
         let (end, mut output) = (Point::Position(end), Output::default());
         let mut cursor = self.play(origin, end)?;
         cursor.world.watch_dealings();
+        let mut peer = None;
         while cursor.run_next(end, &mut output)? {
             let news = cursor.world.take_dealings();
             if holds(&cursor.world, Some(&news)) {
+                peer = news.into_values().next().map(|it| it.name);
                 break;
             }
         }
         Ok(Rollback {
             before: cursor.input_start(),
             time: cursor.world.time(),
+            peer,
         })
     }
 
-    /// Adds the lives that the log deals with after a position and up to a point. Most logs have nothing from outside,
-    /// which reading them shows. An input that `after` is within counts as a whole.
+    /// Adds the lives that the log deals with after a position and up to a point. An input that `after` is within counts
+    /// as a whole.
+    ///
+    /// Reading a log is far quicker than running it, and no poison stops that. So it is run only as far as its last
+    /// input from another world, and for as long as a route may then let calls bind messages.
     pub(super) fn add_dealings(
         &self,
         after: Position,
@@ -109,23 +119,31 @@ impl Past {
     ) -> Result<()> {
         let origin = self.origin_before(Point::Position(after))?;
         let (mut cursor, mut output) = (self.play(&origin, to)?, Output::default());
-        let has_route = cursor.world.outside().routed_names().next().is_some();
-        if !has_route && !self.has_crossings(origin.index)? {
-            return Ok(());
-        }
-        ensure!(
-            self.may_run_on,
-            "--unchecked forbids replaying what follows the point"
-        );
+        // A log that cannot be read to its end may still be as far as the point.
+        let mut left = self.count_messages(origin.index).unwrap_or(usize::MAX);
+        let mut routes_end = None;
         cursor.world.watch_dealings();
-        while cursor.run_next(to, &mut output)? {
+        loop {
+            let (world, position) = (&cursor.world, cursor.world.position());
+            let has_route = world.outside().routed_names().any(|it| is_world(it));
+            let until = match left {
+                0 if !has_route => break,
+                0 => Point::Time(*routes_end.get_or_insert(world.time() + ROUTE_LIFETIME)),
+                _ => to,
+            };
+            if matches!(to, Point::Position(last) if position >= last) {
+                break;
+            }
+            ensure!(
+                self.may_run_on || position < after,
+                "--unchecked forbids replaying what follows the point"
+            );
+            let Some(input) = cursor.run_input(until, &mut output)? else {
+                break;
+            };
+            left -= usize::from(is_message(&input));
             let is_wanted = cursor.world.position() > after;
-            for (nonce, news) in cursor
-                .world
-                .take_dealings()
-                .into_iter()
-                .filter(|_| is_wanted)
-            {
+            for (nonce, news) in (cursor.world.take_dealings().into_iter()).filter(|_| is_wanted) {
                 let position = news.position;
                 let known = peers.entry(nonce).or_insert(news);
                 known.position = known.position.max(position);
@@ -133,4 +151,47 @@ impl Past {
         }
         cursor.finish().map(drop)
     }
+
+    /// Whether the life is seen to have sent or taken a message. None of its calls is run.
+    pub(super) fn has_traded(&self) -> Result<bool> {
+        let origin = self.origin_before(Point::End)?;
+        Ok(self.opened()?.is_some_and(|it| has_traded(it.outside()))
+            || self.has_input(origin.index, is_message)?)
+    }
+
+    fn count_messages(&self, after: LogIndex) -> Result<usize> {
+        let count = Cell::new(0);
+        self.has_input(after, |input| {
+            count.update(|it| it + usize::from(is_message(input)));
+            false
+        })?;
+        Ok(count.get())
+    }
+}
+
+/// An outbox also has a queue for each service.
+fn is_world(destination: &str) -> bool {
+    !destination.contains('/')
+}
+
+/// Whether an input may deal with another world, or let later calls do so.
+fn is_message(input: &Input) -> bool {
+    let Input::Outside(input) = input else {
+        return false;
+    };
+    match &**input {
+        OutsideInput::Bind { name, to, .. } => to.is_some() && is_world(name),
+        OutsideInput::Route(to) => is_world(&to.name),
+        OutsideInput::Identify(_)
+        | OutsideInput::Fetched { .. }
+        | OutsideInput::Reseal { .. }
+        | OutsideInput::CloseRoute(_) => false,
+        _ => true,
+    }
+}
+
+fn has_traded(outside: &Outside) -> bool {
+    outside.totals.received > 0
+        || outside.correspondents().next().is_some()
+        || outside.outbox.queues().any(|it| is_world(it.0))
 }

@@ -405,13 +405,7 @@ impl Facts for Recordings {
 
     fn has_traded(&self, name: &str) -> bool {
         let has_traded = |archive: &Archive| {
-            let past = self.past(Box::new(archive.clone()));
-            let opened = guarded(|| past.opened()).ok().flatten();
-            let origin = past.origin_before(Point::End);
-            opened.is_some_and(|it| it.outside().news() > 0)
-                || origin
-                    .and_then(|it| past.has_crossings(it.index))
-                    .unwrap_or(false)
+            guarded(|| self.past(Box::new(archive.clone())).has_traded()).unwrap_or(false)
         };
         self.namesakes(name)
             .is_ok_and(|it| it.iter().any(has_traded))

@@ -372,5 +372,6 @@ fn a_cluster_that_has_gone_on_since_it_was_replaced_must_be_chosen_or_passed_ove
             })
             .unwrap();
         assert_eq!(plan.worlds[1].from, fleet.life("west"));
+        assert!(fleet.drill(fleet.named(&["west"], End)).is_ok());
     });
 }

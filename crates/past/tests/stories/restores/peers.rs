@@ -3,6 +3,8 @@
 use reprise_past::Point::{self, End};
 use reprise_past::restore::{LifeId, Refusal, Request, Rule};
 
+use reprise_types::outside::OutsideInput;
+
 use super::operator::{accepting_loss, all, lives, names, renamed, rolled_back};
 use super::{Fleet, needs, passes};
 
@@ -149,6 +151,41 @@ fn so_is_one_whose_log_cannot_be_read_beyond_the_point() {
         assert_eq!(
             fleet.objections(lives(&[&west], before)),
             ["unreadable west"]
+        );
+    });
+}
+
+#[test]
+fn a_call_that_a_route_has_bound_counts_although_no_input_has_come_from_its_receiver() {
+    needs(&[Rule::LivePeers], |fleet| {
+        let (east, now) = (fleet.game("east").address.clone(), fleet.tick());
+        fleet.game("west").log(now, OutsideInput::Route(east));
+        fleet.game("west").archive_snapshot();
+        let before = fleet.point();
+        fleet.send("west", "east");
+        fleet.advance("west", "east");
+
+        assert_eq!(
+            fleet.objections(fleet.replacing(&["west"], before)),
+            ["live east"]
+        );
+    });
+}
+
+#[test]
+fn no_input_beyond_the_point_is_run_unless_a_message_follows_it() {
+    passes(|fleet| {
+        fleet.ship("west", "east");
+        let before = fleet.point();
+        fleet.play("west");
+        let west = fleet.delete("west");
+        let mut recordings = fleet.recordings();
+        recordings.may_run_on = false;
+
+        assert!(
+            fleet
+                .plan_from(&recordings, lives(&[&west], before))
+                .is_ok()
         );
     });
 }

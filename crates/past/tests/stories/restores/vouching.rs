@@ -216,6 +216,35 @@ fn a_world_that_is_far_behind_takes_no_other_back_if_it_is_excepted() {
 }
 
 #[test]
+fn a_refusal_blames_the_peer_that_takes_a_world_furthest_back() {
+    passes(|fleet| {
+        fleet.publish("north");
+        fleet.stall("north");
+        fleet.ship("west", "north");
+        fleet.wait(3600);
+        fleet.stall("east");
+        fleet.ship("west", "east");
+        fleet.lose();
+        let idle = |request| Request {
+            assumes_idle: true,
+            ..request
+        };
+
+        assert!(
+            fleet
+                .failure(idle(all(End)))
+                .1
+                .to_string()
+                .contains("without `north`")
+        );
+        assert_eq!(
+            rolled_back(&fleet.restore(idle(all_except(&["north"], End)))),
+            ["west"]
+        );
+    });
+}
+
+#[test]
 fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
     passes(|fleet| {
         let now = fleet.now;
