@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use reprise_directory::{
-    Extent, Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal,
+    Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal,
 };
 use reprise_types::Blob;
 use reprise_world::limits::UNKNOWN_POSITIONS;
@@ -180,7 +180,7 @@ pub(super) fn remove_replaced(session: &Session, catalog: &Catalog, record: &mut
             FinalState { standing, receipts }
         })
     });
-    let moved = record.lines.iter().filter(|it| it.extent != Extent::Whole);
+    let moved = record.lines.iter().filter(|it| it.place().is_some());
     let moved = BTreeSet::from_iter(moved.map(|it| it.line));
     let drops_all = record.cut.as_ref().is_some_and(|it| !it.keeps);
     for ((life, fence), state) in fenced.into_iter().zip(states) {
@@ -195,7 +195,7 @@ pub(super) fn remove_replaced(session: &Session, catalog: &Catalog, record: &mut
             last: state.standing.position,
             heard: heard.collect(),
         });
-        // One that only gives up its name is deleted as any other is.
+        // Its senders need these unless its line goes on.
         if !moved.contains(&life.line) && !drops_all {
             record.receipts.extend(kept_receipts(life.nonce, state));
         }

@@ -6,6 +6,7 @@ use reprise_past::Point::{self, End};
 use reprise_past::restore::Rule;
 
 use crate::model::{Lack, LifeNumber, Model, timestamp};
+use crate::operator::{all, replaced};
 
 const BOUND: usize = 1;
 const RUN: usize = 2;
@@ -89,6 +90,21 @@ fn a_message_is_bound_to_a_life_that_no_longer_counts_and_its_line_is_then_undon
 }
 
 #[test]
+fn a_world_that_one_record_both_replaces_and_undoes_leaves_its_final_receipts() {
+    needs(Lack::Planner(Rule::RecordUndone), |model| {
+        let (bank, before) = (model.publish("bank", [2], 0), model.point());
+        let shop = model.publish("shop", [], 0);
+        model.pay(bank, 2, "shop", SETTLED);
+        model.pay(0, 0, "shop", BOUND);
+        let mut request = model.named(&[("bank", bank)], before);
+        request.replaced = replaced([bank, shop]);
+        model.restore(&request).unwrap();
+
+        model.settle_all(0);
+    });
+}
+
+#[test]
 fn log_that_starts_counting_has_run_a_message_whose_sender_has_since_been_told_otherwise() {
     needs(Lack::Planner(Rule::GrowthPeers), |model| {
         let shop = model.publish("shop", [], 0);
@@ -118,7 +134,7 @@ fn a_world_that_was_deleted_without_its_state_has_passed_on_a_coin_long_after_an
         model.archive_directory();
         model.lose_cluster();
 
-        if model.restore(&crate::operator::all(End)).is_err() {
+        if model.restore(&all(End)).is_err() {
             model.find_cluster_again();
         }
     });
