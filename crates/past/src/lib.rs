@@ -12,7 +12,7 @@ mod history;
 mod history_event;
 mod limits;
 mod moment;
-mod parting;
+mod poison;
 mod profile;
 mod reach;
 mod recording;
@@ -20,7 +20,6 @@ mod rehearsal;
 mod replay_cursor;
 pub mod restore;
 mod rewind;
-mod together;
 mod witness;
 
 use std::sync::Arc;
@@ -36,14 +35,16 @@ pub use self::feed::{Commit, Feed, ForeignPosition, MissingTable};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};
-pub use self::parting::Parting;
+pub use self::poison::guarded;
 pub use self::reach::{Reach, last_time, may_be_unopened};
 pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
-pub use self::together::{Cut, Member, Standing, make_consistent};
 pub use self::witness::Refuted;
+
+/// A world that takes another's place opens beyond this, at the position that is the time in microseconds.
+pub const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
 
 /// One world's past.
 pub struct Past {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use reprise_directory::{
-    Extent, Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal,
+    Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal,
 };
 use reprise_types::Blob;
 use reprise_world::limits::UNKNOWN_POSITIONS;
@@ -83,8 +83,7 @@ impl<'a> Draft<'a> {
             Ok(Tip::Known(old)) => Some(old),
             _ => None,
         };
-        // With no record of a line, a loss may have been accepted for it.
-        tip.has_accepted_loss = self.accepts_loss || old.is_none_or(|it| it.has_accepted_loss);
+        tip.has_accepted_loss |= self.accepts_loss || old.is_some_and(|it| it.has_accepted_loss);
         self.lines.insert(tip.line, tip);
         old.iter().for_each(|it| self.add_life(it.life));
         self.add_life(tip.life);
@@ -105,7 +104,14 @@ impl<'a> Draft<'a> {
     /// Makes a name pending for a line, which ends at the target's state.
     pub(super) fn reserve(&mut self, target: &Target, line: u64) -> Result<()> {
         self.pending.push(target.pending(line));
-        self.put(target.tip(line))
+        let life = self.catalog.life(target.wanted.from.nonce)?;
+        // With no record of a line that has traded, a loss may have been accepted for it.
+        let is_known = matches!(self.catalog.tip(&life), Ok(Tip::Known(_)));
+        let has_accepted_loss = !is_known && target.standing.has_traded;
+        self.put(Line {
+            has_accepted_loss,
+            ..target.tip(line)
+        })
     }
 
     /// Makes a deleted life count to its end.
@@ -174,7 +180,7 @@ pub(super) fn remove_replaced(session: &Session, catalog: &Catalog, record: &mut
             FinalState { standing, receipts }
         })
     });
-    let moved = record.lines.iter().filter(|it| it.extent != Extent::Whole);
+    let moved = record.lines.iter().filter(|it| it.place().is_some());
     let moved = BTreeSet::from_iter(moved.map(|it| it.line));
     let drops_all = record.cut.as_ref().is_some_and(|it| !it.keeps);
     for ((life, fence), state) in fenced.into_iter().zip(states) {
@@ -189,7 +195,7 @@ pub(super) fn remove_replaced(session: &Session, catalog: &Catalog, record: &mut
             last: state.standing.position,
             heard: heard.collect(),
         });
-        // One that only gives up its name is deleted as any other is.
+        // Its senders need these unless its line goes on.
         if !moved.contains(&life.line) && !drops_all {
             record.receipts.extend(kept_receipts(life.nonce, state));
         }

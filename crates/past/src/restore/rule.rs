@@ -1,4 +1,4 @@
-//! The planner's rules, by name. A test leaves each out in turn, and must then find a message that is lost or doubled.
+//! The planner's rules, by name. A test leaves each out in turn, and must then fail.
 
 /// See the [module](self).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +15,10 @@ pub enum Rule {
     FutureWorlds,
     /// No cut is made just after a deletion that left no state.
     RecentForced,
+    /// Play that goes on while the ends of the archives are fixed is no lag.
+    Drift,
+    /// A name's next world begins beyond any position that the newest directory knows of.
+    Floors,
     /// A peer is its whole line, and not only the life that was met.
     PeersByLine,
     /// A live peer never agrees.
@@ -25,8 +29,7 @@ pub enum Rule {
     GrowthHears,
     /// The peers of such log must agree too.
     GrowthPeers,
-    /// A line that is undone has no excuse for the losses that were accepted.
-    UndoneWholly,
+
     /// The record says which deleted worlds are undone, or count again.
     RecordUndone,
     /// A world that has traded is refused if nothing records what has become of it, or of its peer.
