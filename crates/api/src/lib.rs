@@ -26,6 +26,7 @@ mod publish;
 mod quotas;
 mod reads;
 mod responses;
+mod restores;
 mod steps;
 mod surroundings;
 mod tokens;
@@ -54,8 +55,9 @@ use reprise_types::{
 use serde_json::{Value as Json, json};
 
 use self::deletion::Deletion;
-use self::naming::Arrivals;
+use self::naming::{Arrivals, Witness};
 use self::pool::RequestPools;
+use self::restores::ArchiveWait;
 use self::steps::Stepped;
 use crate::limits::{MAX_PENDING_REQUESTS, publish_timeout};
 
@@ -103,6 +105,7 @@ struct PendingRequest {
     is_admitted: bool,
     name: String,
     nonce: Option<WorldNonce>,
+    witness: Witness,
     /// When the process was paused, if the request may have waited through that.
     paused_at: Option<Moment>,
     /// `None` until the name has been looked up.
@@ -184,6 +187,8 @@ enum Wait {
     Start(WorldId),
     /// For the primary of a world that is to be deleted. It asks again at each sweep.
     Ending(Deletion),
+    /// For a primary to have archived enough. It asks again at each sweep.
+    Archive(ArchiveWait),
     /// For the moment by which no node can still be serving a token that is not listed.
     Leases {
         until: Moment,
@@ -282,6 +287,7 @@ impl Api<'_> {
             is_admitted: caller.is_owner() || matches!(requester, Requester::Client(..)),
             name,
             nonce,
+            witness: Witness::default(),
             paused_at: self.process.pulse.recent_pause(self.now),
             world,
             kind,
@@ -381,7 +387,7 @@ impl Api<'_> {
             (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
             (Done::Inspected(position, hashes, room, clients), _) => {
                 let state = Some((position, hashes, room));
-                let mut status = self.describe_copy(pending.world, pending.caller, state);
+                let mut status = self.describe_copy(&pending, state);
                 status["clients"] = pending.caller.is_owner().then_some(clients).into();
                 self.respond(pending.requester, Ok(status));
             }
@@ -490,7 +496,8 @@ impl Api<'_> {
     pub fn sweep_requests(&mut self) -> bool {
         self.end_disallowed_requests();
         for ticket in self.requests.pending.keys().copied().collect::<Vec<_>>() {
-            if !self.follow_waking_copy(ticket)
+            if !self.follow_witness(ticket)
+                && !self.follow_waking_copy(ticket)
                 && let Err(error) = self.prod(ticket)
             {
                 let pending = self
@@ -538,7 +545,7 @@ impl Api<'_> {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
-            Wait::Start(_) | Wait::Ending(_) | Wait::Leases { .. } => {
+            Wait::Start(_) | Wait::Ending(_) | Wait::Archive(_) | Wait::Leases { .. } => {
                 self.proceed_with(ticket);
                 Ok(())
             }

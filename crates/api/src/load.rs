@@ -126,6 +126,7 @@ impl Api<'_> {
         // Some copy could not read the step, and the world opens without it.
         let is_readable = |features: reprise_types::Features| match step {
             Restoration::Accounts(_) => features.sessions_keep_accounts,
+            Restoration::Provenance(_) => features.knows_provenance,
             Restoration::Ancestors(_) => features.knows_ancestors,
             Restoration::Conversions(_) => features.restores_conversions,
             Restoration::RetiredNames(_) => features.retires_names,
@@ -144,7 +145,11 @@ impl Api<'_> {
             let problem = "this node does not know the rules that the module was metered by";
             return Err(ErrorCode::BadModule.because(problem));
         }
-        if matches!(step, Restoration::Begin { .. })
+        let is_opening = matches!(
+            step,
+            Restoration::Open { .. } | Restoration::OpenPaused { .. }
+        );
+        if (matches!(step, Restoration::Begin { .. }) || is_opening && self.awaits_restore(world))
             && let Some(step) = self.impose_quota(world, ticket, pending)
         {
             return step;

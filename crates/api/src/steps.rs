@@ -19,7 +19,7 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Error, ErrorCode, Features, Identity, Trigger, Type, WorldId};
 use serde_json::json;
 
-use crate::{Api, describe};
+use crate::{Api, describe, restores};
 use crate::{PendingRequest, Requester, Step, Wait};
 
 pub(crate) type Stepped = Result<Step, Error>;
@@ -48,6 +48,11 @@ impl Api<'_> {
                 ));
             }
             RequestKind::Health => return self.health(),
+            RequestKind::Status => {
+                if let Some(step) = self.confirm_name(ticket, pending) {
+                    return Ok(step);
+                }
+            }
             // The request itself comes later, when this node may have forgotten a pause.
             RequestKind::Permit(_) => {
                 return self.meant_world(pending).map(|_| Step::Respond(json!({})));
@@ -82,6 +87,7 @@ impl Api<'_> {
             RequestKind::Fleet(_) if self.must_ask_template(pending) => {}
             RequestKind::Fleet(request) => return self.manage(ticket, pending, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, pending, request),
+            RequestKind::Restores(request) => return self.serve_restore(ticket, pending, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, pending, request),
             // The directory keeps a quota by name, so the name must still be that world's.
             RequestKind::SetQuota { .. } if !self.knows_the_fleet(pending) => {
@@ -121,6 +127,11 @@ impl Api<'_> {
                 }
             }
             (None, _) if pending.nonce.is_some() => Err(pending.unknown_world()),
+            (None, RequestKind::Publish(_) | RequestKind::Restore { .. })
+                if directory::is_pending(self.directory.tables(), &pending.name) =>
+            {
+                Err(restores::still_pending(&pending.name))
+            }
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
                 pending.show_plan(None, &[], self.directory.revision(), None)
             }
@@ -184,7 +195,8 @@ impl Api<'_> {
             directory::check_entry(self.directory.tables(), world)?;
         }
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
-        let is_unfilled = is_match && self.host.route(world).catalog().is_none();
+        let is_unfilled = self.host.route(world).catalog().is_none()
+            && directory::awaits_template(self.directory.tables(), world);
         // Monitors ask for every copy's status, which is no use of a match. Nor is a change that must wait for the
         // filling, whose retries would keep alive a match that can never be filled.
         let is_use = !(matches!(kind, Status) || is_unfilled && needs_no_module(kind));
@@ -214,11 +226,9 @@ impl Api<'_> {
         let step = match &pending.kind {
             _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
-            RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
-                Some(world),
-                pending.caller,
-                None,
-            ))),
+            RequestKind::Status if status.is_some() => {
+                Ok(Step::Respond(self.describe_copy(pending, None)))
+            }
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if (!is_serving || is_unfilled) && !is_synced => Ok(self.sync(world, ticket)),
             kind if is_unfilled && needs_no_module(kind) => Err(self.no_module(world, pending)),
@@ -267,6 +277,7 @@ impl Api<'_> {
             | RequestKind::Permit(_)
             | RequestKind::Tokens(_)
             | RequestKind::Recover(_)
+            | RequestKind::Restores(_)
             | RequestKind::Fleet(_) => {
                 unreachable!("a copy that has synced has a status, and the others need no world")
             }

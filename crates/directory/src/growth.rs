@@ -41,7 +41,7 @@ pub fn grow(tables: Tables) -> Option<Tables> {
 /// schema that is longer than its own.
 pub fn shrink(tables: Tables, revision: Revision) -> Tables {
     let (known_tables, known_rules) = match Features::at(revision) {
-        it if it.keeps_steady_time => return tables,
+        it if it.records_restores => return tables,
         it if it.keeps_final_receipts => KNOWN_AT_REVISION_7,
         _ => KNOWN_AT_REVISION_6,
     };

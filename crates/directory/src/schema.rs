@@ -10,6 +10,9 @@ use reprise_types::{
     TableKind, Trigger, Type, Visibility,
 };
 
+use super::restores::{
+    EndedMatch, Fence, Filling, Heard, KeptReceipts, Life, Line, PendingName, StagedPart, Summary,
+};
 use super::{
     Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, FinalReceipts, Match, Newcomer,
     NodeLife, NodeRow, Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Template,
@@ -36,8 +39,20 @@ pub(super) const FINAL_RECEIPTS: TableId = TableId(16);
 pub(super) const OVERDUE_MATCHES: TableId = TableId(17);
 pub(super) const MOVED_NODES: TableId = TableId(18);
 pub(super) const INHERITED_BITS: TableId = TableId(19);
-pub(super) const STEADY_TIME: TableId = TableId(20);
-/// Of final receipts.
+pub(super) const RESTORES: TableId = TableId(20);
+pub(super) const LIVES: TableId = TableId(21);
+pub(super) const LINES: TableId = TableId(22);
+pub(super) const PENDING_NAMES: TableId = TableId(23);
+pub(super) const HEARD: TableId = TableId(24);
+pub(super) const KEPT_RECEIPTS: TableId = TableId(25);
+pub(super) const STAGED_PARTS: TableId = TableId(26);
+pub(super) const FENCES: TableId = TableId(27);
+pub(super) const ENDED_MATCHES: TableId = TableId(28);
+pub(super) const EXPIRED_MATCHES: TableId = TableId(29);
+pub(super) const STEADY_TIME: TableId = TableId(30);
+/// Of pending names.
+pub(super) const PENDING_BY_LINE: IndexId = IndexId(1);
+/// Of final receipts, kept receipts, lives and expired matches.
 pub(super) const BY_AGE: IndexId = IndexId(1);
 /// Of matches.
 pub(super) const BY_TEMPLATE: IndexId = IndexId(1);
@@ -83,11 +98,22 @@ pub(super) enum Rule {
     DeleteWorldWith,
     SetOverdue,
     NoteMove,
+    DeleteWorldLeaving,
+    StagePart,
+    CommitRecord,
+    Fill,
+    DeletePending,
+    Fence,
+    RenewFences,
+    LiftFences,
+    LapseFences,
+    NoteFiled,
+    ExpireMatches,
     AddSteadyTime,
 }
 
 impl Rule {
-    const ALL: [Self; 35] = [
+    const ALL: [Self; 46] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -122,6 +148,17 @@ impl Rule {
         Self::DeleteWorldWith,
         Self::SetOverdue,
         Self::NoteMove,
+        Self::DeleteWorldLeaving,
+        Self::StagePart,
+        Self::CommitRecord,
+        Self::Fill,
+        Self::DeletePending,
+        Self::Fence,
+        Self::RenewFences,
+        Self::LiftFences,
+        Self::LapseFences,
+        Self::NoteFiled,
+        Self::ExpireMatches,
         Self::AddSteadyTime,
     ];
 
@@ -141,9 +178,12 @@ impl Rule {
         use Rule::{CreateClosedWorld, CreateWorld, CreateWorldFor, ForceWorld};
 
         match self {
-            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld | Self::CreateMatch => {
-                Type::U64
-            }
+            CreateWorld
+            | CreateWorldFor
+            | ForceWorld
+            | CreateClosedWorld
+            | Self::CreateMatch
+            | Self::Fill => Type::U64,
             _ => Type::UNIT,
         }
     }
@@ -164,6 +204,7 @@ impl Rule {
         let terms = field::<Option<Template>>("terms");
         let after = |rule: Self, more| [rule.describe().parameters, vec![more]].concat();
         let receipts = field::<reprise_types::Blob>("receipts");
+        let testers = field::<Option<Vec<Identity>>>("testers");
         let is_forced = field::<bool>("is_forced");
         let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
         match self {
@@ -213,10 +254,7 @@ impl Rule {
             }
             Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
             Self::CreateClosedWorld => ("create_closed_world", after(Self::ForceWorld, is_forced)),
-            Self::SetAccess => {
-                let testers = field::<Option<Vec<Identity>>>("testers");
-                ("set_access", vec![world, testers])
-            }
+            Self::SetAccess => ("set_access", vec![world, testers]),
             Self::SetTemplate => ("set_template", vec![world, terms]),
             Self::AdoptMatch => ("adopt_match", fields::<Match>()),
             Self::SetOverdue => ("set_overdue", vec![world, field::<bool>("is_overdue")]),
@@ -229,6 +267,41 @@ impl Rule {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
             }
+            _ => self.signature_for_restores(),
+        }
+    }
+
+    fn signature_for_restores(self) -> (&'static str, Vec<Field>) {
+        let (world, restore) = (field::<u64>("world"), field::<u64>("restore"));
+        match self {
+            Self::DeleteWorldLeaving => {
+                let receipts = field::<Option<reprise_types::Blob>>("receipts");
+                let (position, heard) = (field::<u64>("position"), field::<Vec<Heard>>("heard"));
+                (
+                    "delete_world_leaving",
+                    vec![world, position, receipts, heard],
+                )
+            }
+            Self::StagePart => ("stage_part", fields::<StagedPart>()),
+            Self::CommitRecord => {
+                let (caller, parts) = (field::<Identity>("caller"), field::<u32>("parts"));
+                ("commit_record", vec![restore, caller, parts])
+            }
+            Self::Fill => ("fill", fields::<Filling>()),
+            Self::DeletePending => (
+                "delete_pending",
+                vec![field::<String>("name"), field::<u64>("line")],
+            ),
+            Self::Fence => ("fence", vec![world, restore]),
+            Self::RenewFences => ("renew_fences", vec![restore]),
+            Self::LiftFences => ("lift_fences", vec![restore]),
+            Self::LapseFences => ("lapse_fences", Vec::new()),
+            Self::NoteFiled => ("note_filed", vec![field::<u64>("through")]),
+            Self::ExpireMatches => {
+                let lives = field::<Vec<(u64, u64)>>("lives");
+                ("expire_matches", vec![field::<u64>("due_through"), lives])
+            }
+            _ => unreachable!("the other rules are not for restores"),
         }
     }
 }
@@ -241,7 +314,7 @@ pub fn schema() -> Arc<Schema> {
             unique("node_and_world", &[1, 0]),
         ];
         Arc::new(Schema {
-            tables: vec![
+            tables: [
                 named::<WorldRow>("world"),
                 named::<NodeRow>("node"),
                 table::<CopyRow>("copy", both_ways),
@@ -277,15 +350,50 @@ pub fn schema() -> Arc<Schema> {
                     columns: vec![field::<String>("token"), field::<u64>("bits")],
                     ..table::<()>("inherited_bits", vec![unique("token", &[0])])
                 },
-                Table {
-                    columns: vec![field::<u64>("id"), Field::new("time", Type::Duration)],
-                    ..table::<()>("steady_time", vec![unique("id", &[0])])
-                },
-            ],
+            ]
+            .into_iter()
+            .chain(tables_for_restores())
+            .chain([Table {
+                columns: vec![field::<u64>("id"), Field::new("time", Type::Duration)],
+                ..table::<()>("steady_time", vec![unique("id", &[0])])
+            }])
+            .collect(),
             reducers: Rule::ALL.map(Rule::describe).into(),
         })
     });
     Arc::clone(&SCHEMA)
+}
+
+fn tables_for_restores() -> [Table; 10] {
+    // The number that orders the rows by age follows the columns of their type.
+    let aged = |mut table: Table| {
+        table
+            .indexes
+            .push(unique("age", &[table.columns.len() as u16, 0]));
+        table.columns.push(field::<u64>("number"));
+        table
+    };
+    [
+        table::<Summary>("restores", vec![unique("id", &[0])]),
+        aged(table::<Life>("life", vec![unique("nonce", &[0])])),
+        table::<Line>("line", vec![unique("line", &[0])]),
+        table::<PendingName>(
+            "pending_name",
+            vec![unique("name", &[0]), unique("line", &[1])],
+        ),
+        table::<Heard>("heard", vec![unique("world", &[0])]),
+        aged(table::<KeptReceipts>(
+            "kept_receipts",
+            vec![unique("life", &[0])],
+        )),
+        table::<StagedPart>("staged_part", vec![unique("caller_and_index", &[0, 1])]),
+        table::<Fence>("fence", vec![unique("world", &[0])]),
+        table::<EndedMatch>("ended_match", vec![unique("number", &[0])]),
+        aged(Table {
+            columns: vec![field::<u64>("nonce")],
+            ..table::<()>("expired_match", vec![unique("nonce", &[0])])
+        }),
+    ]
 }
 
 /// A table of things with an id, and then a name.

@@ -224,6 +224,10 @@ features! {
     caps_count_ruled_indexes: 7,
     /// The directory keeps what a deleted world had taken of its senders' messages, so that the rest are refused.
     keeps_final_receipts: 7,
+    /// A world hears a receiver's birth when it binds a message, and keeps the highest id that it has heard from.
+    hears_births: 8,
+    /// A world knows whether it is a fork, and which of the messages that a restore has brought it have never left.
+    knows_provenance: 8,
     /// A session keeps its account through a restore, and through a resume unless `connect` admits another.
     sessions_keep_accounts: 7,
     /// `disconnect` sees a blank account for a signed-in player whose session has none.
@@ -269,13 +273,18 @@ features! {
     resumed_readers_get_copies: 7,
     /// The directory notes that a founder has changed its peer address, which a new disk would make it forget.
     directory_notes_moves: 7,
+    /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
+    /// live world can be held still for a restore that is to replace it.
+    records_restores: 8,
 
     // The archive.
 
+    /// The archive of a match expires with the retention, unless a restore has touched it.
+    archives_of_matches_expire: 8,
+    /// The directory is archived like any other world.
+    archives_directory: 8,
     /// The archive records each world's cluster, settings and end, and each node's heartbeat.
     archives_facts: 7,
-    /// The directory is archived like any world.
-    archives_directory: 8,
     /// A copy that has lost its vote logs what it still owes the archive.
     logs_archive_debts: 7,
     /// A world that takes the place of a match becomes that match.

@@ -68,6 +68,10 @@ pub enum Check {
     Unfence,
     /// The world is being deleted. No copy ever runs this entry or any after it.
     End,
+    /// As `Fence`, for the fence with this number that a restore has put in the directory. From revision 8.
+    Hold(u64),
+    /// Lifts that.
+    Release,
 }
 
 impl Check {
@@ -536,6 +540,8 @@ pub enum Restoration {
     Ancestors(Vec<Ancestor>),
     /// Carries over the migration functions that have left the module, and that clients must hear of. From revision 7.
     Conversions(Vec<crate::Reducer>),
+    /// Says where the new world comes from. It follows the steps for the outside. From revision 8.
+    Provenance(crate::outside::Provenance),
     /// Carries over the names that the old world's columns have had. From revision 8.
     RetiredNames(crate::upgrade::RetiredNames),
 }

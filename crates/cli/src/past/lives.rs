@@ -7,14 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Birth, Bucket, Timeline};
-use reprise_past::{last_time, may_be_unopened};
-use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
+use reprise_past::{LEAST_SUCCESSOR_POSITION, last_time, may_be_unopened};
+use reprise_types::{FoundingId, LogIndex, Timestamp};
 
 use super::{Namesakes, past_of};
 
 pub(crate) const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
-/// A world that takes another's place opens beyond this, at the position that is the time in microseconds.
-pub(crate) const LEAST_SUCCESSOR_POSITION: Position = Position(1 << 40);
 
 /// The worlds that have had one name.
 pub(crate) struct Lineage {
@@ -177,7 +175,7 @@ impl Lineage {
             let life = world.present();
             let has_gone_on = birth.namesakes.is_some() && next.end_seen(life) < Some(life.end()?)
                 || next.lives[0].has_lived_beside(life)?;
-            if !has_gone_on && first.unwrap_or(next).is_successor()? {
+            if !has_gone_on && is_successor(&first.unwrap_or(next).lives[0])? {
                 return Ok(true);
             }
         }
@@ -225,17 +223,17 @@ impl Namesake {
             _ => self.ends.iter().max() > other.ends.iter().max(),
         }
     }
+}
 
-    fn is_successor(&self) -> Result<bool> {
-        let first = &self.lives[0];
-        let position = match first.snapshots()?.pop() {
-            Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => return Ok(true),
-            _ => past_of(Box::new(first.clone()))?
-                .opened()?
-                .map(|it| it.position()),
-        };
-        Ok(position >= Some(LEAST_SUCCESSOR_POSITION))
-    }
+/// Whether it was filled from another world's state.
+pub(crate) fn is_successor(life: &Archive) -> Result<bool> {
+    let position = match life.snapshots()?.pop() {
+        Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => return Ok(true),
+        _ => past_of(Box::new(life.clone()))?
+            .opened()?
+            .map(|it| it.position()),
+    };
+    Ok(position >= Some(LEAST_SUCCESSOR_POSITION))
 }
 
 /// A world that has lost every copy goes on empty, and an earlier namesake must not then be taken for it.

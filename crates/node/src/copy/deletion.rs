@@ -1,7 +1,9 @@
 //! What a copy's parts know of its world's [end](crate::copy::ending).
 
+use reprise_actor::Remains;
 use reprise_directory as directory;
 use reprise_types::input::{Action, Batch, Input};
+use reprise_types::probe::planted;
 use reprise_types::{Features, LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, RecordBody};
 
@@ -56,30 +58,55 @@ impl WorldCopy {
         let last =
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
-        let progress = self.delivery.progress();
-        let has_last_inboxes =
-            || self.delivery.is_running() && (progress.index >= limit || self.is_self_contained());
-        let keeps = |revision| Features::at(revision).keeps_final_receipts;
-        let are_kept = keeps(context.host.directory.revision());
-        // This node's directory may be behind, as after a restart. No world's revision is ahead of the true one.
-        let may_be_kept = || are_kept || keeps(progress.revision) || !has_last_inboxes();
-        let lacks_receipts = self.fence.has_ended()
-            && !self.fence.is_up()
-            && self.finisher.receipts.is_none()
-            && may_be_kept();
-        let mut debt = self.debt();
-        if lacks_receipts && are_kept && has_last_inboxes() {
-            self.finisher.receipts =
-                (progress.are_inboxes_agreed()).then(|| progress.outside.final_receipts());
-        } else if lacks_receipts && stop.is_none() {
-            debt = Debt::FinalReceipts;
-        }
+        let has_ended = self.fence.has_ended() && !self.fence.is_up();
+        let debt = match has_ended && !self.gather_remains(limit, context) && stop.is_none() {
+            true => Debt::FinalReceipts,
+            false => self.debt(),
+        };
         (self.finisher).advance(&mut self.group, debt, last, reach, &self.archiver, context);
+    }
+
+    /// Takes from the last state of a world that has ended what the directory is to keep. Returns false while it lacks
+    /// something that may yet come.
+    fn gather_remains(&mut self, limit: LogIndex, context: &Context<'_>) -> bool {
+        let (progress, listing) = (self.delivery.progress(), &context.host.directory);
+        // This node's directory may be behind, as after a restart. No world's revision is ahead of the true one.
+        let known = Features::at(listing.revision());
+        let least = Features::at(listing.revision().max(progress.revision));
+        let Remains { receipts, heard } = &self.finisher.remains;
+        if receipts.is_some() && (heard.is_some() || !least.records_restores) {
+            return true;
+        }
+        if !self.delivery.is_running() || progress.index < limit && !self.is_self_contained() {
+            return false;
+        }
+
+        let (outside, tables) = (&progress.outside, listing.tables());
+        let remains = &mut self.finisher.remains;
+        // A successor that never opened has none of its line's inboxes.
+        let has_inboxes = progress.is_published
+            || directory::world(tables, context.world).is_some()
+                && directory::source_of(tables, context.world).is_none();
+        if known.keeps_final_receipts && has_inboxes && progress.are_inboxes_agreed() {
+            (remains.receipts).get_or_insert_with(|| outside.final_receipts());
+        }
+        // A view that lacks a world which this one has heard from would leave that out.
+        let is_recent =
+            directory::newest_world(tables) >= outside.newest_heard().max(context.world);
+        if known.records_restores && is_recent && remains.heard.is_none() {
+            let peers = outside.correspondents();
+            let peers = peers.filter(|_| !planted("deletions-hand-over-nothing"));
+            let peers = peers.map(|(&nonce, it)| (&*it.name, nonce, it.position));
+            remains.heard = Some(directory::heard_of(tables, peers));
+        }
+        (known.keeps_final_receipts || !least.keeps_final_receipts)
+            && (remains.heard.is_some() || !least.records_restores)
     }
 
     /// Whether new inputs must wait, so that the state comes to the end of the log.
     pub(super) fn holds_inputs(&self) -> bool {
         self.finisher.is_closing() && self.delivery.progress().are_inboxes_agreed()
+            || self.fence.hold().is_some()
     }
 
     /// Whether the entries that have yet to run cannot leave it owing anything, so that a long call need not be waited for.
@@ -131,7 +158,11 @@ impl WorldCopy {
 
     /// The last entry that any copy may have run, if the world has ended. This one may be far behind.
     pub(super) fn last_entry(&self, context: &Context<'_>) -> Option<LogIndex> {
-        self.fence.has_ended().then_some(())?;
+        self.fence.has_ended().then(|| self.last_run_entry(context))
+    }
+
+    /// The same for a world whose log is held or has ended.
+    pub(super) fn last_run_entry(&self, context: &Context<'_>) -> LogIndex {
         let last = self.fence.limit(self.group.commit());
         let stop = poison::stop(&self.state_manager, &self.fence, &self.group, context);
         // A voter that could run the input would be leading, but any other copy may have gone on.
@@ -142,6 +173,6 @@ impl WorldCopy {
         let never_run = stop
             .filter(|it| is_sure && !it.may_have_run)
             .map(|it| it.entry);
-        Some(never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1))))
+        never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1)))
     }
 }

@@ -6,6 +6,7 @@ mod deletion;
 pub(crate) mod ending;
 mod extent;
 mod handover;
+pub(crate) mod holding;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
 mod making_room;
@@ -28,6 +29,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, WorldLog};
 
+use crate::backup::match_expiry::MatchExpiry;
 use crate::backup::{Archiver, Holdings};
 use crate::commit::apply_lag::ApplyLag;
 use crate::commit::beginning::Beginner;
@@ -38,6 +40,7 @@ use crate::commit::scheduling::is_thread_behind;
 use crate::commit::standby::Standby;
 use crate::commit::system_inputs::SystemInputs;
 use crate::copy::ending::Finisher;
+use crate::copy::holding::Holder;
 use crate::copy::lifecycle::{Lifecycle, Transition};
 use crate::copy::matches::Matches;
 use crate::copy::moves::Moves;
@@ -68,6 +71,9 @@ pub(crate) struct WorldCopy {
     poison: Poison,
     fence: Fence,
     finisher: Finisher,
+    holder: Holder,
+    /// Only the directory's primary has one.
+    match_expiry: Option<Box<MatchExpiry>>,
     apply_lag: ApplyLag,
     reads: Reads,
     standby: Standby,
@@ -122,6 +128,8 @@ impl WorldCopy {
             poison: Poison::new(context),
             fence,
             finisher: Finisher::default(),
+            holder: Holder::default(),
+            match_expiry: None,
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             standby: Standby::default(),
@@ -210,6 +218,7 @@ impl WorldCopy {
             | ToReplicator::End { .. }
             | ToReplicator::ForceEnd(_)
             | ToReplicator::EndIfIdle(..)
+            | ToReplicator::AwaitArchive(_)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Deleting
             | ToReplicator::Survey(_)
@@ -280,6 +289,9 @@ impl WorldCopy {
         if is_awake {
             self.take_part(context);
         }
+        if has_part {
+            self.keep_hold(context);
+        }
         self.review_service(context);
         if is_awake {
             self.review_sleep(context);
@@ -335,6 +347,15 @@ impl WorldCopy {
         self.sleep.dispensable = dispensable;
         self.archive_and_trim(dispensable, context);
         self.finish(context);
+        self.expire_matches(context);
+    }
+
+    fn expire_matches(&mut self, context: &mut Context<'_>) {
+        if context.world != WorldId::DIRECTORY || !self.group.is_primary() || !self.is_serving() {
+            return self.match_expiry = None;
+        }
+        let archive = self.archiver.vouched().map(|it| it.0);
+        (self.match_expiry.get_or_insert_default()).advance(archive, self.group.commit(), context);
     }
 
     fn archive_and_trim(&mut self, dispensable: LogIndex, context: &mut Context<'_>) {
@@ -459,9 +480,12 @@ impl WorldCopy {
             return LogIndex(0);
         }
         let last = self.last_entry(context);
+        let is_awaited =
+            last.is_some() || self.finisher.is_asked() || self.is_archive_awaited(context);
         let holdings = Holdings {
             last,
-            is_urgent: self.group.is_primary() && (last.is_some() || self.finisher.is_asked()),
+            held: self.held_through(context),
+            is_urgent: self.group.is_primary() && is_awaited,
             log: self.group.log(),
             commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),

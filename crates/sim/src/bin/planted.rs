@@ -22,6 +22,10 @@ const DIRECTED: &[(&str, &str)] = &[
         "full-disk-skips-the-archive",
         "full_disks_beside_a_working_archive",
     ),
+    (
+        "release-by-a-stale-directory",
+        "held_world_gets_a_primary_that_is_behind",
+    ),
     ("archive-leaves-gap-open", "archive_outage_leaves_a_gap"),
     ("restart-forgives-a-debt", "drained_voters_restart_in_debt"),
     (
@@ -101,6 +105,35 @@ const DIRECTED: &[(&str, &str)] = &[
     ("keys-without-a-horizon", "retries_come_late"),
     ("send-on-any-hashes", "sender_goes_astray"),
     ("send-on-own-word", "crates_cross_failovers_and_moves"),
+    (
+        "messages-ignore-lines",
+        "crate_follows_its_receiver_to_another_name",
+    ),
+    (
+        "pending-lines-are-gone",
+        "crate_follows_its_receiver_to_another_name",
+    ),
+    (
+        "pending-names-refuse",
+        "crate_follows_its_receiver_to_another_name",
+    ),
+    (
+        "binding-hears-nothing",
+        "crate_is_bound_to_a_world_that_is_never_born",
+    ),
+    (
+        "ids-are-not-heard",
+        "crate_is_bound_to_a_world_that_is_never_born",
+    ),
+    (
+        "deletions-hand-over-nothing",
+        "deleted_world_has_heard_more_than_is_archived",
+    ),
+    (
+        "restores-leave-messages-in-doubt",
+        "crate_is_bound_to_a_world_that_is_never_born",
+    ),
+    ("matches-of-forks-send", "match_of_a_fork_ships_a_crate"),
     ("keep-a-dead-route", "busy_senders_receiver_is_deleted"),
     ("fork-keeps-its-messages", "crates_outlast_every_upheaval"),
     ("grow-past-a-cap", "voter_out_of_memory"),

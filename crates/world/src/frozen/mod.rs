@@ -79,6 +79,7 @@ impl Header {
         }
         let mut header: Self = wire::take(&mut bytes)?;
         header.sections = Sections::decode(bytes)?;
+        Arc::make_mut(&mut header.sections.outside).lineage = header.sections.lineage;
         let accounts = std::mem::take(&mut header.sections.accounts);
         for session in &mut header.sessions {
             let account = accounts.get(&session.id).map(|it| KeptAccount::new(it));
@@ -144,6 +145,7 @@ impl World {
                 // They may be large, so they have their own checksum and are added below.
                 failed_timers: Arc::default(),
                 outside: Arc::default(),
+                lineage: self.game.outside.lineage,
                 former: self.game.former.clone(),
                 retired: self.game.retired.clone(),
                 allowance_bytes: self.game.limits.allowance_bytes,

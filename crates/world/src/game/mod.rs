@@ -73,6 +73,8 @@ pub(crate) struct Game {
     firing: Option<Firing>,
     /// The world whose timer has caused the message or the outcome whose reducer is running.
     timer_of: Option<reprise_types::WorldId>,
+    /// Only a replay asks for these, and they are no part of the state.
+    pub(crate) dealings: Option<Box<crate::outside::Dealings>>,
     /// The largest result that the present input may have. It is taken if one is undone for being larger.
     pub(crate) result_room: Option<usize>,
     /// The packed `Option<Account>` that the present input has brought.
@@ -160,6 +162,7 @@ impl Game {
             scratch: Cell::default(),
             firing: None,
             timer_of: None,
+            dealings: None,
             result_room: None,
             account: None,
             assumes_accounts: false,
@@ -406,7 +409,10 @@ impl Game {
                 &mut self.store,
                 reducer,
                 arguments,
-                clock.revision,
+                directory::Context {
+                    revision: clock.revision,
+                    time: clock.time,
+                },
             )),
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
