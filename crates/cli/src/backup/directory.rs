@@ -84,6 +84,16 @@ pub(super) struct Fences<'a> {
     pub id: u64,
 }
 
+/// One world's, as its primary tells of it.
+#[derive(serde::Deserialize)]
+pub(super) struct Fence {
+    #[serde(rename = "fence")]
+    pub number: u64,
+    /// The last entry that the world may run.
+    pub index: LogIndex,
+    pub has_module: bool,
+}
+
 impl Fences<'_> {
     /// Keeps the fences that `work` puts up for as long as it takes, and then lifts those whose worlds are left.
     pub(super) fn during<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -105,14 +115,10 @@ impl Fences<'_> {
         outcome
     }
 
-    /// Gives the fence's number, and the last entry that the world may run, once its archive has that.
-    pub(super) fn put_up(&self, world: &Target) -> Result<(u64, LogIndex)> {
-        let answer =
-            patiently(|| world.send(Request::put(format!("fence?restore={}", self.id), "")))?;
-        let fence = answer["fence"]
-            .as_u64()
-            .zip(answer["index"].as_u64().map(LogIndex));
-        fence.context("the node does not say where the fence is")
+    /// It returns once the world's archive has all that comes before the fence.
+    pub(super) fn put_up(&self, world: &Target) -> Result<Fence> {
+        let ask = || world.send(Request::put(format!("fence?restore={}", self.id), ""));
+        Ok(serde_json::from_value(patiently(ask)?)?)
     }
 
     /// Gives the fence's number at once, for a world that is known to run nothing more.

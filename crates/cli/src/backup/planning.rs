@@ -104,11 +104,9 @@ impl<'a> Planner<'a> {
         if !site.replaced.is_empty() {
             drop(decision);
             let fence = |life: &Life| {
-                let fence = Some(
-                    fences
-                        .put_up(&self.world_of(life))
-                        .context("nothing has been deleted")?,
-                );
+                let fence = fences.put_up(&self.world_of(life));
+                let fence = fence.context("nothing has been deleted")?;
+                let fence = Some((fence.number, fence.index));
                 Ok(Replaced {
                     nonce: life.nonce,
                     fence,
@@ -124,17 +122,16 @@ impl<'a> Planner<'a> {
         record
             .removals
             .extend(side_by_side(in_the_way, REQUESTS, |life| {
-                let world = self.world_of(life);
-                let (fence, _) = fences.put_up(&world)?;
+                let fence = fences.put_up(&self.world_of(life))?;
                 ensure!(
-                    !is_live(&world)?,
+                    !fence.has_module,
                     "`{}` has just been given a module, and is never overwritten",
                     life.name
                 );
                 let (world, last, heard) = (life.id, Position(0), Vec::new());
                 Ok(Removal {
                     world,
-                    fence,
+                    fence: fence.number,
                     last,
                     heard,
                 })
@@ -279,25 +276,9 @@ impl<'a> Planner<'a> {
                 except: except.clone(),
             };
         }
-        let mut plan = recordings.plan(&request);
-        if matches!(plan, Err(Refusal::NoDirectory)) {
-            let lister = Lister {
-                source: &flags.source,
-                facts: &recordings,
-                at: if flags.all { flags.at } else { Point::End },
-                margin: request.margin(recordings.archive_interval()?),
-                jobs: flags.jobs,
-                cluster: flags.source_cluster,
-                except: &except,
-                assumes_deleted: flags.assume_deleted,
-                accepts_loss: flags.accept_loss,
-            };
-            request.listing = Some(lister.list()?);
-            plan = recordings.plan(&request);
-        }
-
-        let mut plan = plan?;
+        let mut plan = self.ask(&recordings, request, &except)?;
         self.check(site, &plan)?;
+        self.check_source(site, &plan, &recordings)?;
         if let (Some(record), Some(access)) = (&mut plan.record, flags.access()) {
             give_access(record, &plan.worlds, &access, flags.all);
         }
@@ -306,6 +287,42 @@ impl<'a> Planner<'a> {
             recordings,
             origins,
         })
+    }
+
+    /// Asks the planner, and again with what it turns out to need.
+    fn ask(
+        &self,
+        recordings: &Recordings,
+        mut request: Request,
+        except: &BTreeSet<String>,
+    ) -> Result<Plan> {
+        let flags = self.flags;
+        let mut plan = recordings.plan(&request);
+        // A cluster that has never restored anything has nothing of its own that could be meant.
+        let fresh = (request.ledger.as_ref())
+            .filter(|it| it.generation == 0 && flags.at == Point::End && !flags.replace);
+        if let (Err(Refusal::AmbiguousCluster(all)), Some(ledger)) = (&plan, fresh)
+            && let [other] = Vec::from_iter(all.iter().filter(|it| **it != ledger.cluster))[..]
+        {
+            request.cluster = Some(*other);
+            plan = recordings.plan(&request);
+        }
+        if !matches!(plan, Err(Refusal::NoDirectory)) {
+            return Ok(plan?);
+        }
+        let lister = Lister {
+            source: &flags.source,
+            facts: recordings,
+            at: if flags.all { flags.at } else { Point::End },
+            margin: request.margin(recordings.archive_interval()?),
+            jobs: flags.jobs,
+            cluster: flags.source_cluster,
+            except,
+            assumes_deleted: flags.assume_deleted,
+            accepts_loss: flags.accept_loss,
+        };
+        request.listing = Some(lister.list()?);
+        Ok(recordings.plan(&request)?)
     }
 
     /// The life that each named world comes from.
@@ -392,6 +409,32 @@ impl<'a> Planner<'a> {
             }
         }
         Ok(!self.shares_archive(ledger)?)
+    }
+
+    /// Fails if --all finds only this cluster's own worlds, although it may have been founded to replace another.
+    fn check_source(&self, site: &Site, plan: &Plan, facts: &dyn Facts) -> Result<()> {
+        let is_idle = self.flags.all
+            && self.flags.source_cluster.is_none()
+            && plan.worlds.is_empty()
+            && plan.record.is_none();
+        let Some(ledger) = site
+            .ledger
+            .as_ref()
+            .filter(|it| is_idle && it.generation == 0)
+        else {
+            return Ok(());
+        };
+        let others = facts
+            .clusters()?
+            .into_iter()
+            .filter(|it| it.id != ledger.cluster);
+        let others = Vec::from_iter(others.map(|it| it.id.to_string()));
+        ensure!(
+            others.is_empty(),
+            "this cluster has no world of its own to restore; to restore another's, choose one of {} with --cluster",
+            others.join(", ")
+        );
+        Ok(())
     }
 
     /// Fails if the plan is not what the flags meant.

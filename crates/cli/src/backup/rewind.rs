@@ -351,7 +351,7 @@ impl Rewind {
         fences.during(|| {
             let fence = match self.accept_loss {
                 true => fences.force(&self.target)?,
-                false => fences.put_up(&self.target)?.0,
+                false => fences.put_up(&self.target)?.number,
             };
             let ledger = directory::ledger(cluster)?;
             let mut record = saved.record(&self.target.world, &ledger, false)?;

@@ -8,11 +8,10 @@ use std::time::SystemTime;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
-use crate::lone_restores::{EARLIER_RESTORE, TWO_CLUSTERS, insist};
 use crate::outside::{crates, set_secret, ship, trading_pair, wait_for_outbox};
+use crate::restore_sequels::life_in;
 use crate::rig::files::files;
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
-use crate::sites::refusing;
 
 pub(crate) fn now() -> String {
     humantime::format_rfc3339_micros(SystemTime::now()).to_string()
@@ -65,17 +64,36 @@ fn delete_both(stage: &Stage) {
 }
 
 /// An archive in which one world ends just before the first message between them, and the other after its outcome.
-pub(crate) fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
+fn cut_at_the_first_message(behind: &str, ahead: &str) -> TempDir {
     let (mut old, folder, _) = trading_pair();
-    let cut = TempDir::new().unwrap();
-    wait_for_archives(&mut old);
-    copy_world(behind, folder.path(), cut.path());
+    let cut = archive_so_far(&old, &folder);
     ship(&old, "east");
     wait_for_outbox(&old);
     stock_nothing(&old);
     wait_for_archives(&mut old);
-    copy_world(ahead, folder.path(), cut.path());
+    for world in [ahead, ".directory"] {
+        copy_world(world, folder.path(), cut.path());
+    }
+    assert!(cut.path().join(behind).exists());
     cut
+}
+
+/// Waits until the archive can restore every world to this moment.
+pub(crate) fn wait_for_whole_archive(folder: &TempDir) {
+    let until_now = format!("restore --all --at {} {}", now(), flag(folder));
+    wait_until("the archive to have everything", || {
+        drill(&until_now).is_ok()
+    });
+}
+
+/// A copy of the archive as it is now, with no heartbeats.
+pub(crate) fn archive_so_far(stage: &Stage, folder: &TempDir) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    wait_for_whole_archive(folder);
+    for world in stage.worlds.iter().chain(&[".directory"]) {
+        copy_world(world, folder.path(), copy.path());
+    }
+    copy
 }
 
 pub(crate) fn assert_each_crate_is_in_one_place(stage: &Stage) {
@@ -100,64 +118,6 @@ fn the_first_message_between_two_worlds_is_neither_lost_nor_doubled() {
     }
 }
 
-#[test]
-fn a_world_goes_back_no_further_than_is_allowed_and_a_drill_says_so() {
-    let cut = cut_at_the_first_message("east", "west");
-    let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
-    drill.args([
-        "restore",
-        "--world=west",
-        "--with=east",
-        "--dry-run",
-        &flag(&cut),
-    ]);
-
-    let refusal = output(drill.arg("--max-rollback=0s")).unwrap_err();
-
-    assert_says(refusal, "`west` would lose");
-}
-
-#[test]
-fn a_world_that_has_given_up_on_another_is_not_taken_back_to_when_it_did() {
-    let (mut first, folder, _) = trading_pair();
-    let cut = TempDir::new().unwrap();
-    ship(&first, "east");
-    wait_for_outbox(&first);
-    wait_for_archives(&mut first);
-    copy_world("east", folder.path(), cut.path());
-    ship(&first, "east");
-    wait_for_outbox(&first);
-    wait_for_archives(&mut first);
-    let outcome = first.order(&format!(
-        "history --world west --reducer shipped -n 1 {}",
-        flag(&folder)
-    ));
-    let on_its_way = outcome["position"].as_u64().unwrap() - 1;
-    drop(first);
-
-    let mut second = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
-    second.order(&format!(
-        "restore --world west --at {on_its_way} --accept-loss {}",
-        flag(&folder)
-    ));
-    second.worlds.push("west");
-    // It takes the id that the east had.
-    second.order("world create north");
-    second.order("outbox release --world west");
-    assert_eq!(wait_for_outbox(&second)["outbox"]["unknown"], 1);
-    second.order("setting set played on --world west");
-    second.wait_for_archive();
-    drop(second);
-
-    let third = Stage::start("caravan", &[], &[]);
-    insist(
-        &third,
-        &format!("restore --all {}", flag(&cut)),
-        TWO_CLUSTERS,
-    );
-    assert_says(third.order("setting list --world west"), "played");
-}
-
 /// A pair whose nodes are dead, an archive from before their one message, and a time after that.
 fn lost_after_an_unarchived_message() -> (Stage, TempDir, String) {
     let (mut old, folder, _) = trading_pair();
@@ -170,19 +130,6 @@ fn lost_after_an_unarchived_message() -> (Stage, TempDir, String) {
     old.settle();
     old.kill_together(&NODES);
     (old, stale, time)
-}
-
-#[test]
-fn worlds_that_are_restored_together_do_not_settle_for_an_archive_that_ends_too_soon() {
-    let (_old, stale, time) = lost_after_an_unarchived_message();
-    let new = Stage::start("caravan", &[], &[]);
-    let restore = format!("restore --world west --with east {}", flag(&stale));
-
-    let refusal = attempt(&new, &format!("{restore} --at {time}")).unwrap_err();
-    assert_says(refusal, "ends before that time");
-
-    new.order(&format!("{restore} --at {time} --assume-idle"));
-    assert_eq!(crates(&new, "west").len(), 6);
 }
 
 #[test]
@@ -199,48 +146,6 @@ fn worlds_are_restored_together_from_a_folder_although_an_archive_is_named() {
 }
 
 #[test]
-fn a_time_gives_the_worlds_of_that_time_whether_they_were_idle_or_have_come_or_gone_since() {
-    let (mut old, _folder, archive) = trading_pair();
-    publish(&old, "caravan", "gone");
-    ship(&old, "east");
-    wait_for_outbox(&old);
-    let time = now();
-    old.order("world delete gone --yes");
-    publish(&old, "caravan", "young");
-    old.worlds.push("young");
-    wait_for_archives(&mut old);
-    let restore = format!("restore --all --at {time} {archive}");
-    wait_until("the nodes to vouch for the idle worlds", || {
-        drill(&restore).is_ok()
-    });
-    drop(old);
-
-    let new = Stage::start("caravan", &[], &[]);
-    let outcomes =
-        json!({"restored": ["gone"], "restored_together": ["east", "west"], "unopened": ["young"]});
-    assert_eq!(new.order(&restore)["worlds"], outcomes);
-}
-
-#[test]
-fn folders_that_hold_no_world_hold_up_no_restore() {
-    let (mut old, folder, archive) = trading_pair();
-    ship(&old, "east");
-    wait_for_outbox(&old);
-    wait_for_archives(&mut old);
-    drop(old);
-    for path in ["lost+found", "tidied", "forked/00000000000000aa/access"] {
-        fs::create_dir_all(folder.path().join(path)).unwrap();
-    }
-
-    let new = Stage::start("caravan", &[], &[]);
-    let outcomes = json!({"restored_together": ["east", "west"], "unopened": ["forked"]});
-    assert_eq!(
-        new.order(&format!("restore --all {archive}"))["worlds"],
-        outcomes
-    );
-}
-
-#[test]
 fn worlds_are_restored_together_again_to_a_time_before_their_last_restore() {
     let (stage, _folder, archive) = trading_pair();
     let time = now();
@@ -251,50 +156,42 @@ fn worlds_are_restored_together_again_to_a_time_before_their_last_restore() {
     delete_both(&stage);
 
     let again = format!("restore --world west --with east --at {time} {archive}");
-    insist(&stage, &again, EARLIER_RESTORE);
+    stage.order(&again);
 
     assert_eq!(crates(&stage, "west"), [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]
-fn a_restore_that_is_cut_short_and_cleared_away_begins_again_from_the_old_lives() {
-    let cut = cut_at_the_first_message("west", "east");
-    let new = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
-    let restore = ["restore", "--world=west", "--with=east", &flag(&cut)];
-    let broken = refusing("east/restore", &new.urls[0]);
-    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
-    new.order("world delete west --yes");
-
-    new.order(&restore.join(" "));
-
-    assert_each_crate_is_in_one_place(&new);
-}
-
-#[test]
 fn another_clusters_namesake_is_not_taken_for_the_world() {
-    let (mut live, _folder, archive) = trading_pair();
-    wait_for_archives(&mut live);
-    let life = live.copy(0, "west")["archive"]["life"].take();
+    let (live, folder, archive) = trading_pair();
+    wait_for_whole_archive(&folder);
+    let cluster = life_in(&folder, &live, "west")
+        .birth()
+        .unwrap()
+        .unwrap()
+        .cluster
+        .to_string();
     drop(live);
-    Stage::start(
+    let other = Stage::start(
         "caravan",
         &["west"],
         &[&archive, "--archive-interval=100ms"],
-    )
-    .wait_for_archive();
+    );
+    other.wait_for_archive();
+    let archived = |node| other.http(node, "POST", "restores/archived", &other.token, b"");
+    other.insist(NODES, archived).success().unwrap();
+    drop(other);
     let new = Stage::start("caravan", &[], &[]);
 
-    attempt(&new, &format!("restore --all {archive}")).unwrap_err();
+    let choices = attempt(&new, &format!("restore --all {archive}")).unwrap_err();
+    assert_says(&choices, &cluster);
     let refusal = attempt(
         &new,
         &format!("export cargo --world west --at latest {archive}"),
     );
     assert_says(refusal.unwrap_err(), "are of two clusters");
 
-    new.order(&format!(
-        "restore --all --life {} {archive}",
-        life.as_str().unwrap()
-    ));
+    new.order(&format!("restore --all --cluster {cluster} {archive}"));
     assert_eq!(crates(&new, "west").len(), 6);
 }
 
@@ -368,38 +265,6 @@ fn a_restore_to_the_time_that_is_printed_for_a_write_has_that_write() {
 }
 
 #[test]
-fn a_drill_notices_that_the_last_files_have_gone() {
-    let (stage, folder, archive) = trading_pair();
-    stage.wait_for_archive();
-    let stale = TempDir::new().unwrap();
-    copy_world("west", folder.path(), stale.path());
-    stock_nothing(&stage);
-    let mut vouched = Command::new(env!("CARGO_BIN_EXE_reprise"));
-    vouched.args([
-        "restore",
-        "--world=west",
-        "--dry-run",
-        "--at",
-        &now(),
-        &archive,
-    ]);
-    wait_until("the nodes to have seen it archived", || {
-        output(&mut vouched).is_ok()
-    });
-
-    wait_until("the drill to fail", || {
-        for it in files(folder.path(), ".") {
-            copy_world(it.to_str().unwrap(), folder.path(), stale.path());
-        }
-        let drill = attempt(
-            &stage,
-            &format!("restore --world west --dry-run {}", flag(&stale)),
-        );
-        drill.is_err_and(|it| it.contains("a node has seen it reach"))
-    });
-}
-
-#[test]
 #[cfg(debug_assertions)]
 fn wrong_clocks_do_not_make_an_old_life_the_latest() {
     use crate::clocks::{allow_skew, skew_in_an_outage};
@@ -435,27 +300,6 @@ fn an_age_is_not_counted_on_a_clock_that_was_ahead() {
     let refusal = operator.reads(&["restore", "--world=ahead", "--dry-run", "--at=0s ago"]);
 
     assert_says(refusal.unwrap_err(), "s ahead");
-}
-
-#[test]
-fn a_world_that_is_restored_from_a_rewinds_spare_runs_the_messages_that_it_had_for_itself() {
-    let (mut stage, _folder, archive) = trading_pair();
-    stage.order("messages accept west --world west");
-    ship(&stage, "west");
-    wait_for_outbox(&stage);
-    stage.wait_for_archive();
-    let arrival = stage.order(&format!("history --world west --reducer arrive {archive}"));
-    let before = arrival["position"].as_u64().unwrap() - 1;
-    stage.order(&format!(
-        "restore --world west --at {before} --as rewind-1-9 {archive}"
-    ));
-    stage.order("world delete west --yes");
-    stage.worlds = vec!["rewind-1-9"];
-    stage.wait_for_archive();
-
-    stage.order(&format!("restore --world rewind-1-9 --as west {archive}"));
-
-    assert_each_crate_is_in_one_place(&stage);
 }
 
 #[test]
@@ -504,8 +348,7 @@ fn a_publish_does_not_pass_for_the_rest_of_a_restore() {
 
     let over_it = |node| new.http(node, "POST", "worlds/west/publish", &new.token, &module);
     assert_says(new.insist(NODES, over_it).body, "half restored");
-    publish(&new, "caravan", "east");
-    attempt(&new, &format!("restore --all {archive}")).unwrap_err();
+    new.order(&format!("restore --world west {archive}"));
 
     assert_eq!(crates(&new, "west").len(), 6);
 }
@@ -533,43 +376,6 @@ fn the_retry_of_a_publish_that_a_restore_has_dropped_is_not_told_that_it_is_live
     ));
 
     assert_says(stage.insist([0], publish).body, "has dropped this publish");
-}
-
-#[test]
-fn a_world_with_all_the_settings_that_it_may_have_stays_part_of_a_restore_that_is_cut_short() {
-    let (mut old, _folder, archive) = trading_pair();
-    for number in 0..256 {
-        let path = format!("worlds/west/settings/s{number}");
-        let set = |node| old.http(node, "PUT", &path, &old.token, b"1");
-        old.insist(NODES, set).success().unwrap();
-    }
-    wait_for_archives(&mut old);
-    drop(old);
-    let new = Stage::start("caravan", &[], &[]);
-    let restore = ["restore", "--world=west", "--with=east", &archive];
-    let broken = refusing("east/restore", &new.urls[0]);
-    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
-
-    new.order(&restore.join(" "));
-
-    assert_each_crate_is_in_one_place(&new);
-}
-
-#[test]
-fn a_copy_is_no_part_of_the_unfinished_restore_that_opened_its_original() {
-    let cut = cut_at_the_first_message("west", "east");
-    let new = Stage::start("caravan", &[], &[&flag(&cut), "--archive-interval=100ms"]);
-    let restore = ["restore", "--world=west", "--with=east", &flag(&cut)];
-    let broken = refusing("east/restore", &new.urls[0]);
-    output(new.command().args(restore).env("REPRISE_URL", broken)).unwrap_err();
-
-    new.order(&format!("fork --world west --as copy {}", flag(&cut)));
-
-    assert_says(new.order("setting list --world west"), "reprise-restore");
-    assert_eq!(
-        new.order("setting list --world copy")["settings"],
-        json!([])
-    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::outside::{crates, ship, wait_for_outbox};
-use crate::restore_plans::{attempt, drill, flag, now, publish};
+use crate::restore_plans::{attempt, flag, now, publish, wait_for_whole_archive};
 use crate::rig::{Stage, assert_says, delayed_request, held_request, wait_until};
 
 /// One node that archives to the folder.
@@ -38,10 +38,7 @@ fn pay(stage: &mut Stage, from: &'static str, to: &str) {
 
 /// Loses a cluster once the archive has all of it, and starts an empty one on that archive.
 fn replace_cluster(old: Stage, folder: &TempDir) -> Stage {
-    let until_now = format!("restore --all --at {} {}", now(), flag(folder));
-    wait_until("the archive to have everything", || {
-        drill(&until_now).is_ok()
-    });
+    wait_for_whole_archive(folder);
     drop(old);
     cluster(folder, &[])
 }

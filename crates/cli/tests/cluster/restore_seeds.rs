@@ -10,12 +10,13 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reprise_archive::Timeline;
+use reprise_types::FoundingId;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::clocks::{allow_skew, skew};
 use crate::outside::crates;
-use crate::restore_plans::{attempt, drill, flag, now, publish, wait_for_archives};
+use crate::restore_plans::{drill, flag, now, publish, wait_for_archives};
 use crate::restore_sequels::life_in;
 use crate::rig::{NODES, Stage, assert_says, output, wait_until};
 use crate::sites::refusing;
@@ -34,8 +35,8 @@ const CUTS: [&str; 5] = [
     "ash/restore",
     "birch/restore",
     "elm/restore",
-    "birch/settings",
-    "fair/template",
+    "birch/?fill",
+    "fair/?fill",
 ];
 const CRATES_EACH: u64 = 10;
 
@@ -48,6 +49,8 @@ struct Story {
     expected: BTreeMap<&'static str, Expected>,
     /// The traders' lives so far.
     lives: Vec<(&'static str, Timeline)>,
+    /// The cluster that was lost last.
+    lost: FoundingId,
     /// From then on the worlds' times differ, and no time names one moment.
     has_had_wrong_clocks: bool,
 }
@@ -231,6 +234,13 @@ impl Story {
         for (world, expected) in &self.expected {
             self.wait_for_archive(&mut stage, world, expected);
         }
+        let archived = |node| stage.http(node, "POST", "restores/archived", &stage.token, b"");
+        stage.insist(NODES, archived).success().unwrap();
+        self.lost = life_in(&self.archive, &stage, "ash")
+            .birth()
+            .unwrap()
+            .unwrap()
+            .cluster;
         let lives = TRADERS.map(|it| (it, life_in(&self.archive, &stage, it).life()));
         self.lives.extend(lives);
         if self.dice.random_ratio(1, 3) {
@@ -266,8 +276,8 @@ impl Story {
     }
 
     fn restore(&mut self, point: &str) -> Stage {
-        let (stage, restore) = (self.cluster(), self.command(point));
-        let has_copy = self.whims.random();
+        let (stage, mut restore) = (self.cluster(), self.command(point));
+        let mut has_copy = self.whims.random();
         if has_copy {
             self.copy_a_trader(&stage);
         }
@@ -283,12 +293,11 @@ impl Story {
             .unwrap_err();
             if cut.ends_with("restore") && self.dice.random() {
                 eprintln!("and is cleared away");
-                for world in names(&stage).iter().filter(|it| !cut.starts_with(*it)) {
-                    let settings = stage.order(&format!("setting list --world {world}"));
-                    if settings.to_string().contains("reprise-restore") {
-                        stage.order(&format!("world delete {world} --yes"));
-                    }
+                for world in names(&stage) {
+                    stage.order(&format!("world delete {world} --yes"));
                 }
+                has_copy = false;
+                restore += &format!(" --cluster {}", self.lost);
             }
         }
         eprintln!("to {point}: {}", stage.order(&restore));
@@ -308,18 +317,13 @@ impl Story {
         ));
     }
 
-    /// Restores one trader after the others, in a cluster that archives nothing. That may be refused, but not go wrong.
+    /// Restores one trader after the others, in a cluster that archives nothing.
     fn rehearse_steps(&mut self, point: &str) {
         let (mut stage, restore) = (Stage::start("caravan", &[], &[]), self.command(point));
         let late = TRADERS.choose(&mut self.whims).unwrap();
         let steps = [format!("{restore} --except {late}"), restore];
-        match steps
-            .iter()
-            .try_for_each(|it| attempt(&stage, it).map(drop))
-        {
-            Ok(()) => check_crates(&mut stage),
-            Err(refusal) => assert_says(refusal, "--accept-loss"),
-        }
+        steps.iter().for_each(|it| _ = stage.order(it));
+        check_crates(&mut stage);
     }
 
     fn check_writes_and_settings(&self, stage: &Stage) {
@@ -371,6 +375,7 @@ fn no_crate_write_or_setting_is_lost_however_often_the_cluster_is() {
             archive: TempDir::new().unwrap(),
             expected: BTreeMap::new(),
             lives: Vec::new(),
+            lost: FoundingId::UNNAMED,
             has_had_wrong_clocks: false,
         };
         let mut stage = story.begin();

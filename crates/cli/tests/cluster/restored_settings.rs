@@ -1,17 +1,14 @@
 //! A world that is restored or rewound is all that it was: closed, paused, a template or a match, with its quota.
 
 use std::fs;
-use std::process::Command;
 
 use serde_json::Value as Json;
 use tempfile::TempDir;
 
 use crate::backups::with_folder;
 use crate::poison::{Poisoning, WORLD};
-use crate::restore_plans::{attempt, flag, now, wait_for_archives};
-use crate::restore_steps::wait_for_birth;
+use crate::restore_plans::{attempt, flag, wait_for_archives, wait_for_whole_archive};
 use crate::rig::{NODES, Stage, assert_says, held_request, wait_until};
-use crate::unopened_lives::remove_log;
 
 const TESTER: &str = "0123456789abcdef0123456789abcdef";
 
@@ -31,7 +28,7 @@ fn has_file(archive: &TempDir, world: &str, words: &str) -> bool {
 #[test]
 fn templates_matches_testers_and_quotas_outlive_their_cluster() {
     let archive = TempDir::new().unwrap();
-    let mut old = Stage::start(
+    let old = Stage::start(
         "mischief",
         &["vale"],
         &[&flag(&archive), "--archive-interval=100ms"],
@@ -49,11 +46,7 @@ fn templates_matches_testers_and_quotas_outlive_their_cluster() {
     old.order("world template vale --expire-after 3600 --per-player 2");
     old.order("world match vale party");
     old.order(&format!("world close vale --testers {TESTER}"));
-    old.worlds.push("vale--party");
-    wait_for_archives(&mut old);
-    wait_until("the last change", || {
-        has_file(&archive, "vale", "access/closed")
-    });
+    wait_for_whole_archive(&archive);
     let before = ["vale", "vale--party"].map(|it| settings(&old, it));
     drop(old);
 
@@ -160,7 +153,7 @@ fn a_rewind_that_is_cut_short_once_the_world_has_opened_finishes() {
 fn the_file_of_a_cancelled_rewind_brings_back_no_old_state() {
     let poisoning = Poisoning::by("panic");
     let stage = &poisoning.stage;
-    cut_rewind_at(&poisoning, "DELETE /v1/worlds/poisoned/?");
+    cut_rewind_at(&poisoning, "?parts=");
     stage.order("rewind --cancel --world poisoned");
     stage.order("world delete poisoned --yes --force");
 
@@ -180,47 +173,36 @@ fn half_rewound() -> (TempDir, Poisoning) {
 #[test]
 fn a_world_whose_rewind_is_unfinished_does_not_pass_for_deleted() {
     let (archive, poisoning) = half_rewound();
-    let stage = &poisoning.stage;
+    wait_for_whole_archive(&archive);
+    drop(poisoning);
+    let new = Stage::start("mischief", &[], &[]);
 
-    let drill = format!("restore --all --dry-run {}", flag(&archive));
-    wait_until("the spare to be archived", || {
-        attempt(stage, &drill).is_err_and(|it| it.contains("1 of the worlds have failed"))
-    });
+    new.order(&format!("restore --all {}", flag(&archive)));
+
+    let notes = new.rows_from(NODES, WORLD, "SELECT text FROM note");
+    assert_eq!(notes, serde_json::json!([{"text": "before"}]));
 }
 
 #[test]
-fn nor_at_a_time_before_it_finished_nor_if_the_new_world_was_never_archived() {
-    let (archive, mut poisoning) = half_rewound();
-    let time = now();
-    poisoning.rewind(0, &[]).unwrap();
-    let life = wait_for_birth(&mut poisoning.stage, &archive, WORLD);
-    let is_refused = |point: &[&str]| {
-        let mut drill = Command::new(env!("CARGO_BIN_EXE_reprise"));
-        drill.args(["restore", "--all", "--dry-run", &flag(&archive)]);
-        let output = drill.args(point).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stdout);
-        !output.status.success() && said.contains("it was being rewound")
-    };
-    wait_until("the spare's deletion", || {
-        let mut worlds = fs::read_dir(archive.path()).unwrap();
-        worlds.any(|it| {
-            let name = it.unwrap().file_name().into_string().unwrap();
-            name.starts_with("rewind-")
-                && !name.ends_with("-trial")
-                && has_file(&archive, &name, "deleted")
-        })
+fn a_rewind_whose_machine_is_lost_is_finished_from_its_spare() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    cut_rewind_at(&poisoning, "?fill=");
+    let names = stage
+        .listed_worlds()
+        .into_iter()
+        .map(|it| it["name"].as_str().unwrap().to_owned());
+    let spare = Vec::from_iter(names.filter(|it| it.starts_with("rewind-"))).remove(0);
+    wait_until("a voter to have opened it", || {
+        stage.copy(1, &spare)["paused"] == true
     });
 
-    wait_until("a refusal", || {
-        is_refused(&["--at", &time, "--assume-idle"])
-    });
+    let data = stage.data(1).display();
+    stage.order(&format!(
+        "restore --world {spare} --as poisoned --data {data}"
+    ));
 
-    drop(poisoning);
-    remove_log(&archive, WORLD, &life);
-    for folder in [".heartbeats", ".ends"] {
-        fs::remove_dir_all(archive.path().join(folder)).unwrap();
-    }
-    assert!(is_refused(&[]));
+    poisoning.assert_paused_with(&["before"]);
 }
 
 #[test]

@@ -14,11 +14,11 @@ fn the_delete_of_a_rewind_that_was_cut_short_spares_the_rewound_world() {
     let poisoning = Poisoning::by("panic");
     let url = &poisoning.stage.urls[0];
     let mut rewind = poisoning.rewind_command(0);
-    let held = held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?");
+    let held = held_request(&mut rewind, url, "?parts=");
     poisoning.rewind(0, &[]).unwrap();
 
     let status = || read_status(&send_raw(url, &held)).ok();
-    assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 404);
+    assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 409);
 
     poisoning.assert_paused_with(&["before"]);
 }
@@ -27,14 +27,10 @@ fn the_delete_of_a_rewind_that_was_cut_short_spares_the_rewound_world() {
 fn a_rewind_finishes_although_an_earlier_runs_delete_arrives_in_the_middle_of_it() {
     let poisoning = Poisoning::by("panic");
     let url = &poisoning.stage.urls[0];
-    let held = held_request(
-        &mut poisoning.rewind_command(0),
-        url,
-        "DELETE /v1/worlds/poisoned/?",
-    );
+    let held = held_request(&mut poisoning.rewind_command(0), url, "?parts=");
     let delete = || {
         let status = || read_status(&send_raw(url, &held));
-        wait_until("the deletion", || matches!(status(), Ok(200 | 404)));
+        wait_until("the deletion", || matches!(status(), Ok(200 | 409)));
     };
 
     delayed_request(
@@ -116,7 +112,7 @@ fn a_rewind_finishes_although_the_nodes_fill_up_just_before_its_deletion() {
     let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
 
     let fill = || assert_says(create_until_refused(&poisoning.stage).body, "no memory for");
-    delayed_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?", fill).unwrap();
+    delayed_request(&mut rewind, url, "?parts=", fill).unwrap();
 
     poisoning.assert_paused_with(&["before"]);
 }
@@ -177,7 +173,7 @@ fn names(stage: &Stage) -> Vec<Json> {
 
 fn cut_short_before_the_deletion(poisoning: &Poisoning) {
     let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
-    held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/?");
+    held_request(&mut rewind, url, "?parts=");
 }
 
 #[test]
@@ -383,7 +379,8 @@ fn a_rewind_that_is_cut_short_at_each_step_finishes_and_leaves_no_other_world() 
         "-trial/quota",
         "-trial/restore",
         "-trial/?force=true",
-        "DELETE /v1/worlds/poisoned/?",
+        "fence?restore",
+        "?parts=",
         "PUT /v1/worlds/poisoned/?",
         "poisoned/restore",
         "DELETE /v1/worlds/poisoned/quota",

@@ -79,7 +79,9 @@ impl Simulation {
         let scope = Scope::Named(vec![wanted(west, WEST), wanted(east, NORTH)]);
         // In a new cluster the receiver gets the very id that it had.
         if operator.sim.dice.one_in(2) {
-            [WEST, EAST].iter().try_for_each(|it| operator.until_archived(it))?;
+            [WEST, EAST]
+                .iter()
+                .try_for_each(|it| operator.until_archived(it))?;
             operator.lose_cluster()?;
         }
         operator.restore(scope, at, &operator.live_names())?;
