@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use reprise_directory::{Extent, Ledger, Line, PendingName};
-use reprise_types::Position;
+use reprise_types::{Position, WorldId};
 
 use super::catalog::{Catalog, Tip, ending_in};
 use super::clusters::Source;
@@ -17,7 +17,7 @@ use super::record::{self, Draft};
 use super::search::{Search, direct_needs};
 use super::session::Session;
 use super::{Failure, LifeId, Plan, Planned, Reason, Refusal, Rule, Standing, Wanted, Work, whole};
-use crate::Point;
+use crate::{LEAST_SUCCESSOR_POSITION, Point};
 
 /// A world that is to be filled from a state that has been read.
 #[derive(Clone)]
@@ -37,7 +37,16 @@ pub(super) fn restore_named(session: &Session, wanted: &[Wanted]) -> Result<Plan
     let adoption = whole::adopt_for(session, &catalog, wanted)?.unwrap_or_default();
     adoption.record.iter().for_each(|it| catalog.adopt(it));
     let targets = read_all(session, wanted, |it| read(session, &catalog, it))?;
-    let mut plan = plan_targets(session, &catalog, targets)?;
+    let mut plan = plan_targets(session, &catalog, targets.clone()).or_else(|refusal| {
+        let back = |it: &Target| back_to_pending(session, &catalog, it);
+        let earlier = targets
+            .iter()
+            .map(|it| back(it).unwrap_or_else(|| it.clone()));
+        match targets.iter().any(|it| back(it).is_some()) {
+            true => plan_targets(session, &catalog, earlier.collect()).or(Err(refusal)),
+            false => Err(refusal),
+        }
+    })?;
     if let Some(record) = adoption.record {
         plan.record = Some(record::join(record, plan.record));
         plan.left_out = adoption.left_out;
@@ -99,28 +108,39 @@ fn at_point(session: &Session, life: &LifeId) -> Result<Arc<Standing>, Failure> 
     Ok(session.standing(life, at)?)
 }
 
+/// The state that a life's line is pending at, if that is of this life.
+fn as_pending(
+    session: &Session,
+    catalog: &Catalog,
+    wanted: &Wanted,
+) -> Option<Result<Target, Failure>> {
+    let tip = catalog
+        .ledger
+        .lines
+        .get(&catalog.line_of(wanted.from.nonce))?;
+    let is_pending = tip.life == wanted.from.nonce && catalog.pending.contains_key(&tip.line);
+    let place = tip.place().filter(|_| is_pending)?;
+    Some(Target::at(session, catalog, wanted, place.position))
+}
+
+/// One cut serves every step. So a target that disagrees at the time that was asked for may still go back to where that
+/// cut has taken it.
+fn back_to_pending(session: &Session, catalog: &Catalog, target: &Target) -> Option<Target> {
+    let pending = as_pending(session, catalog, &target.wanted)?.ok()?;
+    let (then, now, asked) = (&pending.standing, &target.standing, target.asked);
+    let is_near =
+        then.is_open && then.position < asked && now.time.since(then.time) <= session.margin;
+    (is_near && session.request.at.time().is_some()).then_some(Target { asked, ..pending })
+}
+
 fn read(session: &Session, catalog: &Catalog, wanted: &Wanted) -> Result<Target, Failure> {
     let (life, at) = (catalog.find(&wanted.from)?, session.request.at);
-    let pending = (catalog.ledger.lines.get(&life.line))
-        .filter(|it| it.life == life.nonce && catalog.pending.contains_key(&it.line))
-        .and_then(Line::place);
-    let as_pending = pending.map(|it| Target::at(session, catalog, wanted, it.position));
     if at == Point::End
-        && let Some(target) = as_pending
+        && let Some(target) = as_pending(session, catalog, wanted)
     {
         return target;
     }
-
     let target = Target::new(wanted, at_point(session, &wanted.from)?);
-    let asked = target.asked;
-    // The cut that made it pending took it back to agree with the others, and one cut serves every step.
-    if let (Some(Ok(pending)), Some(_)) = (as_pending, at.time())
-        && pending.standing.position < asked
-        && pending.standing.is_open
-        && target.standing.time.since(pending.standing.time) <= session.margin
-    {
-        return Ok(Target { asked, ..pending });
-    }
     if target.standing.is_open || life.parent.is_none() || matches!(at, Point::Position(_)) {
         return target.opened();
     }
@@ -226,7 +246,7 @@ pub(super) fn plan_targets(
     let mut targets = asked.clone();
     let mut proposal = propose(session, catalog, &mut targets)?;
     let mut conflicts = proposal.resolve(|_, _| Vec::new());
-    conflicts.extend(earlier_imports(session, catalog, &targets)?);
+    conflicts.extend(unknown_forebears(session, catalog, &targets)?);
     let objections = BTreeSet::from_iter(conflicts.into_iter().map(|it| it.objection));
     let objections = Vec::from_iter(objections);
     if !objections.is_empty() && !session.request.accepts_loss {
@@ -315,23 +335,25 @@ pub(super) fn propose<'a>(
     Ok(Proposal::new(session, catalog, tips(targets)))
 }
 
-/// A foreign life does not say whom its forebears dealt with. So one that has traded comes in only with all the others
-/// that ever will.
-fn earlier_imports(
+/// Before revision 7 a restored life did not say where it came from, and so not whom its forebears had dealt with.
+fn unknown_forebears(
     session: &Session,
     catalog: &Catalog,
     targets: &BTreeMap<u64, Target>,
 ) -> Result<Vec<Conflict>> {
-    let others = (catalog.ledger.lives.values()).filter(|it| !targets.contains_key(&it.line));
-    let imported = BTreeMap::from_iter(others.map(|it| (it.cluster, &it.name)));
     let mut conflicts = Vec::new();
-    for target in targets.values().filter(|it| it.standing.has_traded) {
-        let life = catalog.life(target.wanted.from.nonce)?;
-        if let Some(&other) = imported.get(&life.cluster)
+    for Target {
+        wanted, standing, ..
+    } in targets.values()
+    {
+        let life = catalog.life(wanted.from.nonce)?;
+        if life.id == WorldId::DIRECTORY
+            && standing.position >= LEAST_SUCCESSOR_POSITION
             && catalog.tip(&life)? == Tip::Foreign
+            && (standing.has_traded || session.facts.has_traded(&life.name))
             && !session.lacks(Rule::Unrecorded)
         {
-            conflicts.push(Conflict::of(&life, Reason::Foreign(other.clone())));
+            conflicts.push(Conflict::of(&life, Reason::Unrecorded(life.name.clone())));
         }
     }
     Ok(conflicts)

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use reprise_directory::{
-    self as directory, Context, Duty, Filling, Ledger, Newcomer, Place, Receiver, calls,
+    self as directory, Context, Duty, Filling, Ledger, Newcomer, Place, Receiver, Template, calls,
 };
 use reprise_past::restore::{LifeId, Rule};
 use reprise_store::{Store, Tables};
@@ -67,6 +67,8 @@ pub(crate) struct Cluster {
     /// Each state of its directory, with the time. The first is at position 0.
     pub log: Vec<(i64, Tables)>,
     pub archived: usize,
+    /// The first position that has not expired.
+    pub floor: usize,
     pub lost_at: Option<i64>,
 }
 
@@ -169,15 +171,20 @@ impl Model {
             store: store.into(),
             log,
             archived: 0,
+            floor: 0,
             lost_at: None,
         });
-        let founder = Newcomer {
-            name: "a".into(),
-            url: "http://a:1".into(),
-            peer: "a:2".into(),
+        let founder = |name: &str| Newcomer {
+            name: name.into(),
+            url: format!("http://{name}:1"),
+            peer: format!("{name}:2"),
             duty: Duty::Votes,
         };
-        self.commit(calls::found(vec![(founder, Default::default())]));
+        self.commit(calls::found(
+            ["a", "b", "c"]
+                .map(|it| (founder(it), Default::default()))
+                .into(),
+        ));
         self.archive_directory();
     }
 
@@ -264,13 +271,26 @@ impl Model {
         life
     }
 
-    /// The world has no module until it is [opened](Self::open).
+    /// The world has no module until it is [opened](Self::open). It is a match if its name fits a live template.
     pub(crate) fn create(&mut self, name: &str, skew: i64) -> LifeNumber {
-        self.commit(calls::create_world(
-            name,
-            nonce(self.lives.len()),
-            Identity::OWNER,
-        ));
+        let nonce = nonce(self.lives.len());
+        let template = name
+            .split_once("--")
+            .and_then(|(name, key)| Some((self.find(name)?, key)));
+        let call = match template {
+            Some((template, key)) => {
+                let world = self.lives[template].id;
+                let terms = Template {
+                    world,
+                    max_matches: 9,
+                    ..Template::default()
+                };
+                self.commit(directory::set_template(world, Some(terms)));
+                directory::create_match(world, key, Identity::OWNER, nonce, &[])
+            }
+            None => calls::create_world(name, nonce, Identity::OWNER),
+        };
+        self.commit(call);
         self.add_life(name, None, skew)
     }
 
@@ -293,6 +313,26 @@ impl Model {
         );
         assert!(position == 0 || self.lives[parent].log[position].is_open);
         self.add_life(name, Some((parent, position)), skew)
+    }
+
+    /// A world that opens at once with these coins.
+    pub(crate) fn publish(
+        &mut self,
+        name: &str,
+        coins: impl IntoIterator<Item = Coin>,
+        skew: i64,
+    ) -> LifeNumber {
+        let life = self.create(name, skew);
+        self.lives[life].minted = coins.into_iter().collect();
+        self.open(life);
+        life
+    }
+
+    /// Sends a coin, and takes its message so many steps: to its binding, its running or its settling.
+    pub(crate) fn pay(&mut self, life: LifeNumber, coin: Coin, to: &str, steps: usize) {
+        self.send(life, coin, to);
+        (0..steps)
+            .for_each(|_| self.advance(life, self.lives[life].state().outbox.len() - 1, true));
     }
 
     /// Publishes a world, or ends its filling.
