@@ -67,12 +67,13 @@ impl<'a> Planner<'a> {
     /// Unless this is a dry run, the plan's record is in effect and in the archive by the time that it returns.
     pub(super) fn decide(&self) -> Result<Decision> {
         let (flags, cluster) = (self.flags, &self.flags.target.cluster);
-        let site = self.site()?;
-        let unfenced = site.replaced.iter().map(|it| Replaced {
-            nonce: it.nonce,
-            fence: None,
-        });
-        let mut decision = self.plan(&site, unfenced.collect())?;
+        let (site, mut decision) = match self.survey_and_plan(&[]) {
+            Err(error) => match error.downcast_ref() {
+                Some(Refusal::NamesTaken(names)) if flags.all => self.survey_and_plan(names)?,
+                _ => return Err(error),
+            },
+            planned => planned?,
+        };
         if flags.dry_run {
             return Ok(decision);
         }
@@ -92,6 +93,16 @@ impl<'a> Planner<'a> {
             directory::await_archive(cluster, flags.accept_loss)
         })?;
         Ok(decision)
+    }
+
+    fn survey_and_plan(&self, needed: &[String]) -> Result<(Site, Decision)> {
+        let site = self.site(needed)?;
+        let unfenced = (site.replaced.iter()).map(|it| Replaced {
+            nonce: it.nonce,
+            fence: None,
+        });
+        let decision = self.plan(&site, unfenced.collect())?;
+        Ok((site, decision))
     }
 
     /// Writes a record that deletes worlds.
@@ -115,7 +126,18 @@ impl<'a> Planner<'a> {
             let fenced = self
                 .output
                 .during("fencing", || side_by_side(&site.replaced, REQUESTS, fence))?;
-            decision = self.plan(&self.site()?, fenced)?;
+            // Worlds may have been made, and have dealt with these, until the fences went up.
+            let ledger = self
+                .ledger()?
+                .map(|it| self.without(it, &site.empty))
+                .transpose()?;
+            decision = self.plan(
+                &Site {
+                    ledger,
+                    ..Site::default()
+                },
+                fenced,
+            )?;
         }
         let record = (decision.plan.record.as_mut()).context("another restore has come between")?;
         let in_the_way = Vec::from_iter(site.empty.iter().filter(|it| is_in_the_way(it, record)));
@@ -188,9 +210,10 @@ impl<'a> Planner<'a> {
                 .is_some())
     }
 
-    fn site(&self) -> Result<Site> {
+    /// `needed` are the names that a restore of every world has turned out to need.
+    fn site(&self, needed: &[String]) -> Result<Site> {
         let flags = self.flags;
-        let Some(mut ledger) = self.ledger()? else {
+        let Some(ledger) = self.ledger()? else {
             return Ok(Site::default());
         };
         let names = BTreeSet::from_iter(self.names().into_iter().map(|it| flags.new_name(it)));
@@ -199,9 +222,8 @@ impl<'a> Planner<'a> {
             false => names.contains(&*it.name),
         };
         let asked = Vec::from_iter(ledger.worlds.values().filter(is_asked).cloned());
-        // Under --all, only a world that a run has created may be taken to be in the way.
-        let may_be_empty =
-            |it: &Life| !flags.all || it.parent.is_some_and(|it| it.position > Position(0));
+        let is_begun = |it: &Life| it.parent.is_some_and(|it| it.position > Position(0));
+        let may_be_empty = |it: &Life| !flags.all || is_begun(it) || needed.contains(&it.name);
         let are_empty = side_by_side(&asked, REQUESTS, |life| {
             // One that cannot answer is left as it is.
             Ok(may_be_empty(life) && is_live(&self.world_of(life)).is_ok_and(|it| !it))
@@ -214,11 +236,7 @@ impl<'a> Planner<'a> {
                 false => live.push(life),
             }
         }
-        for life in &site.empty {
-            take_as_pending(&mut ledger, life, || {
-                Ok(settings::of(&self.world_of(life))?)
-            })?;
-        }
+        let ledger = self.without(ledger, &site.empty)?;
         let is_resumed = names.iter().any(|it| ledger.pending.contains_key(*it));
         if flags.replace || flags.dry_run && !flags.all {
             site.replaced = live;
@@ -230,6 +248,29 @@ impl<'a> Planner<'a> {
         }
         site.ledger = Some(ledger);
         Ok(site)
+    }
+
+    /// Takes worlds with no module out of a ledger. If a run has created one, its name waits for that run's state again.
+    fn without(&self, mut ledger: Ledger, empty: &[Life]) -> Result<Ledger> {
+        for life in empty {
+            ledger.worlds.remove(&life.nonce);
+            if let Some((source, tip)) = life.parent.zip(ledger.lines.get_mut(&life.line)) {
+                (tip.life, tip.extent) = (source.life, Extent::Through(source.position));
+                let (name, terms) = (
+                    life.name.clone(),
+                    settings::of(&self.world_of(life))?.into(),
+                );
+                ledger.pending.insert(
+                    name.clone(),
+                    PendingName {
+                        name,
+                        line: life.line,
+                        terms,
+                    },
+                );
+            }
+        }
+        Ok(ledger)
     }
 
     /// A running cluster may have yet to vouch for a time that has only just passed.
@@ -475,25 +516,6 @@ fn never_overwritten(name: &str) -> String {
     format!(
         "`{name}` is live, and is never overwritten; add --replace, or choose a new name with --as"
     )
-}
-
-/// Takes a world with no module out of a ledger. If a run has created it, its name waits for that run's state again.
-fn take_as_pending(
-    ledger: &mut Ledger,
-    life: &Life,
-    settings: impl FnOnce() -> Result<reprise_types::settings::WorldSettings>,
-) -> Result<()> {
-    ledger.worlds.remove(&life.nonce);
-    if let Some(source) = life.parent {
-        let (name, line, terms) = (life.name.clone(), life.line, settings()?.into());
-        if let Some(tip) = ledger.lines.get_mut(&line) {
-            (tip.life, tip.extent) = (source.life, Extent::Through(source.position));
-        }
-        ledger
-            .pending
-            .insert(name.clone(), PendingName { name, line, terms });
-    }
-    Ok(())
 }
 
 fn is_in_the_way(life: &Life, record: &Record) -> bool {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use reprise_directory::{Ledger, Place};
-use reprise_past::restore::{Planned, Refusal};
+use reprise_past::restore::{Failure, Planned, Refusal};
 use reprise_past::{Point, State, Unrecorded};
 use reprise_types::input::Succession;
 use reprise_types::{FoundingId, Position};
@@ -118,8 +118,15 @@ impl Restore {
         }
 
         let decision = match Planner::new(&self, output).decide() {
-            Err(error) if self.all => match error.downcast_ref() {
-                Some(Refusal::Failed(failures)) => return report::refused(failures, output),
+            Err(error) => match error.downcast_ref() {
+                Some(Refusal::Failed(all)) if self.all => return report::refused(all, output),
+                Some(Refusal::Failed(all)) if self.is_one() => {
+                    bail!(Vec::from_iter(all.values().map(Failure::to_string)).join("\n"))
+                }
+                // Its original lives on under a third name.
+                Some(Refusal::LinesLive(_)) if self.new_name(world) != world => {
+                    return self.copy(output);
+                }
                 _ => return Err(error),
             },
             decision => decision?,

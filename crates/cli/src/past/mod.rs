@@ -155,6 +155,7 @@ impl Source {
 
     /// What a restore is planned from. It reads each life only as far as that went when it was first looked at.
     pub(crate) fn recordings(&self, jobs: Arc<dyn Jobs>) -> Result<Recordings> {
+        reprise_server::name_input_on_abort();
         let bucket = (!self.is_folder()).then(|| self.bucket()).transpose()?;
         let mut recordings = Recordings::new(bucket, runtime()?, jobs);
         (recordings.threads, recordings.may_run_on) = (threads(), !self.unchecked);

@@ -232,8 +232,8 @@ fn worlds_that_are_restored_together_agree_and_one_that_is_restored_alone_is_tol
         true
     );
 
-    let elsewhere = Stage::start("caravan", &[], &[]);
-    for (stage, worlds) in [(stage, "--world west --with east"), (elsewhere, "--all")] {
+    let [named, whole] = [(); 2].map(|()| Stage::start("caravan", &[], &[]));
+    for (stage, worlds) in [(named, "--world west --with east"), (whole, "--all")] {
         stage.order(&format!(
             "restore {worlds} --archive={}",
             cut_short.path().display()

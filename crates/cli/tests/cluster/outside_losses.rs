@@ -40,7 +40,7 @@ fn a_lone_restore_lists_webhooks_and_the_messages_of_a_busy_route() {
     stage.wait_for_archive();
 
     let said = stage.order(&format!(
-        "restore --world west --dry-run --at {before} {archive}"
+        "restore --world west --dry-run --accept-loss --at {before} {archive}"
     ));
     let crossed = &said["outbox"]["crossed"];
     assert_eq!(

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use crate::backups::play_until_snapshots;
 use crate::outside::{crates, ship};
+use crate::restore_plans::wait_for_whole_archive;
 use crate::rig::{Crowd, Operator, S3, Stage, assert_says, output, run, wait_until};
 
 #[test]
@@ -24,15 +25,16 @@ fn every_world_that_is_neither_deleted_nor_left_out_is_restored_and_a_second_run
             output(old.command().args(dry_run)).is_ok_and(|it| it.contains(hash.as_str().unwrap()))
         });
     }
+    wait_for_whole_archive(&archive);
     drop(old);
 
     let new = Stage::start("mischief", &[], &[]);
     new.order(&format!("restore --world ash {place}"));
-    // This is what an interrupted restore leaves.
+    // A world with no module makes way.
     new.order("world create birch");
     let answer = new.order(&format!("restore --all --except oak {place}"));
 
-    let outcomes = json!({"restored": ["birch"], "live": ["ash"], "deleted": ["elm"]});
+    let outcomes = json!({"restored": ["birch"], "live": ["ash"], "pending": ["oak"]});
     assert_eq!(answer["worlds"], outcomes);
     acknowledged.assert_kept(&new);
 
@@ -125,16 +127,14 @@ fn an_interrupted_restore_of_worlds_that_trade_goes_on_and_delivers_each_message
     let archive = tempfile::tempdir().unwrap();
     let place = format!("--archive={}", archive.path().display());
     let archiving = [&place, "--archive-interval=100ms"];
-    let mut old = Stage::start("caravan", &["west", "east"], &archiving);
+    let old = Stage::start("caravan", &["west", "east"], &archiving);
     old.order("messages accept west --world east");
     old.run("stock", json!({"first": 1, "count": 3}));
     ship(&old, "east");
     wait_until("a crate to cross", || crates(&old, "east") == [1]);
     old.order("outbox hold --world west");
     ship(&old, "east");
-    old.wait_for_archive();
-    old.worlds.reverse();
-    old.wait_for_archive();
+    wait_for_whole_archive(&archive);
     drop(old);
 
     // Only the west opens, and is archived as the latest of its name.
@@ -152,7 +152,7 @@ fn an_interrupted_restore_of_worlds_that_trade_goes_on_and_delivers_each_message
     let answer = new.order(&restore.join(" "));
     assert_eq!(
         answer["worlds"],
-        json!({"restored_together": ["east", "west"]})
+        json!({"restored": ["east"], "live": ["west"]})
     );
     new.order("outbox release --world west");
     wait_until("the outbox to empty", || {

@@ -115,6 +115,8 @@ fn a_restore_is_open_unless_it_is_of_a_closed_world_and_a_name_is_not_left_close
     };
     delete("mischief");
     assert!(!is_open_after("restore --as ghost", "ghost"));
+    assert!(!is_open_after("restore --as twin", "twin"));
+    delete("ghost");
     assert!(is_open_after("restore --open", "mischief"));
 
     assert!(!is_open_after("fork --as staging", "staging"));
