@@ -141,7 +141,8 @@ impl DirectoryLoss {
         let unlisted = self.unlisted.iter().map(|(name, life)| {
             format!(
                 "\nthe directory gives up the world {name}, unless that was deleted by force; \
-                 `reprise restore --world {name} --life {life}` brings it back"
+                 `reprise restore --world {name} --life {life}` brings it back, with --accept-loss if it can \
+                 exchange messages"
             )
         });
         let changed = self.changed.iter().map(|(name, settings)| {

@@ -45,7 +45,7 @@ fn recover_names_a_world_that_the_directory_gives_up_and_closes_a_closed_one_aga
     wait_until("the others to serve, and the world to be restored", || {
         attempt(
             &stage,
-            &format!("restore --world north --life {life} {archive}"),
+            &format!("restore --world north --life {life} --accept-loss {archive}"),
         )
         .inspect_err(|_| _ = attempt(&stage, "recover --accept-loss"))
         .is_ok()

@@ -104,3 +104,22 @@ fn a_restore_says_that_a_releases_archive_does_not_know_its_templates() {
         assert_says(String::from_utf8_lossy(&done.stderr), "world template");
     }
 }
+
+#[test]
+fn an_empty_cluster_gets_every_world_of_each_releases_archive() {
+    for release in Release::all() {
+        let stage = Stage::of_size(1, "bank", &[], &[]);
+        let archive = release.path("archive");
+
+        let answer = stage.order(&format!("restore --all --archive={}", archive.display()));
+
+        eprintln!("{}: {answer}", release.name);
+        for (sql, rows) in release.expected["rows"].as_object().unwrap() {
+            assert_eq!(&stage.rows_from([0], WORLD, sql), rows, "{sql}");
+        }
+        for (world, expected) in release.others() {
+            let sql = format!("SELECT * FROM {}", expected["table"].as_str().unwrap());
+            assert_eq!(stage.rows_from([0], world, &sql), expected["rows"]);
+        }
+    }
+}

@@ -75,7 +75,12 @@ fn a_new_cluster_that_has_a_world_already_is_not_taken_for_the_one_to_restore() 
     let folder = TempDir::new().unwrap();
     let old = cluster_at(7, &folder, &["west"]);
     let west = life_in(&folder, &old, "west");
-    wait_until("a heartbeat", || west.last_vouched().unwrap().is_some());
+    wait_until("a heartbeat", || {
+        life_in(&folder, &old, "west")
+            .last_vouched()
+            .unwrap()
+            .is_some()
+    });
     lose(old, &folder);
     let cluster = west.birth().unwrap().unwrap().cluster.to_string();
     let (new, restore) = (

@@ -5,7 +5,7 @@ use tempfile::TempDir;
 
 use crate::outside::{crates, ship, wait_for_outbox};
 use crate::restore_plans::{attempt, flag, now, publish, wait_for_whole_archive};
-use crate::rig::{Stage, assert_says, delayed_request, held_request, wait_until};
+use crate::rig::{Stage, assert_says, delayed_request, held_request, run, wait_until};
 
 /// One node that archives to the folder.
 fn cluster(folder: &TempDir, worlds: &[&'static str]) -> Stage {
@@ -166,14 +166,16 @@ fn a_template_is_one_from_its_creation_wherever_its_restore_is_cut_short() {
 fn a_restore_that_was_cut_short_gives_way_to_one_that_asks_for_another_state() {
     let (stage, _folder, archive) = traders();
     let time = now();
-    stage.run("stock", json!({"first": 7, "count": 1}));
+    run(stage
+        .command()
+        .args(["sql", "DELETE FROM cargo WHERE id = 6", "--world=west"]));
     stage.order("world delete west --yes");
     let early = ["restore", "--world=west", "--at", &time, &archive];
     held_request(stage.command().args(early), &stage.urls[0], "west/restore");
 
     stage.order(&format!("restore --world west --at {} {archive}", now()));
 
-    assert_eq!(crates(&stage, "west").len(), 7);
+    assert_eq!(crates(&stage, "west"), [1, 2, 3, 4, 5]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::backups::play_until_snapshots;
 use crate::outside::{crates, ship};
-use crate::restore_plans::wait_for_whole_archive;
+use crate::restore_plans::{drill, wait_for_whole_archive};
 use crate::rig::{Crowd, Operator, S3, Stage, assert_says, output, run, wait_until};
 
 #[test]
@@ -42,8 +42,7 @@ fn every_world_that_is_neither_deleted_nor_left_out_is_restored_and_a_second_run
     let other = Stage::start("mischief", &[], &[&place]);
     other.order(&format!("restore --world elm {place}"));
     wait_until("the new life to be archived", || {
-        let dry_run = ["restore", "--all", "--dry-run", &place];
-        output(other.command().args(dry_run)).is_ok_and(|it| it.contains("checked (4)"))
+        drill(&format!("restore --all {place}")).is_ok_and(|it| it.contains("checked (4)"))
     });
 }
 
