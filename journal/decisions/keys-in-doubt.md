@@ -15,8 +15,16 @@ overflowed the day's room ([WEAK-14](../bugs/messages/WEAK-14-plain-keys-expire.
 
 The first version also refused the parts of an import, which a test of two tenants showed. Parts belong to their token and write no row, so only the step that applies them is refused.
 
-A dated receipt that a full room drops raises only its holder's horizon. To hold everyone to that would refuse a quiet backend's keys of ten minutes ago, because another was busy.
-So a token is held to the others' horizons only for keys from before its name's first request. That takes one lasting row for each token, up to 4,096. Two names that were both in use when a key was made still escape it.
+A dated receipt that a full room drops used to raise only its holder's horizon, so another name could run it again.
+
+| Option | What happens |
+|---|---|
+| Always raise everyone's horizon | A quiet backend's keys of ten minutes ago are refused, once another makes 3 to 50 calls a second |
+| Hold a token to the others' horizons for keys from before its name's first request | Built first. It took a lasting row for each token, and two names that were both in use escaped it |
+| **Leave a fingerprint while those take under half the room, and only then raise everyone's horizon** | Chosen by a second reader. Nothing escapes, and no other caller notices below about 20 to 330 calls a second |
+
+A page of fingerprints has its keys' latest date, and raises everyone's horizon when it goes. Above those rates, any administrator's UUIDv7 is refused if it first arrives when it is older than the busy backend's oldest whole receipt.
+That is never under ten minutes, and by arithmetic about half an hour at 100 calls a second in the smallest room. A backend that overflows the room with UUIDv7s now has half as many whole receipts, and pays for fingerprints.
 
 ## A full room
 
@@ -28,7 +36,7 @@ The design said that a receipt shrinks to its hash. Counted, a row for each hash
 | A row with only the hash | About 175 | 4 and 68 |
 | **Pages of up to 128 fingerprints** | About 14 | 41 and 660 |
 
-Those are reasoned. The test that fills 4 MiB takes over 250,000 keys before its first refusal. With a row for each, a backend that makes five calls a second in a small world would have been stopped.
+Those are reasoned. Measured at four keys a second, 4 MiB took 266,399 keys before the first refusal. That is 15.7 bytes each, or 42 and 676 a second for the 28 hours that a fingerprint may last. With a row for each, a backend that makes five calls a second in a small world would have been stopped.
 
 - A fingerprint has 64 bits of the key, 16 of the name and 16 of the request. With only the key, the mailer would be refused once the shop's receipt had shrunk. It now is for one shared key in about 20,000.
 - Pages belong to generations of three hours. One structure for the whole day would have every page rewritten for each snapshot and each expiry. A look-up reads up to ten pages, and none in a world without fingerprints.

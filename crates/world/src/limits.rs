@@ -63,14 +63,14 @@ pub(crate) const ROOM_PER_WHOLE_RECEIPT_BYTE: u64 = 8;
 pub(crate) const BUSY_CALLER_DIVISOR: u64 = 16;
 /// They are refused to everyone once the fingerprints weigh this many times the room.
 pub(crate) const MAX_FINGERPRINT_ROOMS: u64 = 2;
+/// Dated keys leave fingerprints only while those take less than one part in this many of the room.
+pub(crate) const ROOM_PER_DATED_FINGERPRINT_BYTE: u64 = 2;
 /// The span of a generation of fingerprints. A longer one has fewer pages to read, and holds its room for longer.
 pub(crate) const FINGERPRINT_GENERATION: Duration = Duration::from_secs(3 * 3600);
 /// A day has nine generations. A restore adds those of another day.
 pub(crate) const MAX_FINGERPRINT_GENERATIONS: usize = 1024;
 /// A page with more fingerprints than this is split.
 pub(crate) const MAX_PAGE_FINGERPRINTS: usize = 128;
-/// The tokens whose first requests a world notes. Any other is always held to every administrator's horizon.
-pub(crate) const MAX_NOTED_TOKENS: usize = 4096;
 /// The tokens of earlier releases whose names a world keeps. No cluster had more.
 pub(crate) const MAX_TOKEN_NAMES: usize = 4096;
 /// The horizon that follows a day behind the newest keys moves in steps of this, so that few calls write it.

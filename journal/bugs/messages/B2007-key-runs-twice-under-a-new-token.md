@@ -32,7 +32,7 @@ The name has only 24 bits, so one pair of names in 17 million is taken for the s
 **Cost.** An index of 16 bytes for each receipt of an issued token, which the rooms do not count, and a look-up in it for each of its keyed calls.
 
 **From revision 8 the doubt is refused** ([the decision](../../decisions/keys-in-doubt.md)). The argument above shows that no world can answer both runs rightly, and not that it must run the call. The same request under the same key from an administrator of another name gets 409.
-A dated key from before its token's first request is held to every administrator's horizon. `late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` was an expected failure, and now passes.
-`a_token_of_a_new_name_is_refused_the_keys_that_lack_of_room_has_dropped` was seen to fail without its fix.
-
-**What is left.** A UUIDv7 whose receipt a full room has dropped runs again under another name, if that name was already in use in the world when the key was made.
+`late_retries::a_key_runs_once_although_its_backends_token_gets_another_name` was an expected failure, and now passes.
+A UUIDv7 whose receipt a full room drops leaves a fingerprint, or else raises everyone's horizon, so no other name runs it.
+`no_other_name_runs_a_dated_key_that_lack_of_room_has_dropped` and `nor_one_that_had_no_room_for_a_fingerprint_and_no_new_key_is_refused` were seen to fail without that.
+A receipt that was dropped before revision 8 left neither, and bars only its own name until everyone's horizon passes it, about a day later.

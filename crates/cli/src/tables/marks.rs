@@ -76,7 +76,8 @@ pub(super) fn text_of(cell: &str, apostrophes: Option<Apostrophes>) -> Result<St
         (Some(Apostrophes::Keep), _) => Ok(kept.to_owned()),
         (Some(Apostrophes::RemoveListed), removed) if !needs_mark(removed) => Ok(inner.to_string()),
         (None, removed) if removed != kept => Err(format!(
-            "{cell:.40} has an apostrophe that may only mark it as text; add `--apostrophes remove` or `--apostrophes keep`"
+            "{cell:.40} has an apostrophe that may only mark it as text; add `--apostrophes remove` if an export \
+             put one before all text, or `--apostrophes keep` if it is part of the text"
         )),
         (_, removed) => Ok(removed.to_owned()),
     }

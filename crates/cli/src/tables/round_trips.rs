@@ -293,6 +293,18 @@ fn an_earlier_releases_export_loses_only_the_marks_that_it_added() {
 }
 
 #[test]
+fn an_earlier_export_with_no_sign_comes_back_if_its_apostrophes_are_kept() {
+    let reader = CellReader {
+        apostrophes: Some(Apostrophes::Keep),
+        ..CellReader::default()
+    };
+    assert_eq!(
+        read_with(&["string"], "c0\nAnn\n'tis\n'=1\n'", reader).unwrap(),
+        ["Ann", "'tis", "=1", ""].map(|it| [json!(it)])
+    );
+}
+
+#[test]
 fn an_export_that_has_lost_its_last_column_keeps_no_mark_unasked() {
     let refusal = try_import(&["u8", "string"], "c0,c1\n1,Bob\n2,'Ann", None).unwrap_err();
     assert!(refusal.to_string().contains("--apostrophes"), "{refusal}");

@@ -57,14 +57,6 @@ impl World {
             .date
             .map_or(Duration::ZERO, |it| self.excess_lead(it));
         let expires = self.clock.receipt_expiry() + lead;
-        if keyed.caller.is_owner()
-            && self.retains_keys()
-            && Features::at(self.revision()).keys_guard_other_names
-        {
-            // The world's time may be behind the clock that dates this caller's keys.
-            let time = self.clock.time.max(receipt.date.unwrap_or_default());
-            self.keys.note_request(keyed.caller, time);
-        }
         self.move_bar_aside(keyed, expires);
         self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
         receipt.answer

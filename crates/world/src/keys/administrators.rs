@@ -67,16 +67,10 @@ impl Keys {
         caller: Identity,
         key: u128,
     ) -> impl Iterator<Item = KeyedReceipt> {
-        let others = self
-            .administrators_with(key)
-            .filter(move |&it| it != caller);
+        let others =
+            (self.holders.of(key).chain([Identity::OWNER])).filter(move |&it| it != caller);
         let receipts = others.filter_map(move |it| self.get(it, key));
         receipts.filter(|it| it.held().is_none() && matches!(it.answer, Answer::Ran(_)))
-    }
-
-    /// The administrators who may have a row under this key.
-    pub(super) fn administrators_with(&self, key: u128) -> impl Iterator<Item = Identity> {
-        self.holders.of(key).chain([Identity::OWNER])
     }
 
     /// Whether both hold issued tokens, and those have had the same name.

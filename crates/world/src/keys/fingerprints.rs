@@ -1,9 +1,11 @@
-//! What is left of an administrator's undated receipt when the day's room has no space for it.
+//! What is left of an administrator's receipt when the day's room has no space for it.
 //!
 //! A *fingerprint* cannot answer a retry, but it is enough to refuse one. A row for each would weigh nearly as much as
 //! the receipt, so they are packed into *pages*, which are retained rows of the world's own. The receipts whose
 //! lifetimes ended in the same few hours are a *generation*. Its pages split the keys between them, as the leaves of a
 //! B-tree do. So a look-up reads one page of each generation, and only the newest generations are ever written.
+//!
+//! A page has the latest date of any key that it has held, so that dropping it raises everyone's horizon past them all.
 
 use std::collections::BTreeSet;
 
@@ -110,8 +112,10 @@ impl Keys {
         let page = (self.retained.pages.page_for(generation, key)).unwrap_or(generation);
         let expires =
             (self.expiry_of(Identity::WORLD, page)).map_or(retained, |it| it.max(retained));
-        let bytes = self.bytes(Identity::WORLD, page).unwrap_or_default();
-        let mut held = Vec::from_iter(fingerprints(&bytes));
+        let row = self.get(Identity::WORLD, page);
+        let date = row.as_ref().and_then(|it| it.date).max(receipt.date);
+        let bytes = row.as_ref().and_then(KeyedReceipt::held);
+        let mut held = Vec::from_iter(bytes.into_iter().flat_map(|it| fingerprints(it)));
         held.insert(held.partition_point(|it| it.0 < added.0), added);
 
         // The fingerprints of one key stay together, so a page is split where the key changes.
@@ -120,13 +124,17 @@ impl Keys {
             && let Some(split) = changes.min_by_key(|it| it.abs_diff(held.len() / 2))
         {
             let upper = held.split_off(split);
-            self.write_page(generation | u128::from(upper[0].key()), expires, &upper);
+            self.write_page(
+                generation | u128::from(upper[0].key()),
+                (expires, date),
+                &upper,
+            );
         }
         // So many names have used this one key that it is refused to them all.
         if held.len() > MAX_PAGE_FINGERPRINTS && held.iter().all(|it| it.key() == key) {
             held = vec![Fingerprint::new(key, ANY_NAME, 0)];
         }
-        self.write_page(page, expires, &held);
+        self.write_page(page, (expires, date), &held);
     }
 
     /// Refuses larger pages and more generations than any world has, since a restore's are its caller's word.
@@ -142,9 +150,17 @@ impl Keys {
         }
     }
 
-    fn write_page(&mut self, page: u128, expires: Timestamp, held: &[Fingerprint]) {
+    fn write_page(
+        &mut self,
+        page: u128,
+        (expires, date): (Timestamp, Option<Timestamp>),
+        held: &[Fingerprint],
+    ) {
         let bytes = Vec::from_iter(held.iter().flat_map(|it| it.0));
-        let row = KeyedReceipt::holding(&bytes);
+        let row = KeyedReceipt {
+            date,
+            ..KeyedReceipt::holding(&bytes)
+        };
         self.write(Identity::WORLD, page, expires, &row);
     }
 

@@ -1,8 +1,8 @@
 //! What becomes of a keyed receipt whose lifetime is over.
 //!
 //! A player's is dropped. An administrator's is *retained* for a day more, in a room of its own. When that is full,
-//! the caller who holds the most of it loses their oldest receipts. An undated key's leaves a
-//! [fingerprint](super::fingerprints), and only when those fill the room are new undated keys refused.
+//! the caller who holds the most of it loses their oldest receipts. Each leaves a [fingerprint](super::fingerprints),
+//! and only when those fill the room are new undated keys refused.
 //! The world's time may leap, so that day is counted in *steady time*, which leaves out most of any long gap between ticks.
 //!
 //! A key may say when it was made, which is its *date*. Dropping such a key's receipt raises a *horizon* to that date,
@@ -20,9 +20,9 @@ use reprise_types::{Blob, Data, Features, Identity, Position, Timestamp, probe};
 use super::fingerprints::Pages;
 use super::{BY_EXPIRY, Key, KeyedReceipt, Keys, RECEIPTS, unpack};
 use crate::limits::{
-    BUSY_CALLER_DIVISOR, HORIZON_STEP, MAX_COUNTED_GAP, MAX_NOTED_TOKENS, MAX_TICK_EXPIRED_KEYS,
-    RETAINED_RECEIPT_BYTES, RETENTION_WARNING_INTERVAL, ROOM_PER_WHOLE_RECEIPT_BYTE,
-    TICK_NOTE_INTERVAL,
+    BUSY_CALLER_DIVISOR, HORIZON_STEP, MAX_COUNTED_GAP, MAX_TICK_EXPIRED_KEYS,
+    RETAINED_RECEIPT_BYTES, RETENTION_WARNING_INTERVAL, ROOM_PER_DATED_FINGERPRINT_BYTE,
+    ROOM_PER_WHOLE_RECEIPT_BYTE, TICK_NOTE_INTERVAL,
 };
 
 /// In place of an expiry, a retained receipt has this plus the steady time when its lifetime ended. So the index of
@@ -48,10 +48,8 @@ const SKIPPED: (Identity, u128) = (Identity::WORLD, HORIZON + 4);
 const SESSIONS_HORIZON: u128 = HORIZON + 5;
 /// The [names of tokens](super::administrators) that earlier releases issued.
 pub(super) const TOKEN_NAMES: u128 = HORIZON + 6;
-/// When an administrator's first request came.
-const FIRST_REQUEST: u128 = HORIZON + 7;
 /// The [marks of the cluster's steady time](super::steady_marks).
-pub(super) const STEADY_MARKS: u128 = HORIZON + 8;
+pub(super) const STEADY_MARKS: u128 = HORIZON + 7;
 
 /// Whether a row with this expiry is a receipt within its lifetime.
 pub(super) fn is_current(expires: Timestamp) -> bool {
@@ -166,34 +164,7 @@ impl Keys {
                     .map(own_horizon),
             )
             .any(|it| self.time_in(it) >= Some(date));
-        let is_behind =
-            is_behind || features.keys_guard_other_names && self.may_be_inherited(caller, date);
         is_behind && !probe::planted("keys-without-a-horizon")
-    }
-
-    /// Whether a key is behind some administrator's horizon, and was made before the caller's name was in use here.
-    /// The caller may then be that administrator's backend, with a new token.
-    fn may_be_inherited(&self, caller: Identity, date: Timestamp) -> bool {
-        let is_behind = |it| self.time_in((it, HORIZON)) >= Some(date);
-        let was_in_use = |it| {
-            (it == caller || self.are_namesakes(it, caller))
-                && self
-                    .time_in((it, FIRST_REQUEST))
-                    .is_some_and(|it| it <= date)
-        };
-        caller.is_owner()
-            && self.administrators_with(HORIZON).any(is_behind)
-            && !self.administrators_with(FIRST_REQUEST).any(was_in_use)
-    }
-
-    /// Notes the time of an administrator's request, if it is their first.
-    pub(crate) fn note_request(&mut self, caller: Identity, time: Timestamp) {
-        if !self.has(caller, FIRST_REQUEST)
-            && self.holders.of(FIRST_REQUEST).count() < MAX_NOTED_TOKENS
-        {
-            self.raise((caller, FIRST_REQUEST), time);
-            self.commit();
-        }
     }
 
     /// Notes where a match opens. A restore carries that on, like the other horizons.
@@ -240,14 +211,11 @@ impl Keys {
         };
         for _ in 0..MAX_TICK_EXPIRED_KEYS {
             if let Some((caller, Rank { key, expires, .. })) = self.retained.excess(room_bytes) {
-                let receipt = self.get(caller, key).filter(|it| it.date.is_none());
-                if let Some(receipt) = receipt
-                    && features.receipts_leave_fingerprints
-                    && caller.is_owner()
-                {
-                    self.add_fingerprint((caller, key), expires, &receipt);
-                }
-                let is_dated = self.drop_receipt((caller, key), own_horizon(caller));
+                let horizon = match features.receipts_leave_fingerprints && caller.is_owner() {
+                    true => self.shrink((caller, key), expires, room_bytes),
+                    false => own_horizon(caller),
+                };
+                let is_dated = self.drop_receipt((caller, key), horizon);
                 if !is_dated
                     && caller != Identity::WORLD
                     && self.time_in((caller, WARNED)) < Some(now - RETENTION_WARNING_INTERVAL)
@@ -265,6 +233,24 @@ impl Keys {
             self.commit();
         }
         warned
+    }
+
+    /// Leaves a fingerprint of an administrator's receipt that is about to go early, and returns the horizon to raise.
+    /// Its retry may come under any name, so a dated key that gets no fingerprint raises everyone's.
+    fn shrink(
+        &mut self,
+        (caller, key): (Identity, u128),
+        retained: Timestamp,
+        room_bytes: u64,
+    ) -> (Identity, u128) {
+        let receipt = self.get(caller, key).expect("it is retained");
+        if receipt.date.is_some()
+            && self.fingerprint_bytes() >= room_bytes / ROOM_PER_DATED_FINGERPRINT_BYTE
+        {
+            return (Identity::WORLD, HORIZON);
+        }
+        self.add_fingerprint((caller, key), retained, &receipt);
+        own_horizon(caller)
     }
 
     /// Drops some of the retained rows whose day is over. A world has no ticks while it only refuses requests.

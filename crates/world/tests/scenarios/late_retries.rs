@@ -239,6 +239,13 @@ fn an_undated_key_that_the_room_cannot_hold_is_refused_for_the_rest_of_its_day()
     }
 }
 
+fn end_lifetimes(stage: &mut Stage) {
+    stage.now = stage.now + RECEIPT_LIFETIME + SECOND;
+    while stage.world.next_due().is_some() {
+        stage.apply([Input::Tick]);
+    }
+}
+
 #[test]
 fn once_fingerprints_fill_the_room_only_the_busy_backends_undated_keys_are_refused() {
     let mut stage = stage();
@@ -247,10 +254,7 @@ fn once_fingerprints_fill_the_room_only_the_busy_backends_undated_keys_are_refus
         |it: Answer| matches!(it, Answer::Refused(it) if it.code == ErrorCode::Throttled);
     let refused = (1..1_000_000).find(|&key| {
         if key % 10_000 == 0 {
-            stage.now = stage.now + RECEIPT_LIFETIME + SECOND;
-            while stage.world.next_due().is_some() {
-                stage.apply([Input::Tick]);
-            }
+            end_lifetimes(&mut stage);
         }
         is_throttled(stage.answer(junk(key)))
     });
@@ -486,16 +490,51 @@ fn backends_of_other_names_may_each_make_their_own_request_under_one_key() {
 }
 
 #[test]
-fn a_token_of_a_new_name_is_refused_the_keys_that_lack_of_room_has_dropped() {
+fn no_other_name_runs_a_dated_key_that_lack_of_room_has_dropped() {
     let mut stage = stage();
-    be_busy(&mut stage, |key, now| dated(junk(key), now));
+    let earlier = START - SECOND;
+    value(stage.answer(dated(request(SUPPORT, 2), earlier)));
+    value(stage.answer(dated(request(BACKEND, 1), START)));
+    be_busy(&mut stage, |key, _| junk(key));
+    let mut again = restored(&stage);
+    again.now = stage.now;
+    value(stage.answer(dated(request(SUPPORT, 3), earlier)));
 
-    for caller in [SUPPORT, Identity::administrator(3)] {
-        value(stage.answer(dated(request(caller, caller.0), stage.now)));
-        assert!(is_expired(
-            &stage.answer(dated(request(caller, 10_000), START))
-        ));
+    for mut stage in [stage, again] {
+        // The second time, the fingerprints have gone too.
+        for _ in 0..2 {
+            for caller in [SUPPORT, Identity::administrator(3), Identity::OWNER] {
+                assert!(is_expired(&stage.answer(dated(request(caller, 1), START))));
+            }
+            wait(&mut stage, KEY_RETENTION * 4);
+        }
+        assert_eq!(stage.world.receipt_bytes(), 0);
     }
+}
+
+#[test]
+fn nor_one_that_had_no_room_for_a_fingerprint_and_no_new_key_is_refused() {
+    let mut stage = stage();
+    value(stage.answer(dated(request(SUPPORT, 1), START)));
+    stage.apply([Input::Cap(Some(1 << 20))]);
+    let mut dates = Vec::new();
+    for key in 0..300_000 {
+        if key % 10_000 == 0 {
+            end_lifetimes(&mut stage);
+            dates.push(stage.now);
+        }
+        never_runs(stage.answer(dated(junk(key), stage.now)));
+    }
+    end_lifetimes(&mut stage);
+
+    for key in (0..250_000).step_by(97) {
+        let retry = keyed(SUPPORT, key, invoke("nothing", ()));
+        let date = dates[key as usize / 10_000];
+        assert!(is_expired(&stage.answer(dated(retry, date))), "{key}");
+    }
+    assert!(stage.world.receipt_bytes() < 5 << 20);
+    value(stage.answer(dated(request(SUPPORT, 1 << 40), stage.now)));
+    value(stage.answer(request(BACKEND, 1 << 41)));
 }
 
 #[test]
