@@ -9,7 +9,7 @@ It is fixed ([the decision](../decisions/keys-in-doubt.md)), and the rows of tok
 
 | Tried | Result |
 |---|---|
-| A rolling upgrade of three nodes from f116f0ee, while 199 webhooks and 199 keyed calls were each sent to two nodes. Then a second roll, and every one again | Each ran once. Another name got 409 for all 199. A restore matched the logged hashes. This was before the fix above |
+| A rolling upgrade of three nodes from f116f0ee, while 199 webhooks and 199 keyed calls were each sent to two nodes. Then a second roll, and every one again | Each ran once. Another name got 409 for all 199. A restore matched the logged hashes. A run after the fix above, with 162 of each, ended alike |
 | Four plain keys a second into a room of 4 MiB | The first refusal came at key 266,400, and names UUIDv7s and the quota. Scaled, that is 42 a second in the smallest room and 676 in the largest. It was not run at those sizes |
 | That full world, restored | Every seventh shrunk key was tried, and all were refused |
 | Who can be refused for lack of room | By reading, only an administrator with undated keys. Players, the directory and UUIDv7s are not |
@@ -33,6 +33,6 @@ It is fixed ([the decision](../decisions/keys-in-doubt.md)), and the rows of tok
 | `generated_tables_come_back_unchanged` | Its successor has more types and formats |
 | Which text is marked, and when `@marked` is written | They describe the new format, and another test reads the old |
 | Parameters' types in `constants` and `prepared` | As exact, with two more cases |
-| Webhooks' leaps | Stricter at revision 8. Revision 7's ageing by gaps has lost its scenario, though old logs still replay by it |
+| Webhooks' leaps | Stricter at revision 8. Revision 7's ageing by gaps had lost its scenario, though old logs replay by it. It has one again, which also crosses the rise |
 | The scripts of B4805 and B5101 | One test on a real node has both |
 | `a_token_of_a_new_name_is_refused_the_keys_that_lack_of_room_has_dropped` | Replaced. It refused a new name even another request. The new ones refuse the request that ran to every name, through a restore and after its day |

@@ -9,6 +9,7 @@ use reprise_types::{Answer, Bytes, ErrorCode, Identity, Revision, WorldId};
 use reprise_world::World;
 use reprise_world::limits::{FREE_OUTSIDE_BYTES, ROUTE_LIFETIME};
 
+use crate::revisions::revise;
 use crate::stage::*;
 
 static CARAVAN: LazyLock<Bytes> =
@@ -286,6 +287,36 @@ fn leaps_of_the_worlds_time_take_nothing_from_a_webhooks_four_days_even_in_a_ful
         });
 
         assert_eq!(forgotten, Some(2 * 97));
+    }
+}
+
+#[test]
+fn a_log_of_revision_7_ages_webhooks_by_their_gaps_and_the_rise_begins_their_days_again() {
+    for (revision, hours) in [(7, 97..=101), (8, 98..=98)] {
+        let mut stage = Stage::over(World::new(runtime()));
+        stage.apply([revise(&[7])]);
+        value(stage.ask(publish(CARAVAN.clone(), None)));
+        let unstamped = |number: u128| {
+            let order = Order::Deliver("paid".into(), number.to_le_bytes(), Payload::default());
+            Action::Outside(order)
+        };
+        value(stage.ask(unstamped(0)));
+        stage.wait(Duration::from_hours(5 * 24));
+        value(stage.ask(unstamped(1)));
+        stage.apply([revise(&[revision])]);
+
+        let forgotten = (1..200).find(|&hour| {
+            stage.wait(Duration::from_hours(1));
+            value(stage.ask(match revision {
+                7 => unstamped(1 + u128::from(hour)),
+                _ => webhook(1 + u128::from(hour), hour),
+            }));
+            !knows_first(&stage)
+        });
+        assert!(
+            forgotten.is_some_and(|it| hours.contains(&it)),
+            "{forgotten:?}"
+        );
     }
 }
 
