@@ -170,6 +170,8 @@ pub(crate) const FIRST_ARCHIVE_RECHECK: Duration = Duration::from_secs(30);
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many worlds' spools are sent at once. It leaves half of the archive's threads to the copies.
 pub(crate) const SPOOL_SENDING_JOBS: usize = 4;
+/// How long a restarted node keeps a copy's spool back, in order to hear whether its world has been deleted.
+pub(crate) const SPOOL_DIRECTORY_WAIT: Duration = Duration::from_secs(10);
 /// A larger world than this is audited less often, so that its audits take no larger a share of a core.
 pub(crate) const PROMPTLY_AUDITED_BYTES: u64 = 1 << 30;
 /// The rows that one job of an audit reads.

@@ -20,6 +20,7 @@ A feed that follows waits at a gap, says so, and fails once the gap has stayed t
 - *The whole copy stays, as one that is moved does.* The directory does not say whether a deletion was forced, so one that is meant to free a disk during an outage would free nothing. And the copy would go on in a world that has no row.
 
 **What is left.** The gap is filled just after the deletion is answered, and not before. A node that was down during the deletion fills none if it hears of that before it has learned the world's name, from its own directory or the world's state.
+One that is cut off from the directory, and so cannot know of a forced deletion, still sends what it has, as on f116f0ee.
 
 **Tests.** The scenarios `deleted_while_drained_voters_are_in_debt` and `deleted_while_drained_voters_have_spools`, which now have a power cut after the deletion, and were seen to fail with the planted bugs `deletion-forgives-a-debt` and `restart-forgets-the-spools`; `outside::a_change_feed_that_follows_waits_for_a_gap_to_be_filled`; and one in `past/changes.rs`.
 

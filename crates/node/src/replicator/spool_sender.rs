@@ -13,13 +13,15 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, WorldId};
 
 use super::Replicator;
-use crate::limits::{ARCHIVE_TIMEOUT, SPOOL_SENDING_JOBS};
+use crate::limits::{ARCHIVE_TIMEOUT, SPOOL_DIRECTORY_WAIT, SPOOL_SENDING_JOBS};
 
 type Outcome<T> = Result<T, ArchiveError>;
 
 #[derive(Default)]
 pub(super) struct SpoolSender {
     listing: Option<Pending<Outcome<Vec<WorldId>>>>,
+    /// When it found what earlier processes had left.
+    listed_at: Option<Moment>,
     jobs: BTreeMap<WorldId, Job>,
     /// Worlds take turns from this one on, so that one whose sending fails holds up no other.
     next: WorldId,
@@ -70,6 +72,7 @@ impl Replicator {
                     worlds.into_iter().for_each(|it| _ = spools.add(it));
                 }
                 (sender.listing, spools.is_listed) = (None, true);
+                sender.listed_at = Some(now);
                 self.wake_all();
             }
             Some(Some(Err(_))) => {
@@ -176,7 +179,7 @@ impl Replicator {
         let idle = turns
             .map(|it| *it.0)
             .filter(|it| !sender.jobs.contains_key(it));
-        let ready = idle.filter_map(|world| Some((world, self.dispatch(world, settings)?)));
+        let ready = idle.filter_map(|world| Some((world, self.dispatch(world, settings, now)?)));
         for (world, dispatch) in Vec::from_iter(ready.take(SPOOL_SENDING_JOBS - sender.jobs.len()))
         {
             let (unsent, count) = (&self.host.spools.waiting[&world], settings.pieces_per_job);
@@ -207,13 +210,17 @@ impl Replicator {
         }
     }
 
-    /// A spool whose copy has gone waits for the directory to say whether its world has been deleted.
-    fn dispatch(&self, world: WorldId, settings: &Archiving) -> Option<Dispatch> {
+    /// After a restart, a spool waits for the directory to say whether its world has been deleted, unless that world
+    /// serves. One whose copy is still here waits only so long, since this node may be all that is left of its cluster.
+    fn dispatch(&self, world: WorldId, settings: &Archiving, now: Moment) -> Option<Dispatch> {
         let is_deleted = directory::is_deleted(self.host.agreed_directory.tables(), world);
         let listed = self.host.directory.name_and_life(world);
-        let is_held = listed.is_some() && self.copies.get(&world).is_some_and(|it| it.is_held());
+        let has_waited =
+            (self.spool_sender.listed_at).is_some_and(|it| now >= it + SPOOL_DIRECTORY_WAIT);
+        let copy = self.copies.get(&world).filter(|_| listed.is_some());
+        let seems_live = copy.is_some_and(|it| it.is_held() && (it.is_serving() || has_waited));
         let is_known =
-            world == WorldId::DIRECTORY || is_deleted || is_held || self.has_fresh_directory();
+            world == WorldId::DIRECTORY || is_deleted || seems_live || self.has_fresh_directory();
         is_known.then(|| Dispatch {
             bucket: settings.bucket.clone(),
             listed,

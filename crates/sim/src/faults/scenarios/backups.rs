@@ -1,6 +1,7 @@
 //! Every disk fills or is lost, or the archive is down for long.
 
 use reprise_archive::Spool;
+use reprise_directory::is_deleted;
 use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::script::ms;
@@ -82,6 +83,35 @@ impl Simulation {
         self.run_for(ms(15_000))?;
 
         self.until_paid(world, leavers)
+    }
+
+    /// A voter with a spool is down as its world is deleted by force. It restarts once the archive is back.
+    pub(super) fn voter_with_a_spool_misses_a_forced_deletion(&mut self) -> Checked {
+        let (world, voters @ [primary, _, absent]) = self.run_up_a_debt(1 << 10)?;
+        let history = self.checker.history(world)?;
+        let archive = (self.backups.as_ref().and_then(|it| it.archive_of(history)))
+            .expect("the world was archived before the outage");
+        let end = || archive.end().expect("the checker's reads never fail");
+        self.inflict(Fault::Stop(Ending::Crash), absent, NEVER);
+        self.run_for(ms(2000))?;
+        self.force_deletion_at(primary, world);
+        self.until("the deletion", |it| is_deleted(it.directory(), world))?;
+        self.run_for(ms(1000))?;
+        let before = end();
+
+        (voters.into_iter()).for_each(|it| self.backups().let_back(it));
+        self.switch_on(absent)?;
+        self.until("the spool to go", |it| {
+            let disk = &it.machines[absent.0 as usize - 1].disk;
+            Spool::worlds(disk).is_ok_and(|it| !it.contains(&world))
+        })?;
+        require!(
+            Promise::Backup,
+            end() == before,
+            "a deleted world's archive has grown from entry {before} to {}",
+            end()
+        );
+        self.finish()
     }
 
     /// Each is away until it has been replaced, and comes back believing that it votes.
