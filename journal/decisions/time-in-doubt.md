@@ -23,7 +23,7 @@ The minute is the node's. It runs while any two calendars are over a minute apar
 
 **A wrong guess.** A rolling restart has moments with only two calendars in reach, whose median is the slow one. A clock that was level with that would have passed for caught up. So a tie is broken by the last settled reading of the voter that has just gone, and with none the world waits.
 The first version waited on every tie, and 8 of 300 seeds then missed their 20 s of liveness, most with a world of two voters or a voter that was lost. A world that hears all its voters now has no third to wait for.
-Some waits remain by design, such as for two clocks that boot 23 hours ahead. The node says so in its log, and the simulator allows a run that minute from the moment at which it does. 900 fresh seeds then passed.
+Some waits remain by design, such as for two clocks that boot 23 hours ahead. The node says so in its log, and the simulator allowed a run that minute from the moment at which it did. 900 fresh seeds then passed. [A second reader](../runs/second-reading-of-gaps-and-clocks.md) narrowed that to the wait itself.
 
 ## A long outage
 

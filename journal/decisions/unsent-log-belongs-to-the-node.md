@@ -33,6 +33,7 @@ A restore to the end of an archive must meet no input that cannot be run, and a 
 - Before a peer's snapshot, all that is committed, since another copy has run it.
 - At a new era, what this copy had run while it was still in the old one. The new era may be what commits the rest. That mark is only in memory, so a world that waits for `recover --accept-loss` hands over while it waits.
 - At a deletion, all that is committed, but the sender stops at the end of the world's last life. After a restart it waits for the directory to say whether the world still exists.
+  If the copy is still here, it waits only until that serves, or for ten seconds ([why](../runs/second-reading-of-gaps-and-clocks.md)).
 
 ## What checks it
 
@@ -46,10 +47,10 @@ The simulator used to excuse a gap if each voter had ever skipped to a snapshot,
 | `restart-forgets-the-spools` | `deleted_while_drained_voters_have_spools` |
 
 `forget-a-spool` was no longer caught, since the node sent what the copy forgot. Nor was it with the debts in the logs and the handover switched off too, so it was removed.
-The code that it spoiled stays. It keeps a restarted voter in debt until its first look, which matters if it loses its vote before it has found its snapshots, and no scenario brings that about.
+The code that it spoiled stays. It keeps a restarted voter in debt until its first look, which matters if it loses its vote before it has found its snapshots, and no scenario brings that about. A unit test in `backup/mod.rs` does.
 
 On real nodes, the scripts that were kept from B4601 passed: `drained_in_debt.py` with `drain wait` and each of `restart wait` (also with `--spool`), `stop back start` and `shrink wait`, and `b5202_recovery_ignores_a_drained_copy.py`.
-`sleepers_in_debt.py kill delete --spool` lost no write, but its `restore --all` refuses the world that was deleted by force in the outage, as it does on f116f0ee.
+`sleepers_in_debt.py kill delete --spool` lost no write, and passes now that its `restore --all` names the world that was deleted by force in `--except`.
 
 ## Cost
 

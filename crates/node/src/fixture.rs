@@ -4,7 +4,7 @@
 #[path = "../../wal/tests/log/disk.rs"]
 mod disk;
 #[path = "../tests/rig/mod.rs"]
-mod rig;
+pub(crate) mod rig;
 
 use std::sync::Arc;
 

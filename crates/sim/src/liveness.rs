@@ -18,8 +18,6 @@ use crate::simulation::Simulation;
 pub(crate) const RECOVERY_BOUND: Duration = Duration::from_secs(20);
 /// How long a fleet may take over its upkeep: a grace period, and a dozen worlds moved one at a time.
 const UPKEEP_BOUND: Duration = Duration::from_secs(60);
-/// How long a restarted world may log nothing because its voters' calendars are far apart.
-const CLOCKS_WAIT: Duration = Duration::from_secs(60);
 /// How late a timer may be, by the slowest calendar.
 const TIMER_SLACK: Duration = Duration::from_secs(2);
 /// A timer that is due within this much of its world's time must fire, whatever the calendars say.
@@ -32,6 +30,7 @@ impl Simulation {
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
         self.review_time()?;
         self.accept_leaps();
+        let calm = self.review_clock_waits();
         self.review_rewind()?;
         self.watch_caps()?;
         if let Rot::Unmended(node, world, since) = self.rot {
@@ -55,8 +54,6 @@ impl Simulation {
         };
         // What waits for an operator cannot be owed from before they may step in.
         let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
-        let waited_until = self.storm.clocks_disagreed_at.map(|it| it + CLOCKS_WAIT);
-        let calm = waited_until.map_or(self.storm.ends, |it| it.max(self.storm.ends));
         require!(
             promise,
             self.now() < (since + RECOVERY_BOUND).max(calm + bound),

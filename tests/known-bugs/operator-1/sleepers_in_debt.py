@@ -103,6 +103,7 @@ for node in cluster.up():
 cluster.show("backups")
 if not wrong:
     time_asked = moment(); time.sleep(3); cluster.lose()
-    code, text = cluster.show("restore", "--all", "--at", time_asked, "--dry-run")
+    forced = ["--except", "w0"] * ("w0" not in worlds)  # The archive does not know of a forced deletion.
+    code, text = cluster.show("restore", "--all", "--at", time_asked, "--dry-run", *forced)
     wrong = code and text
 verdict(wrong, wrong)

@@ -631,3 +631,37 @@ impl Holdings<'_> {
         marks.filter(|(index, _)| *index <= self.commit).max()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use reprise_types::membership::{Configuration, VoterId};
+
+    use super::fixture::as_a_replica;
+    use super::*;
+    use crate::fixture::{rig, with_context};
+
+    #[test]
+    fn a_restarted_voter_that_loses_its_vote_before_it_has_a_state_stays_in_debt() {
+        with_context(|context| {
+            as_a_replica(|brief| {
+                context.host.process = rig::process(Default::default(), context.clocks);
+                let process = Arc::get_mut(&mut context.host.process).unwrap();
+                process.config.archiving = Some(brief.settings.clone());
+                context.configuration =
+                    Configuration::founding([VoterId::unknown(process.config.node)]);
+                let mut archiver = Archiver {
+                    archive: Some(brief.archive.clone()),
+                    ..Archiver::default()
+                };
+                archiver.advance(brief.copy, context);
+
+                context.configuration = Configuration::default();
+                archiver.advance(brief.copy, context);
+
+                assert!(archiver.is_on_duty());
+            });
+        });
+    }
+}

@@ -379,7 +379,7 @@ impl Simulation {
             Report::Drained => self.tell_to_stop(node),
             Report::Succeeded { .. } => self.checker.ledger.succeed(node)?,
             Report::Exiting { .. } => self.exit_at(node, at + self.settings.weather.delay),
-            Report::ClocksDisagree { .. } => self.storm.clocks_disagreed_at = Some(self.now()),
+            Report::ClocksDisagree { world } => self.hear_of_clock_wait(node, world),
             Report::ClockLeap(_) | Report::ClockTrusted => self.hear_of_clock(node, report),
             Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,

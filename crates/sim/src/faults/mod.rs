@@ -6,6 +6,7 @@
 
 mod addresses;
 mod binaries;
+mod clock_waits;
 mod clocks;
 mod flips;
 mod fullness;
@@ -113,8 +114,7 @@ pub(crate) struct Storm {
     lasting: Option<Fault>,
     /// When nothing was left owing but a publish that needs an operator.
     pub(crate) publish_held_at: Option<Moment>,
-    /// When a restarted world last began to wait for calendars that are far apart.
-    pub(crate) clocks_disagreed_at: Option<Moment>,
+    clock_waits: clock_waits::ClockWaits,
     casualties: Vec<NodeId>,
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
@@ -163,7 +163,7 @@ impl Storm {
             ends: Moment(0) + dice.millis(4000..=20_000),
             lasting: None,
             publish_held_at: None,
-            clocks_disagreed_at: None,
+            clock_waits: Default::default(),
             casualties: Vec::new(),
             has_felled_directory: false,
             spares_lenders: false,
