@@ -29,6 +29,9 @@ The design asks for that wait, and for more. By the code, a world that hears onl
 
 `sleepers_in_debt.py kill delete --spool` failed by its own fault. The archive does not know of a forced deletion, so the manual says to name that world in `--except`. The script now does, and passes.
 
+With the narrower liveness check, every directed scenario passed, and so did 1,599 of 1,600 storms (seeds from 0 and from 5000). Seed 5265 misses its 20 s, as it did before this reading's changes, and is open.
+A quarantined voter needs a snapshot from beyond the poison input. Its peers take 11 s after the storm to finish an earlier one, and are still checking the next at the deadline. No log was handed over in that run.
+
 ## The checks and promises that changed
 
 | What | Judgement |
