@@ -1,0 +1,87 @@
+# A gate that refuses only broken work
+
+## The problem
+
+CI refused three of six batches, each over one or two tests on real nodes that failed by chance. There were 991 such tests. If each fails once in 2,000 runs, 40% of batches fail.
+Of the 18 failures in [the last hunt](../runs/tests-that-failed-by-chance.md), 15 were a port, a time-out or a scene that an election had disturbed. The gate also took 1,188 s, against a promise of 720.
+
+All figures here are from 32 shared cores, at a load of 40 to 120 unless another is given. So they go by processor time and by summed test times, and **the whole gate was not timed with these changes alone**.
+
+## A network for each test
+
+| Option | Verdict |
+|---|---|
+| `unshare` in `Stage`'s constructor | It moves only the calling thread, and tests open listeners before their stage. A user namespace cannot be entered by a process that has threads |
+| Each test runs itself again, as `full_disks` does | Every test would need a first line, and a new one could forget it |
+| **A wrapper that nextest starts each test through** | No test changes, and all that it starts is inside. Nextest calls wrappers experimental, and we pin its least version |
+
+Root gets a network namespace. Anyone else gets a user namespace too, with their own id and no capabilities, so nothing behaves as it would for root. Without either, the test says so and shares the machine's network. All three were tried.
+Only `packages`, `projects`, `tutorial` and one test of `commands` reach the registries. We expected Chromium, which takes a machine with only loopback to be offline, or SeaweedFS to mind. Neither did.
+The first build of a module may install a compiler, so a set-up script builds one outside. That takes 1.2 s, unless the modules are given.
+
+`Turn` is gone. It counted clusters within one process, and nextest gives each test a process.
+
+## Time-outs
+
+A node gives a peer up after 160 ms, and a disk after 120 ms. Shedding calls is derived from the first. So on a busy machine any test could meet an election.
+
+| Option | Verdict |
+|---|---|
+| Raise the time-outs that ship | Failover would be slower for everyone |
+| A flag in each test's constructor | There are over 500 calls, and nodes that join or restart would need it too |
+| **A hidden variable, `REPRISE_PEER_TIMEOUT_MS=1000`, that the wrapper sets** | Every node inherits it, older binaries ignore it, and one filter in `.config/nextest.toml` lists the exceptions |
+
+The exceptions keep what ships: the fault tests, the modules whose subject is failure or lag, and the tests that assert that there was no election or no shed call. A longer time-out would weaken those. A killed peer is noticed by its socket, so tests that kill are no slower.
+
+969 tests ran once this way, eight at a time, at a load of 50 to 118. One failed by chance, and [the product was at fault](../bugs/replication/recover-left-while-the-directory-caught-up.md).
+The last hunt lost 12 of 815 at loads of 150 to 750, so the two rates cannot be compared.
+
+**What it costs.** Other waits are multiples of that time-out. A copy says that it has stopped after two of them, and `recover` watches for three seconds, which leaves a thin margin. So the modules that are about `recover` keep what ships too.
+And about 850 tests no longer meet elections by accident. The simulator and the fault tests meet them on purpose.
+
+## Scenes
+
+`rig/scene.rs` has the one function that waits, and the two that are built on it. Requests already repeated 429, 503 and 504. Commands did not, beyond their own ten seconds. Now `Stage::order`, `Operator::gets`, `json_lines` and each stage's first publish run a command again after `unavailable` or `overloaded`.
+They do not after `unknown`, since the work might be done twice. Commands that a test reads as text, through `output`, are not repeated, since many of those expect a refusal.
+
+73 more tests start one node. A script listed those that name no second node and no fault, and each was then read. A test that ends by comparing its copies' hashes stays on three, since that check would be lost.
+
+## Moving tests
+
+[21 were moved](../runs/tests-moved-off-real-nodes.md), against an aim of about 470 besides those of restores. **The aim of 400 tests is not met.**
+We had guessed that many real tests already had a twin among the simulator's scenarios, and could simply go. But a likeness of names proves little: under one break, `stalled_joiner` passed where its seeming twin failed. Each move needs a break that both tests catch.
+Most of the rest are about sockets, memory, commands' words or files, which the simulator does not have.
+
+A scenario is not cheaper. Fifteen took 78 s of processor time under their four seeds, which is about what a real test takes. Its gain is that it cannot fail by chance.
+
+## `./x soak`
+
+It compares each outermost item of the tests' files with the base, and then adds whatever uses a changed item. Choosing by file would have run 25 tests for a change to one. A change to the rig chooses nothing, since it would choose everything.
+Nextest ends each round of a stress run before it begins the next, so for a few tests the command starts several. It adds a busy loop for each idle core.
+To crowd a few cores and spare the rest of a shared machine, use `taskset -c 0-3 ./x soak --load 12`.
+
+## Time
+
+A cold run's steps, at a load of about 5 and without debug information:
+
+| Step | Before | Now |
+|---|---|---|
+| The build, beside the tools' installation | 164 s, with 3,590 s of processor time | The same |
+| Compiling `cargo-deny`, beside that | 300 s of processor time | 3 s, from conda-forge |
+| A compiler for modules, its standard library and the SDK | 93 s, after the build | Beside the build. A small program does it, which takes 120 s of processor time more |
+| 38 more modules | 145 s, one at a time | Four at a time, beside Clippy's 70 s |
+| The tests of documentation, and Clippy | One after the other | Side by side |
+| npm's checks, ShellCheck and Ruff | After the build | Beside it |
+
+So the second stage should fall from 238 s to Clippy's 70 or a little more. Three fresh target folders each compiled the SDK first, which took 110 s at a load of 100. They now begin as copies of the first, and Cargo finds nothing in a copy to build again.
+
+Each of the 115 conformance tests generated two sets of bindings, through Cargo and under the one lock of the modules' folder, and then ran `tsc` and `mcs`. They now share one build in each run. With it they sum to 753 s, under load.
+Their earlier sum was not measured. Four of them took 48 to 63 s each in a run that also had to build their module.
+
+The 969 tests sum to 8,030 s, which is 250 s on 32 cores. More of the long ones now start first.
+
+**Not tried:** a build without incremental compilation or without line tables, and more tests at once than cores. CI's machine already has nextest, so nothing is saved by fetching it built.
+
+## Soaks
+
+@SOAKS@
