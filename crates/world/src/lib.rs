@@ -33,7 +33,6 @@ pub use flips::Part;
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
 pub use game::Candidate;
-pub use game::FormerReducers;
 pub use game::QuotaUsage;
 pub use game::import_columns;
 pub use game::{FailedTimers, KeptTimer};

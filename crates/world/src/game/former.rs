@@ -20,10 +20,10 @@ use crate::limits::{MAX_FORMER_BYTES, MAX_FORMS_TRIED};
 
 /// They are part of the world's state, so that every copy translates the same calls, however new it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerReducers {
+pub(crate) struct FormerReducers {
     /// None of them is live.
     forms: Vec<Reducer>,
-    /// Whether there has been one that found no room.
+    /// Whether there has been one that found no room. Only the hash reads it.
     is_incomplete: bool,
     /// No upgrade after this has gone unrecorded. Only the hash reads it, and that is in the state hash.
     unrecorded_until: Position,
@@ -210,15 +210,6 @@ impl FormerReducers {
         }
     }
 
-    /// Whether these very bytes may be a call of one of them.
-    pub fn could_take(&self, call: &Invocation) -> bool {
-        let forms = self.forms.iter().filter(|it| it.name == call.reducer);
-        let could_take = |(tried, form): (usize, &Reducer)| {
-            tried == MAX_FORMS_TRIED || form.check_arguments(&call.arguments).is_ok()
-        };
-        self.is_incomplete || forms.enumerate().any(could_take)
-    }
-
     pub(crate) fn hash(&self) -> u128 {
         self.hash
     }
@@ -277,15 +268,16 @@ mod tests {
         })
     }
 
-    fn pay(bytes: usize) -> Invocation {
-        let (reducer, arguments) = ("pay".into(), vec![1; bytes].into());
-        Invocation { reducer, arguments }
+    /// The parameters of each form of `pay`.
+    fn forms_of_pay(former: &FormerReducers) -> Vec<Vec<&str>> {
+        let forms = former.forms.iter().filter(|it| it.name == "pay");
+        (forms.map(|form| Vec::from_iter(form.parameters.iter().map(|it| &*it.name)))).collect()
     }
 
     #[test]
-    fn a_call_is_in_doubt_only_if_its_bytes_fit_a_form_that_has_gone() {
+    fn a_form_is_kept_only_while_it_is_not_live() {
         let longer = after(&[schema("pay", &["a"]), schema("pay", &["a", "b"])]);
-        assert!(longer.could_take(&pay(1)) && !longer.could_take(&pay(2)));
+        assert_eq!(forms_of_pay(&longer), [["a"]]);
 
         let dropped = |last| {
             after(&[
@@ -294,14 +286,14 @@ mod tests {
                 schema("pay", last),
             ])
         };
-        assert!(dropped(&["b"]).could_take(&pay(1)));
-        assert!(!dropped(&["a"]).could_take(&pay(1)));
+        assert_eq!(forms_of_pay(&dropped(&["b"])), [["a"]]);
+        assert!(forms_of_pay(&dropped(&["a"])).is_empty());
     }
 
     #[test]
-    fn a_form_that_finds_no_room_leaves_every_call_in_doubt() {
+    fn a_form_that_finds_no_room_is_not_kept() {
         let huge = schema("tip", &[&"a".repeat(MAX_FORMER_BYTES)]);
         let former = after(&[huge, schema("pay", &[]), schema("pay", &[])]);
-        assert!(former.forms.is_empty() && former.could_take(&pay(0)));
+        assert!(former.forms.is_empty() && former.is_incomplete);
     }
 }

@@ -41,7 +41,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admission;
 pub use self::failed_timers::{FailedTimers, KeptTimer};
-pub use self::former::FormerReducers;
+pub(crate) use self::former::FormerReducers;
 pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::QuotaUsage;
