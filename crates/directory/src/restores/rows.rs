@@ -76,7 +76,7 @@ records! {
     ReplacedCluster {
         /// Which.
         cluster: FoundingId,
-        
+
         /// Its last heartbeat by then. Its worlds may go on while its directory stands still.
         heartbeat: Timestamp,
     }

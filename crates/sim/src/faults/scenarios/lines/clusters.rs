@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{FoundingId, Revision, WorldId};
+use reprise_types::{FoundingId, Position, Revision, WorldId};
 
 use super::super::script::ms;
 use super::count::Census;
@@ -53,6 +53,7 @@ impl<'a> Operator<'a> {
     pub(super) fn lose_cluster(&mut self) -> Checked {
         self.say("the cluster is lost".into());
         self.take_census();
+        self.census.seen_at = Position(0);
         self.sim.backups().block(None);
         self.found_cluster(self.sim.settings.clone())
     }

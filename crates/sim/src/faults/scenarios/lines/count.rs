@@ -26,6 +26,8 @@ pub(super) struct Census {
     pub(super) forks: Vec<u64>,
     /// Whether a restore has been told to lose or double crates. All that is then owed is that every message settles.
     pub(super) has_accepted_loss: bool,
+    /// Where the present cluster's directory stood at the last census.
+    pub(super) seen_at: Position,
     /// The states that have been read from the archive.
     earlier: BTreeMap<Place, Holdings>,
 }
@@ -68,12 +70,19 @@ impl Holdings {
 impl Operator<'_> {
     /// Notes how the present cluster's worlds stand, since that cluster may be lost.
     pub(super) fn take_census(&mut self) {
-        let cluster = self.ledger().cluster;
-        let listed = self.ledger().worlds.into_values();
-        let listed = listed.map(|it| Life::first(it.name, it.nonce, cluster, it.id));
-        for life in listed {
+        let cluster = self.cluster;
+        // A match may have come and gone since the last time.
+        let listings = self
+            .sim
+            .checker
+            .directory()
+            .listings
+            .since(self.census.seen_at);
+        for row in listings.flat_map(reprise_directory::worlds) {
+            let life = Life::first(row.name, row.nonce, cluster, row.id);
             (self.census.lives.entry(life.nonce)).or_insert((life, Holdings::default()));
         }
+        self.census.seen_at = self.sim.checker.directory().position();
         for (life, holdings) in self.census.lives.values_mut() {
             if let (true, Ok(history)) =
                 (life.cluster == cluster, self.sim.checker.history(life.id))

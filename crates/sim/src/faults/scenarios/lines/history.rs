@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use reprise_directory::Life;
-use reprise_node::Tuning;
+use reprise_directory::{Life, Template};
+use reprise_node::{FleetRequest, RequestKind, Tuning};
 use reprise_past::Point;
 use reprise_past::restore::{LifeId, Refusal, Scope, Wanted};
 use reprise_types::Timestamp;
@@ -12,7 +12,7 @@ use reprise_types::probe::reached;
 use serde_json::json;
 
 use super::super::script::ms;
-use super::operator::{Operator, TOWNS};
+use super::operator::{FAIR, Operator, STALLS, TOWNS};
 use super::{every_world, wanted};
 use crate::caravans::call;
 use crate::checks::{Checked, Promise};
@@ -25,6 +25,7 @@ const STEPS: u32 = 30;
 enum Act {
     Trade,
     Create,
+    OpenStall,
     Delete,
     Fill,
     RestoreSome,
@@ -32,9 +33,10 @@ enum Act {
     LoseCluster,
 }
 
-const ACTS: [(Act, u32); 7] = [
+const ACTS: [(Act, u32); 8] = [
     (Act::Trade, 10),
     (Act::Create, 2),
+    (Act::OpenStall, 3),
     (Act::Delete, 2),
     (Act::Fill, 8),
     (Act::RestoreSome, 5),
@@ -67,6 +69,19 @@ impl Simulation {
         };
         let interval = self.dice.millis(20..=1500);
         let mut operator = Operator::new(self, interval)?;
+        if operator.sim.dice.one_in(2) {
+            operator.create(FAIR)?;
+            operator.open(FAIR)?;
+            let terms = Template {
+                max_matches: 2,
+                expire_after_s: 2,
+                ..Template::default()
+            };
+            operator.order(
+                FAIR,
+                &RequestKind::Fleet(FleetRequest::SetTemplate(Some(terms))),
+            )?;
+        }
         operator.found_towns(&TOWNS[..3])?;
         operator.begin_storm();
 
@@ -99,6 +114,7 @@ impl History<'_> {
                 self.operator.create(&name)?;
                 self.operator.open(&name)
             }
+            (Act::OpenStall, ..) => self.open_stall(),
             (Act::Delete, Some(name), ..) => self.operator.delete(&name),
             (Act::RestoreSome, ..) => self.restore_some(),
             (Act::RestoreAll, ..) => self.restore_all(),
@@ -121,10 +137,29 @@ impl History<'_> {
         }
     }
 
+    /// It is refused if the fair is gone or pending, or if the match's name is.
+    fn open_stall(&mut self) -> Checked {
+        let name = *self.operator.sim.dice.pick(&STALLS);
+        let key = name[FAIR.len() + 2..].to_owned();
+        if self
+            .operator
+            .world(FAIR)
+            .is_some_and(|it| it.is_published())
+        {
+            self.operator.say(format!("the operator asks for `{name}`"));
+            let order = RequestKind::Fleet(FleetRequest::CreateMatch(key));
+            if self.operator.ask(FAIR, &order)?.is_ok() {
+                reached("sim: a match trades among restores");
+                return self.trade(name);
+            }
+        }
+        Ok(())
+    }
+
     fn trade(&mut self, name: &str) -> Checked {
         let dice = &mut self.operator.sim.dice;
         let (every_ms, left) = (dice.within(10..=200), dice.within(1..=30));
-        let mut peers = Vec::from_iter(TOWNS.into_iter().filter(|_| dice.one_in(2)));
+        let mut peers = Vec::from_iter(TOWNS.into_iter().chain(STALLS).filter(|_| dice.one_in(2)));
         peers.push(*dice.pick(&TOWNS));
         self.operator.open(name)?;
         self.operator.hold(name, false)?;
@@ -149,10 +184,10 @@ impl History<'_> {
         }
         let deletes_first = self.operator.sim.dice.one_in(3);
         for _ in 0..3 {
-            let mut replaced = self.in_the_way(&chosen);
-            for name in replaced.extract_if(.., |_| deletes_first) {
-                self.operator.delete(&name)?;
+            for name in self.in_the_way(&chosen).iter().filter(|_| deletes_first) {
+                self.operator.delete(name)?;
             }
+            let replaced = self.in_the_way(&chosen);
             let scope = Scope::Named(chosen.clone());
             match self.operator.record(scope, at, &replaced)? {
                 Ok(plan) => {

@@ -23,6 +23,9 @@ use crate::simulation::Simulation;
 
 /// Every world takes messages from these.
 pub(super) const TOWNS: [&str; 5] = ["town-a", "town-b", "town-c", "town-d", "town-e"];
+/// A template with no crates, and its matches. Those trade too, and may expire at any moment.
+pub(super) const FAIR: &str = "town-fair";
+pub(super) const STALLS: [&str; 2] = ["town-fair--a", "town-fair--b"];
 const CRATES: u64 = 6;
 /// How long anything may take, with the faults that strike meanwhile.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -97,11 +100,14 @@ impl Operator<'_> {
         }
     }
 
-    /// The same, for one that must not be refused.
+    /// The same, for one that must not be refused. It gives null if it is for a match that has expired.
     pub(super) fn order(&mut self, name: &str, kind: &RequestKind) -> Checked<Json> {
-        self.ask(name, kind)?.map_err(|error| {
+        self.ask(name, kind)?.or_else(|error| {
+            if STALLS.contains(&name) && error.code == ErrorCode::UnknownWorld {
+                return Ok(Json::Null);
+            }
             let kind = format!("{kind:?}");
-            Promise::Backup.broken(format!("`{name}` refuses {kind:.200}: {error}"))
+            Err(Promise::Backup.broken(format!("`{name}` refuses {kind:.200}: {error}")))
         })
     }
 
@@ -127,6 +133,9 @@ impl Operator<'_> {
 
     /// Has a world that is live take crates.
     pub(super) fn open(&mut self, name: &str) -> Checked {
+        if STALLS.contains(&name) {
+            return Ok(());
+        }
         if self.world(name).is_some_and(|it| !it.is_published()) {
             self.order(name, &publication())?;
         }
@@ -181,13 +190,15 @@ impl Operator<'_> {
         self.order(name, &order(Order::Hold(is_held))).map(drop)
     }
 
-    /// It is never forced. A world that does not get rid of its messages soon has its outbox held.
+    /// It is forced only where losses are accepted. A world that does not get rid of its messages soon has its outbox held.
     pub(super) fn delete(&mut self, name: &str) -> Checked {
         self.say(format!("the operator deletes `{name}`"));
         self.take_census();
-        let world = directory::find(self.sim.directory(), name)
-            .expect("it is live")
-            .id;
+        let Some(world) = directory::find(self.sim.directory(), name).map(|it| it.id) else {
+            return Ok(());
+        };
+        let is_forced = self.accepts_loss && self.sim.dice.one_in(2);
+        self.census.has_accepted_loss |= is_forced;
         let (deadline, held_from) = (self.sim.now() + PATIENCE, self.sim.dice.within(0..4));
         for attempt in 0.. {
             if directory::world(self.sim.directory(), world).is_none() {
@@ -203,7 +214,7 @@ impl Operator<'_> {
                 let hold = order(Order::Hold(true));
                 (self.sim).ask_as_trader(node, name, Some(WorldNonce(nonce)), hold);
             }
-            self.sim.order_deletion(world, false);
+            self.sim.order_deletion(world, is_forced);
             self.sim.run_for(ms(400))?;
         }
         Ok(())
@@ -251,9 +262,12 @@ impl Operator<'_> {
         let is_fenced = plan.is_ok() && !replaced.is_empty();
         if is_fenced {
             for (name, world) in replaced.iter().zip(&mut request.replaced) {
-                world.fence = Some(self.fence(name, restore)?);
+                world.fence = self.fence(name, restore)?;
             }
-            plan = self.plan(&mut request)?;
+            plan = match request.replaced.iter().all(|it| it.fence.is_some()) {
+                true => self.plan(&mut request)?,
+                false => Err(Refusal::Archive("a match has expired meanwhile".into())),
+            };
         }
         if let Some(record) = plan.as_ref().ok().and_then(|it| it.record.as_ref())
             && let Err(error) = self.write(record, restore)?
@@ -301,14 +315,18 @@ impl Operator<'_> {
         Ok(self.recordings().plan(request))
     }
 
-    fn fence(&mut self, name: &str, restore: u64) -> Checked<(u64, LogIndex)> {
-        let answer = self.order(name, &RequestKind::Restores(RestoreRequest::Fence(restore)))?;
-        self.order(
-            "",
-            &RequestKind::Restores(RestoreRequest::RenewFences(restore)),
-        )?;
-        let number = |field: &str| answer[field].as_u64().expect("a fence has both");
-        Ok((number("fence"), LogIndex(number("index"))))
+    /// There is none for a match that has expired.
+    fn fence(&mut self, name: &str, restore: u64) -> Checked<Option<(u64, LogIndex)>> {
+        let answer = self.ask(name, &RequestKind::Restores(RestoreRequest::Fence(restore)))?;
+        let renewal = RestoreRequest::RenewFences(restore);
+        self.order("", &RequestKind::Restores(renewal))?;
+        require!(
+            Promise::Backup,
+            answer.is_ok() || STALLS.contains(&name),
+            "`{name}` is not fenced: {answer:?}"
+        );
+        let answer = answer.unwrap_or_default();
+        Ok((answer["fence"].as_u64()).zip(answer["index"].as_u64().map(LogIndex)))
     }
 
     fn write(&mut self, record: &Record, restore: u64) -> Checked<Result<Json, Error>> {
@@ -379,12 +397,13 @@ impl Operator<'_> {
         for name in self.ledger().pending.into_keys() {
             self.fill(&name)?;
         }
-        let is_town = |it: &String| TOWNS.contains(&&**it);
         let deadline = self.sim.now() + PATIENCE;
         loop {
             let mut busy = Vec::new();
-            for name in self.live_names().into_iter().filter(is_town) {
-                let world = self.world(&name).expect("it is live");
+            for name in self.live_names() {
+                let Some(world) = self.world(&name).filter(|it| !it.outside().is_fork()) else {
+                    continue;
+                };
                 let (is_open, is_held) = (world.is_published(), world.outside().is_held);
                 let outbox = &world.outside().outbox;
                 let heads = outbox
