@@ -542,6 +542,8 @@ pub enum Restoration {
     Conversions(Vec<crate::Reducer>),
     /// Says where the new world comes from. It follows the steps for the outside. From revision 8.
     Provenance(crate::outside::Provenance),
+    /// Carries over the names that the old world's columns have had. From revision 8.
+    RetiredNames(crate::upgrade::RetiredNames),
 }
 
 /// A world from which another was made, by a restore or a rewind.

@@ -1,44 +1,29 @@
 //! The node's heartbeat in the archive, which vouches for its idle worlds without waking them.
 //!
-//! It also shows when the archive has been emptied, which no sleeping copy would notice for itself. A large archive
-//! takes a while to empty, and its heartbeats go first, so the copies look again at ever longer intervals.
+//! It also shows when the archive has been [emptied](super::emptied_archive).
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use reprise_actor::{Effect, Now, Pending};
 use reprise_archive::{Heartbeat, Lull};
 use reprise_types::{Features, Moment, WorldId};
 
 use super::Replicator;
-use crate::limits::{FIRST_ARCHIVE_RECHECK, LEAST_HEARTBEAT_INTERVAL, LONGEST_SLEEP};
+use super::emptied_archive::{Finding, Watch};
+use crate::limits::LEAST_HEARTBEAT_INTERVAL;
 
 #[derive(Default)]
 pub(super) struct HeartbeatSender {
     /// When the next is due. It is `None` while one is on its way, and until the first can be sent.
     pub due_at: Option<Moment>,
     job: Option<Pending<Beat>>,
-    /// Whether the archive was last known to have one.
-    is_there: bool,
-    /// What that says, if this process has just written it.
+    /// What the last says, if this process has just written it.
     said: Option<Vec<Lull>>,
-    /// When the copies are next to check the archive, since a heartbeat has gone, and how long after that again.
-    check: Option<(Moment, Duration)>,
-}
-
-impl HeartbeatSender {
-    fn is_check_due(&mut self, now: Moment) -> bool {
-        let Some((_, wait)) = self.check.take_if(|it| it.0 <= now) else {
-            return false;
-        };
-        // By then each copy checks for itself.
-        self.check = (wait < LONGEST_SLEEP).then(|| (now + wait, wait * 2));
-        true
-    }
+    watch: Watch,
 }
 
 struct Beat {
-    was_missing: bool,
+    finding: Finding,
     written: Option<Vec<Lull>>,
 }
 
@@ -50,15 +35,14 @@ impl Replicator {
             return;
         };
         if let Some(beat) = sender.job.as_ref().and_then(Pending::take) {
-            if beat.was_missing && std::mem::take(&mut sender.is_there) {
-                sender.check = Some((now.steady, FIRST_ARCHIVE_RECHECK));
-            }
-            if sender.is_check_due(now.steady) {
+            sender.said = beat.written;
+            sender
+                .watch
+                .on_beat(beat.finding, sender.said.is_some(), now.steady);
+            if sender.watch.is_check_due(now.steady) {
                 self.copies.values_mut().for_each(|it| it.doubt_archive());
                 self.woken.extend(self.copies.keys());
             }
-            sender.is_there |= beat.written.is_some();
-            sender.said = beat.written;
             self.host.heartbeats = Default::default();
             let interval = archiving.interval.max(LEAST_HEARTBEAT_INTERVAL);
             (sender.job, sender.due_at) = (None, Some(now.steady + interval));
@@ -88,11 +72,13 @@ impl Replicator {
         let (interval, said) = (archiving.interval, sender.said.take());
         let mut heartbeat = Heartbeat { interval, lulls };
         let (bucket, node) = (archiving.bucket.clone(), config.node);
+        let (folder, watch) = (self.host.process.folder.clone(), sender.watch);
         let (pending, promise) = Pending::new(WorldId::DIRECTORY);
         sender.job = Some(pending);
         effects.push(Effect::remote_job("archive a heartbeat", move || {
             // A new one would hide that the last has gone.
             let exists = Heartbeat::exists(&*bucket, cluster, node).ok();
+            let finding = watch.review(exists, &*folder);
             let write = |exists: bool| {
                 let last = || {
                     Heartbeat::last(&*bucket, cluster, node)
@@ -104,7 +90,7 @@ impl Replicator {
                 Some(heartbeat.lulls)
             };
             promise.keep(Beat {
-                was_missing: exists == Some(false),
+                finding,
                 written: exists.and_then(write),
             })
         }));
