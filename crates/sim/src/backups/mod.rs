@@ -141,6 +141,16 @@ impl Backups {
         files.retain(|path, _| !path.starts_with(prefix));
     }
 
+    /// It takes a dozen snapshots in that time.
+    pub(crate) fn with_retention(mut self, retention: Duration) -> Self {
+        let snapshot_interval = retention / 12;
+        self.settings.policy = Policy {
+            snapshot_interval,
+            retention,
+        };
+        self
+    }
+
     pub(crate) fn with_backlog(mut self, bytes: u64, spools: bool) -> Self {
         self.settings.spare_disk_bytes = if spools { 0 } else { u64::MAX };
         self.settings.backlog_bytes = bytes;

@@ -122,39 +122,29 @@ impl Game {
                     self.hear_birth(to, clock);
                 }
             }
-            OutsideInput::Follow { name, from, to } => {
-                if self.outside_mut().outbox.rebind(name, *from, to) {
-                    reached("world: messages follow their receiver's line");
-                    self.outside_mut().close_route(name);
-                    self.hear_birth(to, clock);
-                }
-            }
+            OutsideInput::Follow { name, from, to } => self.follow(name, *from, to, clock),
             OutsideInput::Bind {
                 name,
                 through,
                 to: None,
             } => self.turn_back(name, *through, clock, out)?,
             OutsideInput::Route(to) => self.outside_mut().open_route(to, clock.time),
-            OutsideInput::Gone(from) | OutsideInput::Renamed(_, Settlement::Gone(from)) => {
-                self.give_up_on(queue_of(input, from), from, clock, out)?
-            }
+            OutsideInput::Gone(from) => self.give_up_on(&from.name, from, clock, out)?,
             OutsideInput::Ended {
                 receipt,
                 doubtful_through,
+            } => self.take_final(&receipt.from.name, receipt, *doubtful_through, clock, out)?,
+            OutsideInput::Receipt(receipt) => {
+                self.take_receipt(&receipt.from.name, receipt, clock, out)?
             }
-            | OutsideInput::Renamed(
-                _,
+            OutsideInput::Renamed(name, settlement) => match settlement {
+                Settlement::Gone(from) => self.give_up_on(name, from, clock, out)?,
                 Settlement::Ended {
                     receipt,
                     doubtful_through,
-                },
-            ) => {
-                let name = queue_of(input, &receipt.from);
-                self.outside_mut().close_route(name);
-                let outcome = |it: &Outgoing| final_outcome(it, receipt, *doubtful_through);
-                let heard = (&receipt.from, receipt.position);
-                self.settle_bound(name, heard, outcome, clock, out)?;
-            }
+                } => self.take_final(name, receipt, *doubtful_through, clock, out)?,
+                Settlement::Receipt(receipt) => self.take_receipt(name, receipt, clock, out)?,
+            },
             OutsideInput::Unaccepted(parcel) if self.outside.accepts(&parcel.from) => {
                 reached("world: a stranger has been accepted meanwhile");
             }
@@ -163,14 +153,6 @@ impl Game {
             }
             OutsideInput::Routine(parcel, world) => {
                 self.with_cause(Some(*world), |game| game.take_parcel(parcel, clock, out))?
-            }
-            OutsideInput::Receipt(receipt)
-            | OutsideInput::Renamed(_, Settlement::Receipt(receipt)) => {
-                let is_in_stream = |it: &Outgoing| it.stream == receipt.stream;
-                let outcome =
-                    |it: &Outgoing| receipt.outcomes.of(it.number).filter(|_| is_in_stream(it));
-                let heard = (&receipt.from, receipt.position);
-                self.settle_bound(queue_of(input, &receipt.from), heard, outcome, clock, out)?;
             }
             OutsideInput::Fetched {
                 destination,
@@ -191,6 +173,42 @@ impl Game {
         let result = act(self);
         self.timer_of = None;
         result
+    }
+
+    fn follow(&mut self, name: &str, from: u64, successor: &Address, clock: &Clock) {
+        if self.outside_mut().outbox.rebind(name, from, successor) {
+            reached("world: messages follow their receiver's line");
+            self.outside_mut().close_route(name);
+            self.hear_birth(successor, clock);
+        }
+    }
+
+    /// Settles the messages to a name that their receiver says it has taken.
+    fn take_receipt(
+        &mut self,
+        name: &str,
+        receipt: &Receipt,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        let outcome = |it: &Outgoing| {
+            (receipt.outcomes.of(it.number)).filter(|_| it.stream == receipt.stream)
+        };
+        self.settle_bound(name, (&receipt.from, receipt.position), outcome, clock, out)
+    }
+
+    /// The same by the last receipt of a deleted world, which also settles the messages that it never took.
+    fn take_final(
+        &mut self,
+        name: &str,
+        receipt: &Receipt,
+        doubtful_through: Option<Timestamp>,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        self.outside_mut().close_route(name);
+        let outcome = |it: &Outgoing| final_outcome(it, receipt, doubtful_through);
+        self.settle_bound(name, (&receipt.from, receipt.position), outcome, clock, out)
     }
 
     /// Settles the messages for a history that will never say what became of them.
@@ -613,14 +631,6 @@ fn final_outcome(
         None if Some(message.sent_at) <= doubtful_through => unanswered(name),
         None => Outcome::Refused(format!("`{name}` was deleted before it arrived")),
     })
-}
-
-/// The name under which the messages wait that an input settles.
-fn queue_of<'a>(input: &'a OutsideInput, receiver: &'a Address) -> &'a str {
-    match input {
-        OutsideInput::Renamed(name, _) => name,
-        _ => &receiver.name,
-    }
 }
 
 fn ran(result: Result<(), Failure>, clock: &Clock) -> Answer {

@@ -1,7 +1,5 @@
 //! Clusters that follow each other in one run. Each has new machines and new checks, and all share the archive.
 
-use std::time::Duration;
-
 use reprise_types::{FoundingId, Position, Revision, WorldId};
 
 use super::super::script::ms;
@@ -34,9 +32,9 @@ const FAULTS: [Fault; 14] = [
 ];
 
 impl<'a> Operator<'a> {
-    /// Founds the first cluster, which archives at this interval and has no games.
-    pub(super) fn new(sim: &'a mut Simulation, interval: Duration) -> Checked<Self> {
-        sim.backups = Some(Backups::reliable(interval, sim.dice.fork()));
+    /// Founds the first cluster, which has this archive and no games.
+    pub(super) fn new(sim: &'a mut Simulation, backups: Backups) -> Checked<Self> {
+        sim.backups = Some(backups);
         let settings = sim.settings.clone();
         let mut operator = Self {
             sim,

@@ -14,6 +14,7 @@ use serde_json::json;
 use super::super::script::ms;
 use super::operator::{FAIR, Operator, STALLS, TOWNS};
 use super::{every_world, wanted};
+use crate::backups::Backups;
 use crate::caravans::call;
 use crate::checks::{Checked, Promise};
 use crate::settings::Settings;
@@ -68,7 +69,11 @@ impl Simulation {
             ..drawn
         };
         let interval = self.dice.millis(20..=1500);
-        let mut operator = Operator::new(self, interval)?;
+        let mut backups = Backups::reliable(interval, self.dice.fork());
+        if self.dice.one_in(3) {
+            backups = backups.with_retention(ms(12_000));
+        }
+        let mut operator = Operator::new(self, backups)?;
         if operator.sim.dice.one_in(2) {
             operator.create(FAIR)?;
             operator.open(FAIR)?;
@@ -137,7 +142,7 @@ impl History<'_> {
         }
     }
 
-    /// It is refused if the fair is gone or pending, or if the match's name is.
+    /// A match whose name is pending would be waited for, and only this operator fills names.
     fn open_stall(&mut self) -> Checked {
         let name = *self.operator.sim.dice.pick(&STALLS);
         let key = name[FAIR.len() + 2..].to_owned();

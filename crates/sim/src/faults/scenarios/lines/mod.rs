@@ -18,6 +18,7 @@ use serde_json::json;
 
 use self::operator::{Operator, TOWNS};
 use super::script::ms;
+use crate::backups::Backups;
 use crate::caravans::{call, order};
 use crate::checks::{Checked, Promise, require};
 use crate::simulation::Simulation;
@@ -62,7 +63,8 @@ impl Operator<'_> {
 
 impl Simulation {
     fn open_two_towns(&mut self) -> Checked<Operator<'_>> {
-        let mut operator = Operator::new(self, ms(50))?;
+        let backups = Backups::reliable(ms(50), self.dice.fork());
+        let mut operator = Operator::new(self, backups)?;
         operator.found_towns(&[WEST, EAST])?;
         Ok(operator)
     }
