@@ -59,7 +59,7 @@ from which number its unbound messages are certain. An HTTP call stays in doubt,
 
 ## In the simulator
 
-`crates_outlast_any_restores` plays 30 random steps of an operator among five trading worlds, under 14 kinds of fault, with calendars up to 0.6 s apart and archives that lag or stop. A lost cluster is followed by a new one, with the same archive.
+`crates_outlast_any_restores` plays 30 random steps of an operator among five trading worlds and two matches, under 14 kinds of fault, with calendars up to 0.6 s apart and archives that lag or stop. A lost cluster is followed by a new one, with the same archive.
 The planner, the fences, the record and the filling are those that ship. The count of crates reads each line where the directory says that it ends, and knows nothing of what anyone has heard. A seed takes about two seconds of a busy core.
 
 Of 400 seeds, 364 restored a lost cluster, 378 restored worlds by name, and 184 had a message follow a line. They found three bugs, none of which the model could have had.
@@ -81,7 +81,8 @@ Each rule has a planted bug, and a directed scenario that catches it in its firs
 | `deletions-hand-over-nothing` | 43 |
 | `pending-names-refuse` | None of 100. A refusal loses no crate |
 
-The histories have no matches, forced deletions, lost disks or old archives. After an accepted loss they check only that every message settles.
+Those figures are from before the histories had matches, forced deletions and a short retention, which found nothing more. They still have no lost disks or old archives, and are too short for a match's archive to expire.
+After an accepted loss or a forced deletion they check only that every message settles.
 
 ## The cost
 

@@ -146,11 +146,7 @@ impl History<'_> {
     fn open_stall(&mut self) -> Checked {
         let name = *self.operator.sim.dice.pick(&STALLS);
         let key = name[FAIR.len() + 2..].to_owned();
-        if self
-            .operator
-            .world(FAIR)
-            .is_some_and(|it| it.is_published())
-        {
+        if self.operator.is_open(FAIR) && !self.operator.ledger().pending.contains_key(name) {
             self.operator.say(format!("the operator asks for `{name}`"));
             let order = RequestKind::Fleet(FleetRequest::CreateMatch(key));
             if self.operator.ask(FAIR, &order)?.is_ok() {
@@ -167,6 +163,9 @@ impl History<'_> {
         let mut peers = Vec::from_iter(TOWNS.into_iter().chain(STALLS).filter(|_| dice.one_in(2)));
         peers.push(*dice.pick(&TOWNS));
         self.operator.open(name)?;
+        if !self.operator.is_open(name) {
+            return Ok(());
+        }
         self.operator.hold(name, false)?;
         let start = json!({"peers": peers, "every_ms": every_ms, "left": left});
         self.operator.order(name, &call("start", &start)).map(drop)
@@ -174,7 +173,8 @@ impl History<'_> {
 
     fn fill(&mut self, name: &str) -> Checked {
         self.operator.fill(name)?;
-        match self.operator.sim.dice.one_in(5) {
+        // A match that is restored empty waits for its template.
+        match self.operator.sim.dice.one_in(5) || !self.operator.is_open(name) {
             true => Ok(()),
             false => self.operator.hold(name, false),
         }

@@ -57,6 +57,10 @@ impl Operator<'_> {
         Some(self.sim.checker.history(row.id).ok()?.world())
     }
 
+    pub(super) fn is_open(&self, name: &str) -> bool {
+        self.world(name).is_some_and(World::is_published)
+    }
+
     pub(super) fn live_names(&self) -> Vec<String> {
         Vec::from_iter(directory::worlds(self.sim.directory()).map(|it| it.name))
     }
