@@ -135,7 +135,7 @@ fn rewind_past_two_messages(has_met_before: bool) {
 }
 
 #[test]
-fn a_message_that_is_poison_comes_back_once_its_receiver_is_rewound() {
+fn a_message_that_is_poison_waits_for_its_rewound_receiver_and_then_runs_once() {
     let (mut stage, _folder, _) = trading_pair();
     restart_with(&mut stage, "panic");
     stage.order("messages accept east --world west");
@@ -162,9 +162,9 @@ fn a_message_that_is_poison_comes_back_once_its_receiver_is_rewound() {
             .arg(stage.data(0)),
     );
 
-    // The outcome has the same crate in it, which would stop the sender too.
     restart_with(&mut stage, "");
     stage.order("outbox release --world east");
+    crate::restore_plans::publish(&stage, "caravan", "west");
     wait_until("the outcomes", || {
         stage.order("outbox show --world east")["outbox"]["waiting"] == 0
     });
@@ -177,6 +177,6 @@ fn a_message_that_is_poison_comes_back_once_its_receiver_is_rewound() {
             count("east", "cargo"),
             count("east", "doubt")
         ],
-        [7, 1, 0]
+        [8, 0, 0]
     );
 }

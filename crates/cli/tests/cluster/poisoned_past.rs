@@ -414,9 +414,13 @@ fn a_page_of_history_that_ends_just_before_a_wrong_step_is_given() {
     assert_says(page, &format!(r#""position":{first},"#));
 
     // The refusal is not final while the peers cannot be asked.
+    let nonce = stage.listed(WORLD)["nonce"].take();
+    let nonce = format!("Reprise-Nonce: {}\r\n", nonce.as_str().unwrap());
     stage.kill_together(&[1, 2]);
+    let unnamed = answer_for_page(&stage, first, "").unwrap();
+    assert_says(unnamed, "cannot tell which world has that name");
     let answer = find("the node to replay", || {
-        answer_for_page(&stage, first, "").filter(|it| it.contains("does not have the hashes"))
+        answer_for_page(&stage, first, &nonce).filter(|it| it.contains("does not have the hashes"))
     });
     assert_says(answer, "HTTP/1.1 503");
 }
