@@ -129,6 +129,7 @@ impl Api<'_> {
             Restoration::Provenance(_) => features.knows_provenance,
             Restoration::Ancestors(_) => features.knows_ancestors,
             Restoration::Conversions(_) => features.restores_conversions,
+            Restoration::RetiredNames(_) => features.retires_names,
             _ => true,
         };
         if !is_readable(self.features_of(world))

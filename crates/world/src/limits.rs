@@ -57,6 +57,20 @@ pub(crate) const ROOM_PER_RETAINED_BYTE: u64 = 2;
 pub(crate) const LEAST_RETAINED_BYTES: u64 = 4 << 20;
 /// What one weighs beside its row: its entries in the index of expiries, and in its caller's order.
 pub(crate) const RETAINED_RECEIPT_BYTES: u64 = 128;
+/// The fingerprints of undated keys may take all of that room but one part in this many.
+pub(crate) const ROOM_PER_WHOLE_RECEIPT_BYTE: u64 = 8;
+/// When they have, new undated keys are refused to each caller who holds one part in this many of the whole receipts.
+pub(crate) const BUSY_CALLER_DIVISOR: u64 = 16;
+/// They are refused to everyone once the fingerprints weigh this many times the room.
+pub(crate) const MAX_FINGERPRINT_ROOMS: u64 = 2;
+/// The span of a generation of fingerprints. A longer one has fewer pages to read, and holds its room for longer.
+pub(crate) const FINGERPRINT_GENERATION: Duration = Duration::from_secs(3 * 3600);
+/// A day has nine generations. A restore adds those of another day.
+pub(crate) const MAX_FINGERPRINT_GENERATIONS: usize = 1024;
+/// A page with more fingerprints than this is split.
+pub(crate) const MAX_PAGE_FINGERPRINTS: usize = 128;
+/// The tokens whose first requests a world notes. Any other is always held to every administrator's horizon.
+pub(crate) const MAX_NOTED_TOKENS: usize = 4096;
 /// The tokens of earlier releases whose names a world keeps. No cluster had more.
 pub(crate) const MAX_TOKEN_NAMES: usize = 4096;
 /// The horizon that follows a day behind the newest keys moves in steps of this, so that few calls write it.
@@ -101,6 +115,13 @@ pub const MAX_FAILED_TIMER_BYTES: u64 = 64 << 20;
 pub(crate) const QUOTA_PER_FAILED_TIMER_BYTE: u64 = 16;
 /// However small they are, since an upgrade converts them all in one step. The least room never held more.
 pub(crate) const MAX_FAILED_TIMERS: u64 = LEAST_FAILED_TIMER_BYTES / FAILED_TIMER_BYTES;
+/// A burst may go beyond that room, into the quota that the game leaves free, up to these bounds. Each snapshot writes
+/// the failed timers whole, and an upgrade converts them in one step.
+pub const MAX_BURST_TIMER_BYTES: u64 = 256 << 20;
+/// The most failed timers that a burst may leave.
+pub const MAX_BURST_TIMERS: u64 = 500_000;
+/// A failed timer is part of a burst for this long. A game that fails timers by habit thus keeps only a day's worth.
+pub const TIMER_BURST_DURATION: Duration = Duration::from_secs(24 * 3600);
 /// An upgrade pushes none out, and may take them this far past the largest room as it converts their rows.
 pub(crate) const CONVERTED_TIMER_LEEWAY_BYTES: u64 = 16 << 20;
 /// A restore may bring this much more than the largest room, which is more than any world can have kept.
@@ -211,13 +232,17 @@ pub(crate) const MAX_SETTINGS: usize = 256;
 pub const MAX_SETTING_BYTES: usize = 8 << 10;
 /// How long a webhook's id is remembered. Providers retry for up to three days.
 pub(crate) const DELIVERY_LIFETIME: Duration = Duration::from_secs(4 * 24 * 3600);
-/// While there is room, it is also remembered until this many gaps of [`MAX_COUNTED_GAP`] or more lie between it and
+/// A world keeps one mark for so much of the cluster's steady time, in which that lifetime is counted.
+pub(crate) const STEADY_MARK_INTERVAL: Duration = Duration::from_secs(3600);
+/// At revision 7, and while there was room, an id was remembered until this many gaps of [`MAX_COUNTED_GAP`] or more lie between it and
 /// the present. That is four days, with a few to spare for leaps.
 pub(crate) const DELIVERY_LIFETIME_GAPS: usize = 100;
 /// There is such room only while the ids take no more than one part in this many of the quota.
 pub(crate) const QUOTA_PER_OLD_DELIVERY_BYTE: u64 = 64;
 /// How many of those ids a world remembers. It refuses more, and the provider tries again.
 pub(crate) const MAX_DELIVERIES: usize = 200_000;
+/// The same, until any has aged. A restore begins the days of up to that many again, and as many may come meanwhile.
+pub(crate) const MAX_UNAGED_DELIVERIES: usize = 2 * MAX_DELIVERIES;
 /// The messages that go in one input of their receiver.
 pub(crate) const MAX_PARCEL_MESSAGES: usize = 32;
 /// A parcel ends with the message that takes it past this.

@@ -43,6 +43,8 @@ const CORES_PER_GATEWAY: usize = 2;
 /// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
 const MANY_GATEWAYS: usize = 8;
 
+pub(crate) const MAX_OUTAGE_VARIABLE: &str = "REPRISE_MAX_OUTAGE_HOURS";
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 #[command(after_help = "Examples:
@@ -161,6 +163,10 @@ struct Node {
     /// along with the data folder [default: in /dev/shm]
     #[arg(long, value_name = "DIR")]
     mark_dir: Option<PathBuf>,
+    /// If the clocks say after a reboot that every node has been off for longer than this, worlds wait for
+    /// `reprise node accept-clocks`. With 0 they never do, and wrong clocks can fire timers early [default: 24]
+    #[arg(long, value_name = "HOURS", env = MAX_OUTAGE_VARIABLE)]
+    max_outage_hours: Option<u32>,
     /// Keep no mark, so that the node checks with both peers after every start
     #[arg(long, conflicts_with = "mark_dir")]
     no_mark: bool,
@@ -183,6 +189,9 @@ struct Node {
     /// For tests, which cannot wait ten minutes for a receipt to expire
     #[arg(long, hide = true)]
     receipt_lifetime_ms: Option<u64>,
+    /// For tests on a busy machine, where a late node or disk must not be taken for a failed one
+    #[arg(long, env = "REPRISE_PEER_TIMEOUT_MS", hide = true, value_parser = clap::value_parser!(u64).range(160..=2000))]
+    peer_timeout_ms: Option<u64>,
     /// The most that a world's rows may come to, unless `reprise quota` says otherwise. Give every
     /// node the same [default: 32768]
     #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
@@ -379,7 +388,10 @@ impl Node {
 
     fn tuning(&self) -> Tuning {
         let usual = Tuning::default();
+        let peer_timeout = (self.peer_timeout_ms).map_or(usual.peer_timeout, Duration::from_millis);
         Tuning {
+            peer_timeout,
+            disk_stall: usual.disk_stall + (peer_timeout - usual.peer_timeout),
             awake_copies: reprise_os::process::address_limit()
                 .map_or(usual.awake_copies, Tuning::awake_copies_within),
             snapshot_replay: (self.snapshot_replay_ms)
@@ -392,6 +404,9 @@ impl Node {
                 .map_or(usual.snapshot_scrub, Duration::from_millis),
             receipt_lifetime: (self.receipt_lifetime_ms)
                 .map_or(usual.receipt_lifetime, Duration::from_millis),
+            max_outage: (self.max_outage_hours).map_or(usual.max_outage, |it| {
+                (it > 0).then(|| Duration::from_secs(3600) * it)
+            }),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
             drop_absent_after: self
                 .drop_absent_after_ms

@@ -110,7 +110,6 @@ mod time_travel;
 mod tutorial;
 mod typescript;
 mod unindexed;
-mod unversioned;
 mod upgrades;
 mod users_files;
 mod verify;

@@ -17,7 +17,13 @@ use crate::rig::{NODES, Socket, Stage, find, wait_until};
 
 pub(crate) fn upgrade(stage: &Stage, version: u8) {
     let module = bundled_module(&format!("payroll-{version}")).unwrap();
-    stage.publish(stage.world(), &module).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, module).unwrap();
+    // Each version converts the purses' ids back to the other's type.
+    let (path, world) = (file.path().display(), stage.world());
+    stage.order(&format!(
+        "publish {path} --world {world} --break-clients --reuse purse.id"
+    ));
 }
 
 pub(crate) fn count(stage: &Stage, rows: &str) -> u64 {
@@ -222,7 +228,7 @@ fn a_job_visits_every_row_once_though_an_upgrade_widens_its_tables_key() {
 
 #[test]
 fn a_new_ceiling_for_the_same_module_runs_no_upgrade_reducer() {
-    let stage = Stage::with("payroll-1");
+    let stage = Stage::alone("payroll-1");
     let module = bundled_module("payroll-1").unwrap();
     let revision = |node| stage.copy(node, stage.world())["revision"].take();
     wait_until("the world to be revised", || revision(0).as_u64() > Some(1));

@@ -8,7 +8,8 @@ use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::{Ancestor, Restoration, Succession};
 use reprise_types::limits::{MAX_ACCOUNT_BYTES, MAX_NAME_BYTES};
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, Timestamp, probe,
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Position, SessionId, Timestamp,
+    probe,
 };
 
 use crate::game::in_steps;
@@ -68,6 +69,7 @@ impl World {
             rows.chain(failed)
                 .chain(ancestors.map(Restoration::Ancestors))
                 .chain(self.game.conversions_step())
+                .chain(self.game.retired_names_step())
                 .chain(outside)
                 .chain(self.account_steps(step_bytes))
                 .chain(carried)
@@ -114,10 +116,20 @@ impl World {
             true => (self.sessions.present(), self.account_steps(step_bytes)),
             false => Default::default(),
         };
+        let counters = self.game.counters();
+        let state = self.game.outside.template_hash(self.game.hash());
+        // Its rows hold this world's time, which may be ahead of the calendars. No client has seen it at any position.
+        let carry = Restoration::Carry {
+            counters: counters.clone(),
+            state,
+            position: Position(0),
+            time: self.time(),
+            receipts: Vec::new(),
+        };
         let open = Restoration::Open {
-            counters: self.game.counters(),
+            counters,
             present,
-            state: self.game.outside.template_hash(self.game.hash()),
+            state,
         };
         let failed = match self.failed_timers().bytes() <= MAX_TEMPLATE_TIMER_BYTES {
             true => self.game.failed_timer_steps(step_bytes),
@@ -130,9 +142,10 @@ impl World {
         Some(
             rows.chain(failed)
                 .chain(self.game.conversions_step().filter(|_| is_readable))
+                .chain(self.game.retired_names_step())
                 .chain(outside)
                 .chain(accounts)
-                .chain([open]),
+                .chain([carry, open]),
         )
     }
 
@@ -215,6 +228,7 @@ impl World {
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
             Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
+            Restoration::RetiredNames(names) => self.game.put_back_retired_names(names),
             Restoration::Outside(pieces) => {
                 self.game
                     .put_back_outside(pieces, caller, self.clock.revision)
@@ -269,6 +283,7 @@ impl World {
             _ => rooms * room(self.room().quota_bytes, self.revision()),
         };
         self.is_carrying = true;
+        let retains = retains.then(|| Features::at(self.revision()));
         (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes, retains)
     }
 

@@ -23,6 +23,7 @@ pub use self::inbox::Inboxes;
 pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};
 pub(crate) use self::outbox::{draw_stream, stream_to};
 pub use self::restoring::RESTORE_SETTING;
+pub(crate) use self::webhooks::Aging;
 use self::webhooks::Deliveries;
 use crate::limits::{MAX_ROUTES, MAX_SETTING_BYTES, MAX_SETTINGS, ROUTE_LIFETIME};
 
@@ -218,7 +219,10 @@ impl Outside {
                 next.is_held = is_held;
                 next.lineage.is_fork &= is_held;
             }
-            Order::RetryFailed(_) | Order::DropFailed(_) | Order::Deliver(..) => {}
+            Order::RetryFailed(_)
+            | Order::DropFailed(_)
+            | Order::Deliver(..)
+            | Order::DeliverAt(..) => {}
         }
         let count =
             next.accepted.len() + next.settings.len() + next.secrets.len() + next.webhooks.len();

@@ -155,7 +155,9 @@ impl Pair {
             attachment: 1,
         })));
         (self.sessions).insert(identity, SessionId(self.world.position().0));
-        self.predict(Trigger::Connect, identity, &[]).unwrap();
+        if self.state.schema().reducer_for(Trigger::Connect).is_some() {
+            self.predict(Trigger::Connect, identity, &[]).unwrap();
+        }
     }
 
     fn play_with_new_views(&mut self) {
@@ -328,7 +330,7 @@ impl Pair {
         let result = view.result.clone();
         let table = (result.as_deref()).unwrap_or(self.state.schema().table(view.table));
         let mut events = Vec::new();
-        for operation in delta::operations(operations) {
+        for operation in delta::operations(&reprise_query::unstamped(operations)) {
             let kind = view.apply(table, operation.unwrap(), &mut events);
             self.seen.insert(kind.into());
             (self.seen).extend(view.watch.sql.contains("JOIN").then(|| "joined".into()));
