@@ -84,4 +84,13 @@ The 969 tests sum to 8,030 s, which is 250 s on 32 cores. More of the long ones 
 
 ## Soaks
 
-@SOAKS@
+| Tests | Runs | Failed |
+|---|---|---|
+| 77 that were changed here, 20 times each | 1,540 | 0 |
+| 75 that run `recover` or lose machines, once, after its fix | 75 | 0 |
+| The conformance tests, twice, with their shared build | 230 | 0 |
+| 13 that had failed under load, most with no known cause, twice each, six at a time on four cores beside twelve busy loops | 26 | 0 |
+
+`projects::projects_that_share_…` also went to one node, and ran only twice. **Ten clean runs of all the real tests are still owed.**
+
+The old failures did not recur, so their causes are still unknown. By reading, `matches_are_made_and_sleep_through_the_faults` asserts a timing: a party looks once, after 1.5 s, whether its match is asleep, and the run fails if none ever was. A fault test's timing is not ours to change on a guess, so it stands.
