@@ -294,6 +294,12 @@ impl CrashRecord for NoPast {
 
     fn note_leads(&self, _: reprise_node::Leads) {}
 
+    fn last_time(&self) -> Option<reprise_types::Timestamp> {
+        None
+    }
+
+    fn note_time(&self, _: reprise_types::Timestamp) {}
+
     fn aborts(&self) -> &[(WorldId, Place)] {
         &[]
     }

@@ -97,11 +97,13 @@ impl Clients {
             }
             Step::Sql(sql, arguments, freshness) => self.ask(RequestKind::Sql {
                 sql,
-                arguments: Vec::from_iter(
-                    arguments
-                        .into_iter()
-                        .map(|text| reprise_query::Argument { ty: None, text }),
-                ),
+                arguments: Vec::from_iter(arguments.into_iter().map(|text| {
+                    reprise_query::Argument {
+                        ty: None,
+                        described: None,
+                        text,
+                    }
+                })),
                 freshness,
             }),
             Step::Outline(sql) => self.ask(RequestKind::Outline {
