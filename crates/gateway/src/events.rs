@@ -84,11 +84,11 @@ impl BatchEvents {
 }
 
 impl WatcherEvents<'_> {
-    /// Whether they are more than an outbox may hold. A view can have each event under a thousand
-    /// queries, and must not make the gateway go through them all.
+    /// Whether they are more than an outbox may hold, which always has room for one query's. A view can
+    /// have each event under a thousand queries, and must not make the gateway go through them all.
     pub(super) fn are_too_many(&self) -> bool {
-        let others = self.deliveries[1..].iter();
-        others.map(|it| self.feed(it).bytes()).sum::<usize>() > MAX_OUTBOX_CHANGE_BYTES
+        let sizes = self.deliveries.iter().map(|it| self.feed(it).bytes());
+        sizes.clone().sum::<usize>() - sizes.max().unwrap_or(0) > MAX_OUTBOX_CHANGE_BYTES
     }
 
     /// Returns whether the outbox needs scheduling.
@@ -114,5 +114,41 @@ impl WatcherEvents<'_> {
 
     fn feed(&self, delivery: &Delivery) -> &FeedEvents {
         &self.batch.feeds[delivery.feed as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::protocol::delta::Operation;
+
+    use super::*;
+
+    /// Whether a watcher is closed who has one query for each size, with one stamped event of that size.
+    fn are_too_many(sizes: &[usize]) -> bool {
+        let feed = |&size: &usize| {
+            let mut stamped = Vec::new();
+            Operation::Event(&vec![0; size]).write(&mut stamped);
+            FeedEvents::of(&stamped)
+        };
+        let delivery = |feed| Delivery {
+            slot: 0,
+            feed,
+            query: QueryId(feed),
+        };
+        let batch = BatchEvents {
+            feeds: sizes.iter().map(feed).collect(),
+            deliveries: (0..sizes.len() as u32).map(delivery).collect(),
+            large_bytes: usize::MAX,
+        };
+        batch.by_watcher().any(|it| it.1.are_too_many())
+    }
+
+    #[test]
+    fn there_is_room_for_one_large_feed_wherever_it_stands_among_a_watchers() {
+        let (small, large) = (100, MAX_OUTBOX_CHANGE_BYTES + 100);
+
+        assert!(!are_too_many(&[large, small]));
+        assert!(!are_too_many(&[small, large]));
+        assert!(are_too_many(&[large, small, large]));
     }
 }

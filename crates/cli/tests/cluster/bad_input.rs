@@ -87,6 +87,16 @@ fn bad_calls_and_queries_from_a_player_who_stays_connected() {
 
         let unknown = refusal(player.call("steal", &()));
         assert_error(&unknown, ErrorCode::UnknownReducer, "`steal`");
+        // The client refused that itself. A packed call reaches the node.
+        let steal = reprise_types::input::Invocation {
+            reducer: "steal".to_owned(),
+            arguments: Default::default(),
+        };
+        let unknown = crate::rig::find("a final refusal", || {
+            let verdict = crate::rig::finish(player.client.invoke(steal.clone(), None));
+            Some(refusal(verdict)).filter(|it| !it.code.is_transient())
+        });
+        assert_error(&unknown, ErrorCode::UnknownReducer, "`steal`");
         let short = refusal(player.call("transfer", &(1_u32, 2_u32)));
         assert_error(&short, ErrorCode::BadArguments, "amount");
         let long = refusal(player.call("transfer", &(1_u32, 2_u32, 3_i64, true)));
