@@ -43,14 +43,7 @@ impl Call {
             }
         }
 
-        let answer = answer.map_err(|refusal| match refusal.key_in_doubt() {
-            Some(key) => {
-                let advice =
-                    format!("the call may or may not have run; repeat it with --key {key}");
-                refusal.after(&advice)
-            }
-            None => refusal,
-        })?;
+        let answer = answer?;
         output.show(&answer, || match (&answer["position"], &answer["value"]) {
             (position, _) if answer["omitted"].is_string() => format!(
                 "committed at position {position}, but its value is omitted: {}",
@@ -63,10 +56,7 @@ impl Call {
 
     fn send(&self, arguments: &Value) -> Result<Value, Refusal> {
         let request = Request::post(format!("call/{}", self.reducer), arguments.to_string());
-        match &self.key {
-            Some(key) => self.target.send(request.once_for(key.clone())),
-            None => self.target.send_once(request),
-        }
+        self.target.send_by_key(request, self.key.as_deref())
     }
 
     /// The type of each of the reducer's parameters by its name, if those can be found.
@@ -79,7 +69,7 @@ impl Call {
     }
 }
 
-fn idempotency_key(key: &str) -> Result<String, &'static str> {
+pub(crate) fn idempotency_key(key: &str) -> Result<String, &'static str> {
     let key = key.trim();
     let is_valid = !key.is_empty() && key.bytes().all(|it| it.is_ascii_graphic() || it == b' ');
     (is_valid.then(|| key.to_owned()))

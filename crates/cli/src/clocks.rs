@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Result, ensure};
 use serde_json::json;
 
-use crate::api::{Cluster, Request};
+use crate::api::{Cluster, Repeat, Request};
 use crate::output::Output;
 use crate::recover::{ask_each, survey};
 
@@ -19,6 +19,7 @@ pub(crate) fn accept(cluster: &Cluster, output: Output) -> Result<()> {
 
     let time_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
     let request = Request::post(format!("accept-clock?time_us={time_us}"), "");
+    let request = request.if_in_doubt(Repeat::Freely);
     let (mut leaps_s, mut refusals) = (BTreeMap::new(), String::new());
     for (&node, answer) in nodes.iter().zip(ask_each(cluster, &urls, &request)) {
         let name = survey.name(node);

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Read};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
-use crate::api::{Request, Target, path_step};
+use crate::api::{Repeat, Request, Target, path_step};
 use crate::output::{Output, list, plain, table};
 
 /// More than a node takes, so that it is the node that refuses.
@@ -231,10 +231,8 @@ impl Failed {
     fn order(&self, verb: &str, target: &Target) -> Result<()> {
         let mut ids = self.ids.clone();
         loop {
-            target.send_once(Request::post(
-                format!("outbox/{verb}"),
-                json!({"ids": ids}).to_string(),
-            ))?;
+            let request = Request::post(format!("outbox/{verb}"), json!({"ids": ids}).to_string());
+            target.send_once(request.if_in_doubt(Repeat::Freely))?;
             let failed = describe(target)?["failed"].take();
             for it in list(&failed) {
                 ensure!(

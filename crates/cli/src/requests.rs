@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use crate::api::{Refusal, Request, Target};
+use crate::api::{Refusal, Repeat, Request, Target};
 use crate::output::{Output, list, plain, table};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
@@ -134,7 +134,9 @@ pub(crate) struct Failover {
 
 impl Failover {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let answer = self.target.send(Request::post("failover", ""))?;
+        let advice = "run the command again only if `reprise status` still shows the old primary";
+        let request = Request::post("failover", "").if_in_doubt(Repeat::After(advice.to_owned()));
+        let answer = self.target.send(request)?;
         let (primary, epoch) = (plain(&answer["primary"]), &answer["epoch"]);
         output.show(&answer, || {
             format!("node {primary} is the primary in epoch {epoch}")

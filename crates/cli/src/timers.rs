@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use reprise_types::failed_timers::MAX_TIMERS_PER_REQUEST;
 use serde_json::{Value, json};
 
-use crate::api::{Request, Target, path_step};
+use crate::api::{Repeat, Request, Target, path_step};
 use crate::output::{Output, list, plain, table};
 
 /// How many refusals are spelt out in an error.
@@ -129,7 +129,7 @@ impl Selection {
                 format!("failed-timers/{verb}"),
                 json!({"ids": ids}).to_string(),
             );
-            let answer = target.send_once(request)?;
+            let answer = target.send_once(request.if_in_doubt(Repeat::Freely))?;
             done += answer["value"]["done"].as_u64().unwrap_or(0);
             refused.extend_from_slice(list(&answer["value"]["refused"]));
         }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde_json::json;
 
-use crate::api::{Cluster, Request, path_step};
+use crate::api::{Cluster, Repeat, Request, path_step};
 use crate::output::{Output, list, plain, table};
 use crate::quota;
 
@@ -83,7 +83,12 @@ impl Tokens {
                     body["reducers"] = reducers.into();
                 }
                 let body = body.to_string();
-                let answer = cluster.send(&Request::post(format!("tokens/{name}"), body))?;
+                let advice = format!(
+                    "it is safe to run the command again. If the name is then taken, no one has that \
+                     token, so `reprise token revoke {name}` first"
+                );
+                let request = Request::post(format!("tokens/{name}"), body);
+                let answer = cluster.send(&request.if_in_doubt(Repeat::After(advice)))?;
                 return output.show(&answer, || plain(&answer["token"]));
             }
             Self::List(cluster) => cluster.send(&Request::get("tokens"))?,

@@ -1,5 +1,6 @@
 //! The HTTP API from a client's side, with the retries that its errors ask for.
 
+mod doubt;
 mod exchange;
 mod reader_tokens;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ureq::http::{self, Method};
 
+pub(crate) use self::doubt::Repeat;
 use self::exchange::exchange;
 
 /// How long a request goes on being retried.
@@ -91,6 +93,8 @@ pub(crate) struct Request {
     nonce: Option<WorldNonce>,
     /// Whether it may be sent again after an attempt whose outcome is unknown.
     is_repeatable: bool,
+    /// What its user is advised if it writes, and ends with no known outcome.
+    repeat: Option<Repeat>,
     /// For each attempt.
     timeout: Duration,
     /// How long it goes on being retried once an attempt's outcome is unknown.
@@ -113,6 +117,7 @@ impl Request {
             key: None,
             nonce: None,
             is_repeatable: false,
+            repeat: Some(Repeat::Unadvised),
             timeout: ANSWER_TIMEOUT,
             settling_timeout: TIMEOUT,
         }
@@ -121,6 +126,7 @@ impl Request {
     pub(crate) fn put(path: impl Into<String>, body: impl Into<Vec<u8>>) -> Self {
         Self {
             method: Method::PUT,
+            repeat: Some(Repeat::Freely),
             ..Self::post(path, body).repeatable()
         }
     }
@@ -128,12 +134,18 @@ impl Request {
     pub(crate) fn delete(path: impl Into<String>) -> Self {
         Self {
             method: Method::DELETE,
-            ..Self::get(path)
+            ..Self::put(path, Vec::new())
         }
     }
 
+    /// It may be sent again after an unknown outcome, of which its user need not be warned.
     pub(crate) fn repeatable(mut self) -> Self {
-        self.is_repeatable = true;
+        (self.is_repeatable, self.repeat) = (true, None);
+        self
+    }
+
+    pub(crate) fn if_in_doubt(mut self, repeat: Repeat) -> Self {
+        self.repeat = Some(repeat);
         self
     }
 
@@ -158,8 +170,8 @@ impl Request {
     }
 
     pub(crate) fn once_for(mut self, key: String) -> Self {
-        self.key = Some(key);
-        self.repeatable()
+        (self.key, self.is_repeatable) = (Some(key), true);
+        self
     }
 }
 
@@ -173,9 +185,6 @@ pub(crate) struct Refusal {
     /// Where the node sent us instead.
     #[serde(skip)]
     location: Option<String>,
-    /// The request's idempotency key.
-    #[serde(skip)]
-    key: Option<String>,
 }
 
 impl Refusal {
@@ -197,11 +206,6 @@ impl Refusal {
 
     pub(crate) fn is(&self, code: ErrorCode) -> bool {
         self.code == code.name()
-    }
-
-    /// The key with which to repeat the request, if it may have been carried out.
-    pub(crate) fn key_in_doubt(&self) -> Option<&str> {
-        self.key.as_deref().filter(|_| self.is_in_doubt())
     }
 
     /// Whether the same request may fare better later.
@@ -237,7 +241,6 @@ impl From<Error> for Refusal {
             message: error.message,
             status: error.code.http_status(),
             location: None,
-            key: None,
         }
     }
 }
@@ -319,6 +322,19 @@ impl Target {
         self.cluster.send(&self.address(request))
     }
 
+    /// Sends a request under the user's key, or else under a new one, which they are told if they need it.
+    pub(crate) fn send_by_key(
+        &self,
+        request: Request,
+        key: Option<&str>,
+    ) -> Result<Value, Refusal> {
+        let request = request.if_in_doubt(Repeat::ByKey);
+        match key {
+            Some(key) => self.send(request.once_for(key.to_owned())),
+            None => self.send_once(request),
+        }
+    }
+
     /// Sends a request under a new key that has its date, so that it runs once however late a retry comes.
     pub(crate) fn send_once(&self, request: Request) -> Result<Value, Refusal> {
         self.send_keyed(request).map(|it| it.0)
@@ -360,9 +376,8 @@ impl Target {
 impl Cluster {
     /// Tries each node in turn until one gives an answer that another would not change.
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
-        let key = || request.key.clone();
         self.try_each_node(request)
-            .map_err(|it| Refusal { key: key(), ..it })
+            .map_err(|it| request.explain(it))
     }
 
     fn try_each_node(&self, request: &Request) -> Result<Value, Refusal> {
@@ -410,6 +425,10 @@ impl Cluster {
                 }
                 307 | 503 if request.method != Method::GET => {
                     return Err(unsettled.unwrap_or(refusal));
+                }
+                // Its callers go by the code, which may be what the earlier attempt has brought about.
+                status if unsettled.is_some() && !matches!(status, 422 | 504) => {
+                    return Err(request.warn_of_earlier_attempt(refusal));
                 }
                 _ => return Err(refusal),
             }
@@ -484,6 +503,7 @@ impl Cluster {
     pub(crate) fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
         self.only(url)?
             .attempt(url, &uri_of(url, &request.path), request, || false)
+            .map_err(|it| request.explain(it))
     }
 
     fn attempt(

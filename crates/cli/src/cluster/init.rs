@@ -6,7 +6,7 @@ use std::{fmt, thread};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value as Json, json};
 
-use crate::api::{self, Cluster, Refusal, Request};
+use crate::api::{self, Cluster, Refusal, Repeat, Request};
 use crate::output::Output;
 use crate::recover::survey;
 
@@ -55,7 +55,7 @@ impl std::error::Error for AlreadyFounded {}
 /// Asks the first founder once. It refuses unless every founder is empty and within its reach.
 pub(super) fn order(cluster: &Cluster, url: &str, replace: bool) -> Result<Json, Refusal> {
     let request = Request::post(format!("cluster/init?replace={replace}"), "");
-    cluster.send_to(url, &request)
+    cluster.send_to(url, &request.if_in_doubt(Repeat::Freely))
 }
 
 impl Init {

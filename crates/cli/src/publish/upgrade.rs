@@ -9,7 +9,7 @@ use reprise_types::ErrorCode;
 use serde_json::Value;
 
 use super::Plan;
-use crate::api::{Refusal, Request, Target};
+use crate::api::{Refusal, Repeat, Request, Target};
 use crate::output::{count_up, plain};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,7 +43,10 @@ impl Release {
     pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
         let mut losses = plan.losses();
         losses.extend(plan.possible_losses().filter(|_| self.may_destroy));
-        let request = || self.request(&format!("until=begun&destroy={}", losses.join(",")));
+        let request = || {
+            let request = self.request(&format!("until=begun&destroy={}", losses.join(",")));
+            request.if_in_doubt(Repeat::Freely)
+        };
         let target = plan.target.created()?;
         let (mut answer, key) = target.send_keyed(request())?;
         if let Some(position) = answer["position"].as_u64() {
@@ -53,11 +56,23 @@ impl Release {
             return Ok(position);
         }
         // It may have gone live between two looks. A repeat runs nothing, and is told how it ended.
-        let end = target.send(request().once_for(key))?;
+        let end = target.send(request().once_for(key));
+        let end = end.map_err(|it| match it.is_transient() && !it.is_in_doubt() {
+            true => lost_sight(&it),
+            false => it,
+        })?;
         end["position"]
             .as_u64()
             .context("a later publish has followed this one, which may have gone live before it")
     }
+}
+
+/// A refusal to say how an upgrade stands does not mean that it was refused.
+fn lost_sight(refusal: &Refusal) -> Refusal {
+    Refusal::from(ErrorCode::Unknown.because(format!(
+        "the upgrade has begun, and may or may not have gone live; it is safe to run the command \
+         again: {refusal}"
+    )))
 }
 
 /// The upgrade goes on by itself if this is interrupted. There is no position if a later one has followed it.
@@ -91,7 +106,11 @@ fn follow(
         }
         thread::sleep(POLL_INTERVAL);
 
-        let mut status = target.send(Request::get("status"))?;
+        let status = target.send(Request::get("status"));
+        let mut status = status.map_err(|it| match it.is_not_found() {
+            true => it,
+            false => lost_sight(&it),
+        })?;
         if status["serving"] != true {
             target.cluster.urls.rotate_left(1);
         }

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use self::script::Script;
 use crate::api::{Request, Target};
+use crate::call::idempotency_key;
 use crate::output::{Output, list, plain, rows_table, table};
 use crate::past::live::state_at;
 use crate::past::{Namesakes, Source, only_with_at, point, show};
@@ -26,6 +27,8 @@ const HELP: &str = "Type a statement and end it with a semicolon, or:
   .tables      list the tables and their columns
   .reducers    list the reducers
   .quit        leave, as Ctrl-D does";
+/// How much of a statement is quoted, to tell it from the others of a script.
+const QUOTED_CHARS: usize = 200;
 const COMMANDS: [&str; 4] = ["tables", "reducers", "quit", "help"];
 const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY DESC LIMIT OFFSET \
                         COUNT SUM INSERT INTO VALUES UPDATE SET DELETE .tables .reducers .quit .help";
@@ -42,6 +45,9 @@ const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY
 pub(crate) struct Sql {
     /// A SELECT, or INSERTs, UPDATEs and DELETEs that are to be one transaction. Without any, this is a shell, or runs the queries of its standard input
     query: Option<String>,
+    /// Writes with the same key run once between them
+    #[arg(long, value_parser = idempotency_key, requires = "query", conflicts_with = "at")]
+    key: Option<String>,
     /// Read the node's own copy as it is, which may lack the latest writes
     #[arg(long)]
     local: bool,
@@ -168,7 +174,16 @@ impl Sql {
             self.at.is_none(),
             "the past cannot be changed; leave out --at"
         );
-        let answer = self.target.pinned()?.send_once(Request::post("sql", sql))?;
+        let (target, request) = (self.target.pinned()?, Request::post("sql", sql));
+        let answer = target.send_by_key(request, self.key.as_deref());
+        let answer = answer.map_err(|it| match it.is_in_doubt() && self.query.is_none() {
+            true => it.after(&format!(
+                "`{:.QUOTED_CHARS$}` is in doubt, and nothing before it is; give it alone, as the argument of \
+                 `reprise sql`",
+                sql.trim()
+            )),
+            false => it,
+        })?;
         output.show(&answer, || {
             let counts = list(&answer["affected"])
                 .iter()

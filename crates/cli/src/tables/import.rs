@@ -296,8 +296,9 @@ impl Upload<'_> {
             (!options.columns.is_empty())
                 .then(|| format!("&columns={}", options.columns.join(","))),
         );
-        self.target
-            .send_once(Request::post(path, body).settled_within(SETTLING_TIMEOUT))
+        // Only the whole import can say which rows are in doubt.
+        let request = Request::post(path, body).repeatable();
+        (self.target).send_once(request.settled_within(SETTLING_TIMEOUT))
     }
 }
 
@@ -339,7 +340,7 @@ fn doubt(rows: u64, unsettled: u64) -> String {
         _ => format!("the first {rows} rows were imported, and the next {unsettled}"),
     };
     format!(
-        "{which} may or may not have been imported, or may yet be; look at the table, or import the \
-         file again"
+        "{which} may or may not have been imported, or may yet be; it is safe to import the file \
+         again if each row has its key, and otherwise look at the table first"
     )
 }

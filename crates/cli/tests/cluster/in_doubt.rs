@@ -8,7 +8,9 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use crate::rig::{Stage, assert_says, output};
+use serde_json::json;
+
+use crate::rig::{Stage, assert_says, json_lines, output};
 
 const UNKNOWN: (u16, &str) = (
     504,
@@ -67,6 +69,108 @@ fn an_import_says_that_nothing_went_in_only_if_it_knows() {
 fn a_call_whose_outcome_is_unknown_shows_the_key_that_repeats_it() {
     let error = error_after(UNKNOWN, &["call", "transfer"]);
     assert_says(error, "may or may not have run; repeat it with --key ");
+}
+
+/// Enough of an answer for any command to get as far as its write.
+const ANY_READ: &str = r#"{"nonce":"0000000000000001","nodes":[{"name":"d","id":4}],"steps":[],
+    "secrets":[{"name":"b","usable":true}]}"#;
+const AGAIN: &str = "it is safe to run the command again";
+
+fn is_read(head: &str) -> bool {
+    head.starts_with("GET") || head.contains("until=planned")
+}
+
+fn error_at(node: &str, words: &[&str]) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command.envs([("REPRISE_URL", node), ("REPRISE_WORLD", "bank")]);
+    output(command.args(words)).unwrap_err()
+}
+
+/// A file with a module, and the words that publish it.
+fn publish() -> (tempfile::NamedTempFile, String) {
+    let file = tempfile::NamedTempFile::with_suffix(".wasm").unwrap();
+    std::fs::write(&file, reprise_builder::bundled_module("bank").unwrap()).unwrap();
+    let words = format!("publish {} --break-clients", file.path().display());
+    (file, words)
+}
+
+#[test]
+fn every_command_whose_write_is_in_doubt_says_so_and_how_to_repeat_it() {
+    let node = pretend(|head| match is_read(head) {
+        true => (200, ANY_READ),
+        false => UNKNOWN,
+    });
+    let (_module, publish) = publish();
+    let harmless = "setting set a b, setting unset a, secret unset a, webhook unset a, \
+        webhook set a --scheme stripe --secret b, messages accept a, messages refuse a, \
+        outbox hold, outbox release, outbox retry 1, outbox drop 1, timers retry 1, timers drop 1, \
+        quota 5, world create a, world open a, world close a, world template a, world match a b, \
+        world delete a --yes, copy add d, copy remove d, node drain d, node resume d, \
+        node retire d, token revoke a";
+    let others = [
+        (&*publish, AGAIN),
+        ("call transfer", "repeat it with --key "),
+        ("sql DELETE\tFROM\taccount", "repeat it with --key "),
+        ("token issue a --worlds=b", "`reprise token revoke a` first"),
+        ("failover", "only if `reprise status` still shows"),
+    ];
+
+    let errors = thread::scope(|scope| {
+        let commands = harmless.split(", ").map(|it| (it, AGAIN));
+        let start = |(words, advice)| {
+            let (node, words) = (&node, Vec::from_iter(str::split(words, ' ')));
+            scope.spawn(move || (error_at(node, &words), words, advice))
+        };
+        let threads = Vec::from_iter(commands.chain(others).map(start));
+        Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
+    });
+
+    let is_silent = |(error, _, advice): &&(String, _, &str)| {
+        !(error.contains("may or may not have run") && error.contains(advice))
+    };
+    let silent = Vec::from_iter(errors.iter().filter(is_silent));
+    assert!(silent.is_empty(), "{silent:#?}");
+}
+
+#[test]
+fn a_refusal_does_not_hide_that_an_earlier_attempt_may_have_run() {
+    let error = error_after(UNKNOWN, &["quota", "5"]);
+    assert_says(error, "an earlier attempt may or may not have run");
+
+    let error = error_after(FORBIDDEN, &["quota", "5"]);
+    assert!(!error.contains("may or may not"), "{error}");
+}
+
+#[test]
+fn a_publish_that_loses_sight_of_its_upgrade_does_not_say_that_it_was_refused() {
+    let node = pretend(|head| match head {
+        _ if head.contains("until=begun") => (200, r#"{"upgrade":{"began":7}}"#),
+        _ if head.contains("/status") => FORBIDDEN,
+        _ => (200, ANY_READ),
+    });
+    let (_module, publish) = publish();
+
+    let error = error_at(&node, &Vec::from_iter(publish.split(' ')));
+
+    assert_says(&error, "may or may not have gone live");
+    assert_says(&error, "(unknown)");
+}
+
+#[test]
+fn a_statement_in_doubt_runs_once_when_it_is_repeated_with_its_key() {
+    let stage = Stage::alone("bank");
+    stage.run("open", json!({"first": 1, "count": 1, "balance": 0}));
+    let gift = "UPDATE account SET balance = balance + 100 WHERE id = 1";
+    let error = error_after(UNKNOWN, &["sql", gift]);
+    let key = error.split("--key ").nth(1).unwrap().split(':').next();
+
+    for _ in 0..2 {
+        let mut command = stage.command();
+        json_lines(command.args(["sql", gift, "--world=bank", "--key", key.unwrap()]));
+    }
+
+    let balances = stage.rows("SELECT balance FROM account");
+    assert_eq!(balances, json!([{"balance": 100}]));
 }
 
 #[test]
