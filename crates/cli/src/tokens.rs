@@ -84,8 +84,8 @@ impl Tokens {
                 }
                 let body = body.to_string();
                 let advice = format!(
-                    "it is safe to run the command again. If the name is then taken, no one has that \
-                     token, so `reprise token revoke {name}` first"
+                    "it is safe to run the command again. If the name is then taken, and was free \
+                     before, no one has that token, so `reprise token revoke {name}` first"
                 );
                 let request = Request::post(format!("tokens/{name}"), body);
                 let answer = cluster.send(&request.if_in_doubt(Repeat::After(advice)))?;
