@@ -2,8 +2,9 @@
 //!
 //! Packed values say nothing of their types, so a `u64` unpacks as an `i64` or an `f64` too, and is then another number.
 
-use reprise_types::input::Invocation;
-use reprise_types::{Data, Error, ErrorCode, Field, Malformed, Reducer, Schema, Type};
+use reprise_types::{Data, Field, Malformed, Type};
+#[cfg(feature = "driver")]
+use reprise_types::{Error, ErrorCode, Reducer, Schema, input::Invocation};
 
 /// Fails if `T` would find other values in rows of these columns than they hold.
 pub(crate) fn check_row<T: Data>(columns: &[Field]) -> Result<(), Malformed> {
@@ -21,6 +22,7 @@ pub(crate) fn check_value<T: Data>(ty: &Type) -> Result<(), Malformed> {
 /// Fails if a node would accept arguments that were packed from `given`, and take them for other values. It is left to
 /// refuse the rest, since bindings may yet translate them. A reducer that the schema lacks may be on the node already,
 /// with any types.
+#[cfg(feature = "driver")]
 pub(crate) fn check_call(schema: &Schema, call: &Invocation, given: &Type) -> Result<(), Error> {
     let reducer = find_reducer(schema, call.target().0)?;
     if fields_agree(&reducer.parameters, given) || reducer.check_arguments(&call.arguments).is_err()
@@ -31,6 +33,7 @@ pub(crate) fn check_call(schema: &Schema, call: &Invocation, given: &Type) -> Re
     Err(ErrorCode::BadArguments.because(format!("`{}` takes {takes}, not {given}", reducer.name)))
 }
 
+#[cfg(feature = "driver")]
 pub(crate) fn find_reducer<'a>(schema: &'a Schema, name: &str) -> Result<&'a Reducer, Error> {
     let unknown = || ErrorCode::UnknownReducer.because(format!("there is no reducer `{name}`"));
     Ok(schema.reducer(schema.reducer_id(name).ok_or_else(unknown)?))
@@ -85,6 +88,7 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(feature = "driver")]
     fn a_call_of_a_reducer_that_the_schema_lacks_is_not_sent() {
         let (reducer, arguments) = ("put".into(), 50_u64.to_packed().into());
         let call = Invocation { reducer, arguments };
