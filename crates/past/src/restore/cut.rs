@@ -344,8 +344,10 @@ impl Attempt<'_> {
         let whole_until = (self.proof.time(session.margin))
             .unwrap_or_else(|| source.directory.time - session.margin);
         let whole_until = whole_until.min(self.search.earliest_undone.unwrap_or(whole_until));
+        // A member whose archive lacks its opening may have traded all the same.
+        let may_trade = |it: &Member| it.asked.can_trade || !it.asked.is_open;
         let is_safe = forced_at <= whole_until - MAX_CLOCK_SKEW
-            || !self.search.members.values().any(|it| it.asked.can_trade)
+            || !self.search.members.values().any(may_trade)
             || session.request.accepts_loss
             || session.lacks(Rule::RecentForced);
         (is_safe.then_some(())).ok_or(Refusal::RecentForcedDeletion(forced_at))

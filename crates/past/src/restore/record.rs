@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use reprise_directory::{
-    Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal,
-};
+use reprise_directory::{Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal};
 use reprise_types::Blob;
 use reprise_world::limits::UNKNOWN_POSITIONS;
 

@@ -105,6 +105,24 @@ fn a_world_that_one_record_both_replaces_and_undoes_leaves_its_final_receipts() 
 }
 
 #[test]
+fn a_world_that_was_deleted_without_its_state_was_paid_by_one_whose_opening_the_archive_lacks() {
+    needs(Lack::Planner(Rule::RecentForced), |model| {
+        let (hub, shop) = (
+            model.replace(&[("hub", 0)], End).unwrap()[0],
+            model.publish("shop", [], 0),
+        );
+        model.pay(hub, 0, "shop", SETTLED);
+        model.delete_without_state(shop);
+        model.archive_directory();
+        model.lose_cluster();
+
+        if model.restore(&all(End)).is_err() {
+            model.find_cluster_again();
+        }
+    });
+}
+
+#[test]
 fn log_that_starts_counting_has_run_a_message_whose_sender_has_since_been_told_otherwise() {
     needs(Lack::Planner(Rule::GrowthPeers), |model| {
         let shop = model.publish("shop", [], 0);
