@@ -214,14 +214,15 @@ impl<'a> Catalog<'a> {
     }
 
     /// What it takes to have heard so much from a life: that, and its forebears as far as it came from them.
-    ///
-    /// A message that is only bound to a successor follows the line, so it takes no more than the successor's source.
+
     pub(super) fn need(&self, life: &Life, heard: Position) -> Result<Vec<(LifeId, Position)>> {
         let mut path = self.path(&ending_in(life.line, life.nonce, Extent::Through(heard)))?;
         if self.session.lacks(Rule::Forebears) {
             path.truncate(1);
         }
-        let is_needed = |it: &&(Life, Position)| it.1 > BIRTH || it.0.parent.is_none();
+        let is_needed = |(life, heard): &&(Life, Position)| {
+            *heard > BIRTH || life.parent.is_none() || !self.session.is_stub(&life.into())
+        };
         let needed = path.iter().filter(is_needed);
         Ok(needed.map(|it| ((&it.0).into(), it.1)).collect())
     }

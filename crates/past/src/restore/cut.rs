@@ -197,6 +197,8 @@ impl Attempt<'_> {
                 };
                 (wanted, Some(life.id))
             }));
+            let successors = worlds.values().filter(|it| it.parent.is_some());
+            self.search.successors = successors.map(|it| it.nonce).collect();
             self.admit(new)?;
             self.search.limit_newest(source.ledger.newest);
             self.search.settle();

@@ -141,6 +141,8 @@ pub trait Facts: Sync {
     fn birth(&self, life: &LifeId) -> Result<Option<Birth>>;
     /// The state whose place the life took, by the life's own log.
     fn parent(&self, life: &LifeId) -> Result<Option<(LifeId, Position)>>;
+    /// Whether its recording has a module at any point. It runs no call.
+    fn has_opened(&self, life: &LifeId) -> Result<bool>;
     /// Whether the life lasted until restores were recorded.
     fn is_recorded(&self, life: &LifeId) -> Result<bool>;
     /// Whether any life of this name is seen to have sent or taken a message.

@@ -25,6 +25,8 @@ pub enum Rule {
     LivePeers,
     /// To have heard from a life is to have heard from its forebears.
     Forebears,
+    /// A message may be bound to a successor that does not count only if that never opened.
+    BirthsCount,
     /// Log that starts counting must have heard only from what counts.
     GrowthHears,
     /// The peers of such log must agree too.

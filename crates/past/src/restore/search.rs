@@ -41,6 +41,8 @@ pub(super) struct Search<'a> {
     pub members: BTreeMap<u64, Member>,
     /// Those that could not go back as far as they must. They stay where they were.
     pub failed: BTreeMap<u64, Failure>,
+    /// The members that stand at their sources if they have no module, by nonce.
+    pub successors: BTreeSet<u64>,
     /// The time of the earliest input that a member has given up.
     pub earliest_undone: Option<Timestamp>,
     /// How much is kept of each life that limits the members, by nonce. It has every member.
@@ -67,6 +69,7 @@ impl<'a> Search<'a> {
             limit: session.margin,
             members: BTreeMap::new(),
             failed: BTreeMap::new(),
+            successors: BTreeSet::new(),
             earliest_undone: None,
             kept: BTreeMap::new(),
             newest: None,
@@ -119,7 +122,7 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// How much is kept of a member. A life with no module is made anew, so its birth is kept too.
+    /// How much is kept of a member.
     pub(super) fn kept(&self, nonce: u64) -> Option<Position> {
         self.kept.get(&nonce).copied()
     }
@@ -159,7 +162,12 @@ impl<'a> Search<'a> {
         }
         let peers = member.needs.keys().copied();
         self.unchecked.entry(nonce).or_default().extend(peers);
-        self.keep(nonce, member.standing.place().max(BIRTH));
+        // Any other life with no module is made anew, and so keeps its birth.
+        let is_given_up = !member.standing.is_open
+            && self.successors.contains(&nonce)
+            && !self.session.is_stub(&member.life);
+        let least = if is_given_up { Position(0) } else { BIRTH };
+        self.keep(nonce, member.standing.place().max(least));
         self.members.insert(nonce, member);
     }
 

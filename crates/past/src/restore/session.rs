@@ -19,6 +19,7 @@ pub(super) struct Session<'a> {
     jobs: &'a dyn Jobs,
     directories: Memo<(FoundingId, Point), Option<Arc<Directory>>>,
     endings: Memo<u64, Ending>,
+    openings: Memo<u64, bool>,
     standings: Memo<(u64, Point), Arc<Standing>>,
     dealings: Memo<(u64, Position, Position), Arc<Dealings>>,
 }
@@ -69,6 +70,7 @@ impl<'a> Session<'a> {
             jobs,
             directories: Memo::default(),
             endings: Memo::default(),
+            openings: Memo::default(),
             standings: Memo::default(),
             dealings: Memo::default(),
         })
@@ -134,6 +136,16 @@ impl<'a> Session<'a> {
         let bound = Some(through).filter(|it| *it != END);
         let find = || Ok(Arc::new(self.facts.dealings(life, after, bound)?));
         self.dealings.get((life.nonce, after, through), find)
+    }
+
+    /// Whether a message that is bound to a successor can do without that, and follow the line from its source.
+    ///
+    /// It can if the successor never opened. Otherwise the successor may have run it, and may count again after the
+    /// sender has been told by an earlier life's final receipts that it never ran.
+    pub(super) fn is_stub(&self, successor: &LifeId) -> bool {
+        let has_opened = || self.facts.has_opened(successor);
+        self.lacks(Rule::BirthsCount)
+            || (self.openings.get(successor.nonce, has_opened)).is_ok_and(|it| !it)
     }
 
     /// Whether to have heard this much from a life is more than is kept of it.

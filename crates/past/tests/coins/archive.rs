@@ -156,6 +156,11 @@ impl Facts for Archive<'_> {
         Ok(parent.map(|it| (self.model.id_of(it.0), Position(it.1 as u64))))
     }
 
+    fn has_opened(&self, life: &LifeId) -> Result<bool> {
+        let life = self.replay(life);
+        Ok(life.log[life.archived].is_open)
+    }
+
     fn is_recorded(&self, life: &LifeId) -> Result<bool> {
         self.fetch(life);
         Ok(true)

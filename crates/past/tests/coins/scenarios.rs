@@ -123,6 +123,30 @@ fn a_world_that_was_deleted_without_its_state_was_paid_by_one_whose_opening_the_
 }
 
 #[test]
+fn a_sender_is_told_by_the_final_receipts_of_one_life_what_its_successor_then_contradicts() {
+    needs(Lack::Planner(Rule::BirthsCount), |model| {
+        let (bank, shop) = (model.publish("bank", [2], 0), model.publish("shop", [], 0));
+        let early = model.point();
+        model.pay(bank, 2, "shop", SETTLED);
+        let second = model.replace(&[("shop", shop)], End).unwrap()[0];
+        model.pay(0, 0, "shop", RUN);
+        model.delete(0);
+        // The shop's line then ends in its first life, which the bank needs, while the message stays bound to the second.
+        model
+            .replace(&[("bank", bank), ("shop", shop)], early)
+            .unwrap();
+        model.delete(model.find("shop").unwrap());
+        model.replace(&[("bank", bank)], End).unwrap();
+
+        if let Some(hub) = model.replace(&[("hub", 0)], End) {
+            model.settle_all(hub[0]);
+            model.delete(hub[0]);
+        }
+        model.replace(&[("shop", second)], End);
+    });
+}
+
+#[test]
 fn log_that_starts_counting_has_run_a_message_whose_sender_has_since_been_told_otherwise() {
     needs(Lack::Planner(Rule::GrowthPeers), |model| {
         let shop = model.publish("shop", [], 0);

@@ -389,6 +389,10 @@ impl Facts for Recordings {
             }))
     }
 
+    fn has_opened(&self, life: &LifeId) -> Result<bool> {
+        Ok(self.opened(life)?.is_some())
+    }
+
     fn is_recorded(&self, life: &LifeId) -> Result<bool> {
         if lock(&self.recorded).contains(&life.nonce) {
             return Ok(true);
