@@ -342,9 +342,9 @@ impl Api<'_> {
         arguments: &[reprise_query::Argument],
     ) -> Stepped {
         let viewer = pending.caller;
-        let query = self
-            .catalog(world, pending)?
-            .query_with(sql, arguments, viewer);
+        let catalog = self.catalog(world, pending)?;
+        let query = (catalog.check_described(sql, arguments, viewer))
+            .and_then(|()| catalog.query_with(sql, arguments, viewer));
         self.host
             .on_planned(query.as_ref().ok().map(Query::footprint));
         let query = Box::new(query?);
@@ -488,7 +488,9 @@ impl Api<'_> {
         action: &Action,
     ) -> Option<Payer> {
         let (name, address) = match (action, &pending.kind, pending.requester) {
-            (Action::Outside(Order::Deliver(reducer, ..)), ..) => (Some(reducer.as_str()), None),
+            (Action::Outside(Order::Deliver(reducer, ..) | Order::DeliverAt(reducer, ..)), ..) => {
+                (Some(reducer.as_str()), None)
+            }
             (_, RequestKind::Call { .. }, Requester::Http(.., address)) => {
                 (action.invocation().map(|call| call.name()), address)
             }

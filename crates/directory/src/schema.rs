@@ -49,6 +49,7 @@ pub(super) const STAGED_PARTS: TableId = TableId(26);
 pub(super) const FENCES: TableId = TableId(27);
 pub(super) const ENDED_MATCHES: TableId = TableId(28);
 pub(super) const EXPIRED_MATCHES: TableId = TableId(29);
+pub(super) const STEADY_TIME: TableId = TableId(30);
 /// Of pending names.
 pub(super) const PENDING_BY_LINE: IndexId = IndexId(1);
 /// Of final receipts, kept receipts, lives and expired matches.
@@ -108,10 +109,11 @@ pub(super) enum Rule {
     LapseFences,
     NoteFiled,
     ExpireMatches,
+    AddSteadyTime,
 }
 
 impl Rule {
-    const ALL: [Self; 45] = [
+    const ALL: [Self; 46] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -157,6 +159,7 @@ impl Rule {
         Self::LapseFences,
         Self::NoteFiled,
         Self::ExpireMatches,
+        Self::AddSteadyTime,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -201,6 +204,7 @@ impl Rule {
         let terms = field::<Option<Template>>("terms");
         let after = |rule: Self, more| [rule.describe().parameters, vec![more]].concat();
         let receipts = field::<reprise_types::Blob>("receipts");
+        let testers = field::<Option<Vec<Identity>>>("testers");
         let is_forced = field::<bool>("is_forced");
         let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
         match self {
@@ -241,6 +245,7 @@ impl Rule {
             Self::RetireAndCall => ("retire_and_call", vec![node]),
             Self::Readdress => ("readdress", vec![node, field::<String>("peer")]),
             Self::NoteMove => ("note_move", vec![node]),
+            Self::AddSteadyTime => ("add_steady_time", crate::steady_time::parameters()),
             Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
             Self::CreateWorldFor => {
                 let mut parameters = Self::CreateWorld.describe().parameters;
@@ -249,10 +254,7 @@ impl Rule {
             }
             Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
             Self::CreateClosedWorld => ("create_closed_world", after(Self::ForceWorld, is_forced)),
-            Self::SetAccess => {
-                let testers = field::<Option<Vec<Identity>>>("testers");
-                ("set_access", vec![world, testers])
-            }
+            Self::SetAccess => ("set_access", vec![world, testers]),
             Self::SetTemplate => ("set_template", vec![world, terms]),
             Self::AdoptMatch => ("adopt_match", fields::<Match>()),
             Self::SetOverdue => ("set_overdue", vec![world, field::<bool>("is_overdue")]),
@@ -351,6 +353,10 @@ pub fn schema() -> Arc<Schema> {
             ]
             .into_iter()
             .chain(tables_for_restores())
+            .chain([Table {
+                columns: vec![field::<u64>("id"), Field::new("time", Type::Duration)],
+                ..table::<()>("steady_time", vec![unique("id", &[0])])
+            }])
             .collect(),
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

@@ -10,6 +10,7 @@ pub(crate) mod directory_reads;
 pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
+pub(crate) mod spools;
 pub(crate) mod stutter;
 pub(crate) mod writes;
 
@@ -18,7 +19,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand_chacha::ChaCha12Rng;
-use reprise_actor::{DirectorySnapshot, Process};
+use reprise_actor::{DirectorySnapshot, Now, Process};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::Configuration;
@@ -75,6 +76,7 @@ pub(crate) struct Host {
     pub calendar: VettedCalendar,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
+    pub spools: spools::Spools,
     /// The archive's heartbeats, which are read at most once an interval however many worlds begin.
     pub heartbeats: reprise_archive::HeartbeatCache,
     /// The entries that copies have taken back from the archive.
@@ -110,6 +112,47 @@ pub(crate) struct DiskNeed {
 }
 
 impl Host {
+    pub(crate) fn new(process: Arc<Process>, peers: Peers, random: ChaCha12Rng, now: Now) -> Self {
+        Self {
+            heartbeats: Default::default(),
+            directory: process.empty_directory(),
+            agreed_directory: process.empty_directory(),
+            calendar: VettedCalendar::resume(
+                now,
+                &*process.crash_record,
+                process.config.tuning.max_outage,
+            ),
+            process,
+            peers,
+            writes: Writes::default(),
+            stutter: Default::default(),
+            activity: Default::default(),
+            random,
+            is_leaving: false,
+            saw_founding: false,
+            has_rival: false,
+            fullness: Default::default(),
+            declared_lost: Vec::new(),
+            successions: Vec::new(),
+            are_links_stale: true,
+            directory_calls: Vec::new(),
+            local_messages: Vec::new(),
+            worlds_with_files: None,
+            next_trim_at: now.steady,
+            next_wake_at: now.steady,
+            jobs: BTreeMap::new(),
+            world_clocks: BTreeMap::new(),
+            backlog: Arc::default(),
+            spools: Default::default(),
+            borrowed: Arc::default(),
+            deletions: Deletions::default(),
+            abandonments: Abandonments::default(),
+            receivers: BTreeMap::new(),
+            directory_reads: Default::default(),
+            freezes: Default::default(),
+        }
+    }
+
     pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving
             && !self.fullness.is_on_ballast
@@ -131,6 +174,11 @@ impl Host {
             true => self.writes.is_full() || self.fullness.is_on_ballast,
             false => self.peers.is_disk_full(node),
         }
+    }
+
+    /// Whether the disk has more than so many bytes beyond what its worlds need.
+    pub(crate) fn has_spare_disk(&self, bytes: u64) -> bool {
+        !self.writes.is_full() && self.fullness.spare_disk_bytes.unwrap_or(u64::MAX) > bytes
     }
 
     /// Whether it is full, and has no [ballast](Fullness::is_on_ballast) to use either.

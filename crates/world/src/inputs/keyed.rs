@@ -1,7 +1,7 @@
 //! Requests outside any session: each runs once for its caller and key.
 
 use reprise_sandbox::HostFault;
-use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing, RequestHashes};
+use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing, RequestHashes, Staging};
 use reprise_types::outside::Order;
 use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -11,6 +11,26 @@ use crate::keys::KeyedReceipt;
 use crate::limits::{EXPIRY_STEP, SMALL_RESULT_BYTES};
 use crate::receipt_room::RoomFor;
 use crate::{NoticeBody, Output, World};
+
+/// What a request may change, and so who could repeat it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    World,
+    /// Only the parts of its caller's own import. A token that takes that over must send them again.
+    OwnParts,
+}
+
+impl Reach {
+    pub(super) fn of(action: &Action) -> Self {
+        match action {
+            Action::Sent {
+                packing: Packing::Staged { step, .. },
+                ..
+            } if !matches!(step, Staging::Apply(_)) => Self::OwnParts,
+            _ => Self::World,
+        }
+    }
+}
 
 impl World {
     /// Whether a caller's own key has a receipt.
@@ -79,8 +99,58 @@ impl World {
     }
 
     /// The receipt that answers a request, and its holder. That of one which did not fit is only for that same
-    /// request, so that its caller can put it right.
+    /// request, so that its caller can put it right. A request that is in doubt gets one that holds its refusal.
     pub(super) fn receipt_for(
+        &self,
+        (caller, key): (Identity, u128),
+        reach: Reach,
+        hashes: impl Fn() -> RequestHashes,
+    ) -> Option<(Identity, KeyedReceipt)> {
+        self.own_receipt_for(caller, key, &hashes).or_else(|| {
+            let refusal = self.refusal_in_doubt((caller, key), reach, &hashes)?;
+            Some((caller, KeyedReceipt::answering(hashes(), refusal)))
+        })
+    }
+
+    /// What an administrator is told whose request may have run, though no receipt can give them its outcome.
+    fn refusal_in_doubt(
+        &self,
+        (caller, key): (Identity, u128),
+        reach: Reach,
+        hashes: impl Fn() -> RequestHashes,
+    ) -> Option<Answer> {
+        if !caller.is_owner() || !self.retains_keys() {
+            return None;
+        }
+        if Features::at(self.revision()).keys_guard_other_names
+            && reach == Reach::World
+            && (self.keys.ran_for_others(caller, key)).any(|it| is_same(&it, hashes()))
+        {
+            probe::reached("world: a request has run under another name");
+            return Some(Answer::NeverRuns(ErrorCode::KeyReused.because(
+                "this same request has already run under this key, for a token of another name, so it was not \
+                 run again; if it is meant to run twice, choose a new key",
+            )));
+        }
+        let has_shrunk = |key| self.keys.has_fingerprint(caller, key, &hashes);
+        let has_bar_shrunk = || {
+            self.keys.fingerprint_bytes() > 0
+                && !(self
+                    .keys
+                    .open_to(caller, key, Features::at(self.revision())))
+                .is_empty()
+                && has_shrunk(key_of_displaced_bar(key, hashes().digest))
+        };
+        (has_shrunk(key) || has_bar_shrunk()).then(|| {
+            Answer::Refused(ErrorCode::KeyExpired.because(
+                "this key has been used, and the world had no room to keep its outcome, so the request was not \
+                 run now, though it may have run before",
+            ))
+        })
+    }
+
+    /// The receipt that answers a request among those of the caller's own name, and its holder.
+    fn own_receipt_for(
         &self,
         caller: Identity,
         key: u128,
@@ -94,8 +164,7 @@ impl World {
             let aside = key_of_displaced_bar(key, hashes.digest);
             receipts.extend(self.keys.open_to(caller, aside, features));
         }
-        // A question about a publish has the hash of that for its digest.
-        let is_same = |it: &KeyedReceipt| it.is_for(hashes) || hashes.digest == Some(it.action);
+        let is_same = |it: &KeyedReceipt| is_same(it, hashes);
         // Tokens may each have used the key before the world knew that they share a name.
         let (holder, mut receipt) = receipts
             .into_iter()
@@ -108,9 +177,9 @@ impl World {
         Some((holder, receipt))
     }
 
-    /// The same for a whole request.
+    /// As [`receipt_for`](Self::receipt_for), for a whole request.
     pub(super) fn receipt_of(&self, keyed: &Keyed) -> Option<(Identity, KeyedReceipt)> {
-        self.receipt_for(keyed.caller, keyed.key, || {
+        self.receipt_for((keyed.caller, keyed.key), Reach::of(&keyed.action), || {
             let mut hashes = match &keyed.action {
                 Action::Sent { digest, packing } => sent::hashes(*digest, packing),
                 action => packed_as(hash(action)),
@@ -136,7 +205,7 @@ impl World {
 
     /// What a request is told if its key has been used before.
     pub(super) fn first_answer(&self, caller: Identity, key: u128, action: u128) -> Option<Answer> {
-        let (_, receipt) = self.receipt_for(caller, key, || packed_as(action))?;
+        let (_, receipt) = self.receipt_for((caller, key), Reach::World, || packed_as(action))?;
         if receipt.action != action {
             return Some(key_reused());
         }
@@ -174,6 +243,9 @@ impl World {
     ) -> Result<Answer, HostFault> {
         if date.is_some_and(|it| self.is_too_far_ahead(keyed.caller, it)) {
             return Ok(Answer::NeverRuns(dated::too_far_ahead()));
+        }
+        if date.is_none() && self.lacks_room_for_undated(keyed) {
+            return Ok(Answer::Refused(dated::too_many_undated()));
         }
         if self.receipt_limit_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
             return self.act(keyed, out);
@@ -215,8 +287,10 @@ impl World {
                 ..
             } => Ok(Answer::NeverRuns(error.clone())),
             // A webhook comes with a signature, and with no token.
-            Action::Outside(ref it @ Order::Deliver(..)) if keyed.caller == Identity::WORLD => {
-                game.obey(it, clock, out)
+            Action::Outside(ref order @ (Order::Deliver(..) | Order::DeliverAt(..)))
+                if keyed.caller == Identity::WORLD || keyed.caller.is_owner() =>
+            {
+                self.deliver(order, out)
             }
             _ if !keyed.caller.is_owner() => {
                 let problem = "that needs the admin token";
@@ -263,6 +337,16 @@ impl World {
             } => Ok(self.stage((keyed.caller, id), (step, room_bytes), import, out)),
         }
     }
+
+    fn deliver(&mut self, order: &Order, out: &mut Output) -> Result<Answer, HostFault> {
+        if let Order::DeliverAt(.., steady) = *order
+            && Features::at(self.revision()).keeps_steady_time
+        {
+            self.keys.mark_steady_time(steady, self.clock.time);
+        }
+        let delivery = order.delivery().expect("only a delivery comes here");
+        (self.game).take_webhook(delivery, self.keys.aged_through(), &mut self.clock, out)
+    }
 }
 
 /// What is logged of a request that is throttled: enough to find its receipt.
@@ -280,6 +364,11 @@ pub fn attempt_of(keyed: &Keyed) -> Attempt {
             action: hash(action),
         },
     }
+}
+
+/// Whether a receipt is for this request. A question about a publish has the hash of that for its digest.
+fn is_same(receipt: &KeyedReceipt, hashes: RequestHashes) -> bool {
+    receipt.is_for(hashes) || hashes.digest == Some(receipt.action)
 }
 
 /// The hashes of a request that was not sent as JSON.
