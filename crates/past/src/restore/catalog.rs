@@ -11,6 +11,7 @@ use reprise_world::outside::{BIRTH, Dealing, END};
 use super::search::Needs;
 use super::session::{Memo, Session};
 use super::{LifeId, Rule, Standing, Work};
+use crate::Point;
 use crate::limits::MAX_UNRECORDED_FOREBEARS;
 
 /// The lives that count in a line, each with how much of it does. The tip comes first.
@@ -27,6 +28,8 @@ pub(super) struct Catalog<'a> {
 
     /// The lives that were read from the archive.
     found: Memo<u64, Life>,
+    /// Those of other clusters, as their archives end.
+    last_ledgers: Memo<FoundingId, Arc<Ledger>>,
     needs: Memo<(u64, Position), Arc<Needs>>,
 }
 
@@ -64,6 +67,7 @@ impl<'a> Catalog<'a> {
             pending: BTreeMap::new(),
 
             found: Memo::default(),
+            last_ledgers: Memo::default(),
             needs: Memo::default(),
         };
         catalog.index();
@@ -166,8 +170,43 @@ impl<'a> Catalog<'a> {
         let is_in = |spans: &[reprise_directory::Span]| spans.iter().any(|it| it.contains(&life));
         let may_have_parent =
             birth.is_some() && (!is_in(&self.ledger.spans) || is_in(&self.ledger.forgotten));
-        let parent = may_have_parent.then(|| self.session.facts.parent(id));
-        Ok((life, parent.transpose()?.flatten()))
+        if !may_have_parent {
+            return Ok((life, None));
+        }
+        let parent = self
+            .session
+            .facts
+            .parent(id)?
+            .or_else(|| self.empty_source(&life));
+        Ok((life, parent))
+    }
+
+    /// A successor that was made empty has no state that names its parent. But the last of its cluster's directory has
+    /// its row, or still has its name pending, since a record is archived before any world is filled.
+    fn empty_source(&self, life: &Life) -> Option<(LifeId, Position)> {
+        if life.cluster == self.ledger.cluster || self.session.lacks(Rule::EmptySuccessors) {
+            return None;
+        }
+        let last = self.last_ledgers.get(life.cluster, || {
+            let directory = self
+                .session
+                .directory(life.cluster, Point::End)?
+                .context("it has none")?;
+            Ok(Arc::new(Ledger::of(&directory.tables, life.cluster)))
+        });
+        let last = last.ok()?;
+        let source = match last.life(life.nonce) {
+            Some(row) => row.parent?,
+            None => last.source(
+                last.pending
+                    .get(&life.name)
+                    .filter(|_| life.id > last.newest)?,
+            ),
+        };
+        let parent = last
+            .life(source.life)
+            .filter(|_| source.position == Position(0))?;
+        Some((parent.into(), source.position))
     }
 
     /// Where the line of a life ends.

@@ -27,6 +27,8 @@ pub enum Rule {
     Forebears,
     /// A message may be bound to a successor that does not count only if that never opened.
     BirthsCount,
+    /// A successor that was made empty stays in its line, although its own log does not say so.
+    EmptySuccessors,
     /// Log that starts counting must have heard only from what counts.
     GrowthHears,
     /// The peers of such log must agree too.

@@ -353,6 +353,16 @@ impl<'a> Selection<'a> {
             draft.put(ending_in(life.line, life.nonce, Extent::Whole))?;
         }
 
+        // Nothing else says where these come from, once the record has dropped the rows that there are.
+        let is_empty = |it: &&Life| it.parent.is_some_and(|it| it.position == Position(0));
+        let empty = (into.ledger.lives.values().filter(is_empty))
+            .filter(|_| !keeps && !session.lacks(Rule::EmptySuccessors));
+        for life in empty.flat_map(|it| [Some(it), into.row(it.line)]).flatten() {
+            draft
+                .lives
+                .entry(life.nonce)
+                .or_insert_with(|| life.clone());
+        }
         draft
             .lives
             .retain(|_, it| !self.imported.contains(&it.line));

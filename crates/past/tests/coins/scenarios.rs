@@ -147,6 +147,37 @@ fn a_sender_is_told_by_the_final_receipts_of_one_life_what_its_successor_then_co
 }
 
 #[test]
+fn a_world_that_was_made_again_empty_does_not_count_beside_the_one_whose_place_it_took() {
+    for is_lost in [false, true] {
+        needs(Lack::Planner(Rule::EmptySuccessors), |model| {
+            let shop = model.create("shop", 0);
+            model.pay(0, 0, "shop", BOUND);
+            let bare = model.point();
+            model.open(shop);
+            model.advance(0, 0, true);
+            model.live().into_iter().for_each(|it| model.delete(it));
+            model.archive_directory();
+            model.restore(&all(bare)).unwrap();
+            let [hub, second] = ["hub", "shop"].map(|it| model.fill(it, 0));
+            [hub, second].into_iter().for_each(|it| model.open(it));
+            model.settle_all(hub);
+            [hub, second].into_iter().for_each(|it| model.delete(it));
+            if is_lost {
+                model.lose_cluster();
+            }
+            model.restore(&all(bare)).unwrap();
+
+            let both = model.named(&[("hub", hub), ("shop", shop), ("store", second)], End);
+            model.commit(reprise_directory::delete_pending(
+                "shop",
+                crate::model::nonce(shop),
+            ));
+            _ = model.restore(&both);
+        });
+    }
+}
+
+#[test]
 fn log_that_starts_counting_has_run_a_message_whose_sender_has_since_been_told_otherwise() {
     needs(Lack::Planner(Rule::GrowthPeers), |model| {
         let shop = model.publish("shop", [], 0);
