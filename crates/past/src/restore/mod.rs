@@ -18,6 +18,7 @@ mod recordings;
 mod refusal;
 mod rule;
 mod search;
+mod selection;
 mod session;
 mod whole;
 

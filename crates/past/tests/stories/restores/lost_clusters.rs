@@ -351,6 +351,24 @@ fn a_world_that_was_begun_afresh_is_neither_overwritten_nor_taken_for_the_lost_o
 }
 
 #[test]
+fn nor_does_a_first_restore_by_name_drop_a_lost_world_whose_name_it_has_taken() {
+    passes(|fleet| {
+        let first = fleet.delete("east");
+        fleet.publish("east");
+        let (west, second) = (fleet.life("west"), fleet.life("east"));
+        fleet.lose();
+        fleet.publish("east");
+        let taken = Refusal::OthersFailed([("east".into(), Failure::NameTaken)].into());
+
+        for request in [renamed(&west, "west", End), renamed(&first, "old-east", End)] {
+            assert_eq!(fleet.plan(request).unwrap_err(), taken);
+        }
+        fleet.restore(renamed(&second, "eastern", End));
+        assert_eq!(names(&fleet.restore(all(End))), ["west"]);
+    });
+}
+
+#[test]
 fn a_cluster_that_has_gone_on_since_it_was_replaced_must_be_chosen_or_passed_over_by_name() {
     passes(|fleet| {
         let old = fleet.cluster;

@@ -137,6 +137,7 @@ fn each_further_world_costs_the_same_few_requests_and_may_be_read_beside_the_oth
         });
 
         let [first, second] = [1, 2].map(|it| costs[it].0 - costs[it - 1].0);
+        println!("20 more worlds took {first} requests");
         assert!(first == second && first <= 20 * 14, "{costs:?}");
         assert!(costs[2].2 - costs[1].2 >= 20 * 2, "{costs:?}");
     });
