@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use reprise_directory::Life;
-use reprise_node::Tuning;
+use reprise_directory::{Life, Template};
+use reprise_node::{FleetRequest, RequestKind, Tuning};
 use reprise_past::Point;
 use reprise_past::restore::{LifeId, Refusal, Scope, Wanted};
 use reprise_types::Timestamp;
@@ -12,8 +12,9 @@ use reprise_types::probe::reached;
 use serde_json::json;
 
 use super::super::script::ms;
-use super::operator::{Operator, TOWNS};
+use super::operator::{FAIR, Operator, STALLS, TOWNS};
 use super::{every_world, wanted};
+use crate::backups::Backups;
 use crate::caravans::call;
 use crate::checks::{Checked, Promise};
 use crate::settings::Settings;
@@ -25,6 +26,7 @@ const STEPS: u32 = 30;
 enum Act {
     Trade,
     Create,
+    OpenStall,
     Delete,
     Fill,
     RestoreSome,
@@ -32,9 +34,10 @@ enum Act {
     LoseCluster,
 }
 
-const ACTS: [(Act, u32); 7] = [
+const ACTS: [(Act, u32); 8] = [
     (Act::Trade, 10),
     (Act::Create, 2),
+    (Act::OpenStall, 3),
     (Act::Delete, 2),
     (Act::Fill, 8),
     (Act::RestoreSome, 5),
@@ -66,7 +69,24 @@ impl Simulation {
             ..drawn
         };
         let interval = self.dice.millis(20..=1500);
-        let mut operator = Operator::new(self, interval)?;
+        let mut backups = Backups::reliable(interval, self.dice.fork());
+        if self.dice.one_in(3) {
+            backups = backups.with_retention(ms(12_000));
+        }
+        let mut operator = Operator::new(self, backups)?;
+        if operator.sim.dice.one_in(2) {
+            operator.create(FAIR)?;
+            operator.open(FAIR)?;
+            let terms = Template {
+                max_matches: 2,
+                expire_after_s: 2,
+                ..Template::default()
+            };
+            operator.order(
+                FAIR,
+                &RequestKind::Fleet(FleetRequest::SetTemplate(Some(terms))),
+            )?;
+        }
         operator.found_towns(&TOWNS[..3])?;
         operator.begin_storm();
 
@@ -99,6 +119,7 @@ impl History<'_> {
                 self.operator.create(&name)?;
                 self.operator.open(&name)
             }
+            (Act::OpenStall, ..) => self.open_stall(),
             (Act::Delete, Some(name), ..) => self.operator.delete(&name),
             (Act::RestoreSome, ..) => self.restore_some(),
             (Act::RestoreAll, ..) => self.restore_all(),
@@ -121,12 +142,30 @@ impl History<'_> {
         }
     }
 
+    /// A match whose name is pending would be waited for, and only this operator fills names.
+    fn open_stall(&mut self) -> Checked {
+        let name = *self.operator.sim.dice.pick(&STALLS);
+        let key = name[FAIR.len() + 2..].to_owned();
+        if self.operator.is_open(FAIR) && !self.operator.ledger().pending.contains_key(name) {
+            self.operator.say(format!("the operator asks for `{name}`"));
+            let order = RequestKind::Fleet(FleetRequest::CreateMatch(key));
+            if self.operator.ask(FAIR, &order)?.is_ok() {
+                reached("sim: a match trades among restores");
+                return self.trade(name);
+            }
+        }
+        Ok(())
+    }
+
     fn trade(&mut self, name: &str) -> Checked {
         let dice = &mut self.operator.sim.dice;
         let (every_ms, left) = (dice.within(10..=200), dice.within(1..=30));
-        let mut peers = Vec::from_iter(TOWNS.into_iter().filter(|_| dice.one_in(2)));
+        let mut peers = Vec::from_iter(TOWNS.into_iter().chain(STALLS).filter(|_| dice.one_in(2)));
         peers.push(*dice.pick(&TOWNS));
         self.operator.open(name)?;
+        if !self.operator.is_open(name) {
+            return Ok(());
+        }
         self.operator.hold(name, false)?;
         let start = json!({"peers": peers, "every_ms": every_ms, "left": left});
         self.operator.order(name, &call("start", &start)).map(drop)
@@ -134,7 +173,8 @@ impl History<'_> {
 
     fn fill(&mut self, name: &str) -> Checked {
         self.operator.fill(name)?;
-        match self.operator.sim.dice.one_in(5) {
+        // A match that is restored empty waits for its template.
+        match self.operator.sim.dice.one_in(5) || !self.operator.is_open(name) {
             true => Ok(()),
             false => self.operator.hold(name, false),
         }
@@ -149,10 +189,10 @@ impl History<'_> {
         }
         let deletes_first = self.operator.sim.dice.one_in(3);
         for _ in 0..3 {
-            let mut replaced = self.in_the_way(&chosen);
-            for name in replaced.extract_if(.., |_| deletes_first) {
-                self.operator.delete(&name)?;
+            for name in self.in_the_way(&chosen).iter().filter(|_| deletes_first) {
+                self.operator.delete(name)?;
             }
+            let replaced = self.in_the_way(&chosen);
             let scope = Scope::Named(chosen.clone());
             match self.operator.record(scope, at, &replaced)? {
                 Ok(plan) => {
