@@ -253,7 +253,6 @@ impl<'a> Catalog<'a> {
     }
 
     /// What it takes to have heard so much from a life: that, and its forebears as far as it came from them.
-
     pub(super) fn need(&self, life: &Life, heard: Position) -> Result<Vec<(LifeId, Position)>> {
         let mut path = self.path(&ending_in(life.line, life.nonce, Extent::Through(heard)))?;
         if self.session.lacks(Rule::Forebears) {

@@ -365,6 +365,7 @@ fn superseded(worlds: Vec<Wanted>) -> Refusal {
     Refusal::Disagreement {
         needed: Vec::new(),
         to_delete: Vec::new(),
+        is_enough: false,
         objections: worlds.into_iter().map(objection).collect(),
     }
 }

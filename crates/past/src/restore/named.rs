@@ -259,12 +259,7 @@ pub(super) fn plan_targets(
     let objections = BTreeSet::from_iter(conflicts.into_iter().map(|it| it.objection));
     let objections = Vec::from_iter(objections);
     if !objections.is_empty() && !session.request.accepts_loss {
-        let (needed, to_delete) = Needed::find(session, catalog, asked);
-        return Err(Refusal::Disagreement {
-            needed,
-            to_delete,
-            objections,
-        });
+        return Err(Needed::refusal(session, catalog, asked, objections));
     }
 
     let (mut plan, mut draft) = (Plan::default(), Draft::new(session, catalog));
@@ -320,14 +315,19 @@ fn by_line(catalog: &Catalog, targets: Vec<Target>) -> Result<BTreeMap<u64, Targ
     }
 }
 
+pub(super) fn tips(targets: &BTreeMap<u64, Target>) -> BTreeMap<u64, Line> {
+    targets
+        .iter()
+        .map(|(&line, it)| (line, it.tip(line)))
+        .collect()
+}
+
 /// Takes the targets back until none has heard beyond what is kept of their lines.
 pub(super) fn propose<'a>(
     session: &'a Session<'a>,
     catalog: &'a Catalog<'a>,
     targets: &mut BTreeMap<u64, Target>,
 ) -> Result<Proposal<'a>, Refusal> {
-    let tips =
-        |all: &BTreeMap<u64, Target>| all.iter().map(|(&line, it)| (line, it.tip(line))).collect();
     let find_needs = |life: &LifeId, standing: &Standing| catalog.needs(life, standing);
     let (mut search, first) = (
         Search::new(session, &find_needs),

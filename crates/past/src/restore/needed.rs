@@ -6,33 +6,39 @@ use anyhow::Result;
 use reprise_directory::Life;
 use reprise_types::Timestamp;
 
-use super::catalog::{Catalog, Tip};
-use super::named::{Target, propose};
-use super::objections::Conflict;
+use super::catalog::Catalog;
+use super::named::{Target, propose, tips};
+use super::objections::{Conflict, Proposal};
 use super::session::Session;
-use super::{LifeId, Reason, Wanted, Work};
+use super::{LifeId, Objection, Reason, Refusal, Standing, Wanted, Work};
 use crate::Point;
 
 pub(super) struct Needed<'a> {
     session: &'a Session<'a>,
     catalog: &'a Catalog<'a>,
     at: Point,
+    /// The lives that have rows, by line.
+    lives: BTreeMap<u64, Vec<&'a Life>>,
     /// The named worlds, and those that have been added, by line.
     targets: BTreeMap<u64, Target>,
-    /// The live lines that had no module at the point, with their names.
+    /// The live worlds whose names their lines did not have at the point, by line.
     newcomers: BTreeMap<u64, String>,
     /// The lines that have been looked at.
     tried: BTreeSet<u64>,
+    /// The names that the added lines had at the point.
     names: BTreeSet<String>,
+    /// Whether the last try has left no objection.
+    is_enough: bool,
 }
 
 impl<'a> Needed<'a> {
-    /// The worlds to restore too, and those to delete.
-    pub(super) fn find(
+    /// The refusal of a restore of these targets.
+    pub(super) fn refusal(
         session: &'a Session<'a>,
         catalog: &'a Catalog<'a>,
         targets: BTreeMap<u64, Target>,
-    ) -> (Vec<String>, Vec<String>) {
+        objections: Vec<Objection>,
+    ) -> Refusal {
         let earliest = targets.values().map(|it| it.standing.time).min();
         let mut needed = Self {
             session,
@@ -41,39 +47,51 @@ impl<'a> Needed<'a> {
                 Point::Position(_) => Point::Time(earliest.unwrap_or(Timestamp(0))),
                 at => at,
             },
+            lives: BTreeMap::new(),
             tried: targets.keys().copied().collect(),
             targets,
             newcomers: BTreeMap::new(),
             names: BTreeSet::new(),
+            is_enough: false,
         };
+        for life in catalog.ledger.lives.values() {
+            needed.lives.entry(life.line).or_default().push(life);
+        }
         while needed.widen() {}
-        let to_delete = BTreeSet::from_iter(needed.newcomers.into_values());
-        (Vec::from_iter(needed.names), Vec::from_iter(to_delete))
+        Refusal::Disagreement {
+            needed: Vec::from_iter(needed.names),
+            to_delete: Vec::from_iter(BTreeSet::from_iter(needed.newcomers.into_values())),
+            is_enough: needed.is_enough,
+            objections,
+        }
     }
 
     /// Tries the restore with all that has been added so far, and says whether it has added more.
     fn widen(&mut self) -> bool {
-        let count = self.tried.len();
-        let Ok(mut proposal) = propose(self.session, self.catalog, &mut self.targets.clone())
-        else {
-            return false;
-        };
+        let (session, catalog, count) = (self.session, self.catalog, self.tried.len());
+        // If some world would go back too far, the next refusal will say so.
+        let mut proposal = propose(session, catalog, &mut self.targets.clone())
+            .unwrap_or_else(|_| Proposal::new(session, catalog, tips(&self.targets)));
         (proposal.assumed_deleted).extend(self.targets.keys().chain(self.newcomers.keys()));
-        let catalog = self.catalog;
-        let conflicts = proposal.resolve(|proposal, conflicts| {
-            let stays = |it: &&Conflict| {
-                let is_pending = |it: &Life| catalog.pending.contains_key(&it.line);
-                let is_live = |it: &Life| catalog.ledger.is_live(it.line);
-                matches!(it.objection.reason, Reason::Foreign(_))
-                    || (it.peer.as_ref()).is_some_and(|it| is_pending(it) || is_live(it))
+        let stays = |it: &&Conflict| {
+            let is_kept = |it: &Life| {
+                catalog.pending.contains_key(&it.line) || catalog.ledger.is_live(it.line)
             };
-            let lines = self.add(
+            matches!(it.objection.reason, Reason::Foreign(_))
+                || it.peer.as_ref().is_some_and(is_kept)
+        };
+        let conflicts = proposal.resolve(|proposal, conflicts| {
+            let peers = Vec::from_iter(
                 conflicts
                     .iter()
                     .filter(stays)
                     .filter_map(|it| it.peer.as_ref()),
             );
-            proposal.assumed_deleted.extend(self.newcomers.keys());
+            let lines = self.add(peers.iter().copied());
+            let newcomers = peers
+                .iter()
+                .filter(|it| self.newcomers.contains_key(&it.line));
+            proposal.assumed_deleted.extend(newcomers.map(|it| it.line));
             for &line in &lines {
                 proposal.tips.insert(line, self.targets[&line].tip(line));
                 proposal.named.insert(line);
@@ -85,12 +103,9 @@ impl<'a> Needed<'a> {
         let is_curable = |it: &&Conflict| !matches!(it.objection.reason, Reason::Unrecorded(_));
         let parties = conflicts.iter().filter(is_curable);
         self.add(parties.flat_map(|it| it.peer.iter().chain([&it.life])));
-        // A token is not told of other tenants' worlds, which must be taken for live.
-        for conflict in conflicts.iter().filter(|it| it.peer.is_none()) {
-            if let Reason::Live(name) = &conflict.objection.reason {
-                self.names.insert(name.clone());
-            }
-        }
+        // A live world that is still in the way could not be read, and has been named all the same.
+        let is_named = |it: &Conflict| matches!(&it.objection.reason, Reason::Live(name) if self.names.contains(name));
+        self.is_enough = conflicts.iter().all(is_named);
         self.tried.len() > count
     }
 
@@ -100,19 +115,26 @@ impl<'a> Needed<'a> {
         let found = (self.session).map(Work::Replay, &lives, |it| self.at_point(it));
         let mut lines = Vec::new();
         for (life, found) in lives.into_iter().zip(found) {
-            let name = self.present_name(life);
-            match found {
+            let present = self.present_name(life);
+            let name = match found {
                 Ok(Some(target)) => {
-                    self.targets.insert(life.line, target);
-                    self.names.insert(name);
                     lines.push(life.line);
+                    Some(
+                        self.targets
+                            .entry(life.line)
+                            .or_insert(target)
+                            .wanted
+                            .name
+                            .clone(),
+                    )
                 }
-                Ok(None) if self.catalog.ledger.is_live(life.line) => {
-                    self.newcomers.insert(life.line, name);
-                }
-                Ok(None) => {}
-                Err(_) => _ = self.names.insert(name),
+                Ok(None) => None,
+                Err(_) => Some(present.clone()),
+            };
+            if self.catalog.ledger.is_live(life.line) && name.as_ref() != Some(&present) {
+                self.newcomers.insert(life.line, present);
             }
+            self.names.extend(name);
         }
         lines
     }
@@ -125,26 +147,38 @@ impl<'a> Needed<'a> {
         name.cloned().unwrap_or_default()
     }
 
-    /// The last life on a line's path that had a module at the point.
+    /// The last life of a line that had a module by the point, whether or not it still counts. That is the one which a
+    /// command finds by its name.
     fn at_point(&self, met: &Life) -> Result<Option<Target>> {
-        let mut lives = match self.catalog.tip(met)? {
-            Tip::Known(tip) => Vec::from_iter(self.catalog.path(&tip)?.into_iter().map(|it| it.0)),
-            Tip::Foreign | Tip::Unrecorded => Vec::new(),
-        };
-        lives.push(met.clone());
-        for life in lives {
-            let from = LifeId::from(&life);
-            let standing = self.session.standing(&from, self.at)?;
-            if standing.is_open {
-                let (name, settings) = (life.name, Default::default());
-                let wanted = Wanted {
-                    name,
-                    from,
-                    settings,
-                };
-                return Ok(Some(Target::new(&wanted, standing)));
+        let rows = self.lives.get(&met.line).into_iter().flatten().copied();
+        let (mut latest, mut problem) = (None::<Target>, None);
+        for life in rows.chain([met]) {
+            let from = LifeId::from(life);
+            let is_later = |it: &Standing| {
+                it.is_open
+                    && latest
+                        .as_ref()
+                        .is_none_or(|last| it.time >= last.standing.time)
+            };
+            match self.session.standing(&from, self.at) {
+                Ok(standing) if is_later(&standing) => {
+                    let (name, settings) = (life.name.clone(), Default::default());
+                    latest = Some(Target::new(
+                        &Wanted {
+                            name,
+                            from,
+                            settings,
+                        },
+                        standing,
+                    ));
+                }
+                Ok(_) => {}
+                Err(error) => problem = Some(error),
             }
         }
-        Ok(None)
+        match (latest, problem) {
+            (None, Some(error)) => Err(error),
+            (latest, _) => Ok(latest),
+        }
     }
 }

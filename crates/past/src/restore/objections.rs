@@ -169,7 +169,7 @@ impl<'a> Proposal<'a> {
 
     fn is_waived(&self, reason: &Reason) -> bool {
         self.session.lacks(match reason {
-            Reason::Live(_) => Rule::LivePeers,
+            Reason::Live(_) | Reason::NotCovered(_) => Rule::LivePeers,
             Reason::Unrecorded(_) | Reason::Foreign(_) => Rule::Unrecorded,
             Reason::Incomplete(_) | Reason::Unreadable(..) => Rule::Unreadable,
             _ => return false,
@@ -245,7 +245,7 @@ impl<'a> Proposal<'a> {
         let name = met.name.clone();
         let row = self.catalog.row(nonce);
         if row.is_none() && !self.catalog.ledger.covers(&name) {
-            return Ok(Some(Conflict::of(&change.life, Reason::Live(name))));
+            return Ok(Some(Conflict::of(&change.life, Reason::NotCovered(name))));
         }
         let peer = self.catalog.find(&LifeId::of_peer(nonce, met))?;
         if peer.line == change.life.line {
@@ -272,18 +272,19 @@ impl<'a> Proposal<'a> {
         if grows && self.session.lacks(Rule::GrowthPeers) || is_other_life {
             return Ok(None);
         }
-        let present = Some(self.catalog.life(tip.life)?.name).filter(|it| !it.is_empty());
-        let present = present.unwrap_or(name);
-        if self.is_live(peer.line) || !self.catalog.ledger.covers(&present) {
-            return conflict(Reason::Live(present), None);
-        }
+        // A token's ledger hides the names that the token does not cover.
+let last = self.catalog.life(tip.life)?.name;
+        if !self.catalog.ledger.covers(&last) {
+    return Ok(Some(Conflict::of(&change.life, Reason::NotCovered(name))));
+}
+if self.is_live(peer.line) { return conflict(Reason::Live(last), None); }
         // The final receipts of a line that is undone must be those of the last state that counted.
         let extent = Extent::Undone;
         let undone = (tip.extent == Extent::Whole).then_some(Line { extent, ..tip });
         match self.check_path(change, &self.catalog.path(&tip)?)? {
             Verdict::Agrees => Ok(None),
-            Verdict::HasHeardMore => conflict(Reason::KeepsItsSide(present), undone),
-            Verdict::Incomplete => conflict(Reason::Incomplete(present), None),
+            Verdict::HasHeardMore => conflict(Reason::KeepsItsSide(last), undone),
+            Verdict::Incomplete => conflict(Reason::Incomplete(last), None),
         }
     }
 

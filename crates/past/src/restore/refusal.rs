@@ -24,10 +24,12 @@ pub enum Refusal {
     LinesLive(Vec<(String, String)>),
     /// Some messages would be lost or doubled.
     Disagreement {
-        /// Every other world that would have to be restored too.
+        /// Every other world that would have to be restored too, by the name that it had at the point.
         needed: Vec<String>,
-        /// The live worlds that began after the point, and would have to be deleted.
+        /// The live worlds that got their names after the point, and would have to be deleted.
         to_delete: Vec<String>,
+        /// Whether the restore would then agree. If not, it takes another point.
+        is_enough: bool,
         /// What is wrong with the restore as it was asked for.
         objections: Vec<Objection>,
     },
@@ -73,8 +75,10 @@ pub struct Objection {
 /// The names are of peers that the log has dealt with.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    /// The peer is live, or may be.
-    Live(String),
+    /// The peer is live.
+Live(String),
+/// The peer is another tenant's, and so may be live.
+NotCovered(String),
     /// The peer has heard from log that would not count.
     KeepsItsSide(String),
     /// The log has heard from a part of the peer's that does not count.
@@ -165,10 +169,13 @@ impl fmt::Display for Refusal {
                 out.write_str("delete that first, or make a copy with --closed")
             }
             Self::Disagreement {
-                needed,
-                to_delete,
-                objections,
-            } => write_disagreement(out, needed, to_delete, objections),
+                needed, to_delete, is_enough, objections, } => {
+write_objections(out, objections)?;
+match (objections.iter()).any(|it| matches!(it.reason, Reason::NotCovered(_))) {
+true => out.write_str("Use a token that covers those worlds too, or add --accept-loss"),
+false => write_advice(out, needed, to_delete, *is_enough),
+}
+}
             Self::RecentForcedDeletion(_) => out.write_str(
                 "a world was deleted without its state shortly before the point, and may have passed on a message that the others' \
                  archives lack; give an earlier --at, or add --accept-loss"
@@ -178,12 +185,7 @@ impl fmt::Display for Refusal {
     }
 }
 
-fn write_disagreement(
-    out: &mut fmt::Formatter<'_>,
-    needed: &[String],
-    to_delete: &[String],
-    objections: &[Objection],
-) -> fmt::Result {
+fn write_objections(out: &mut fmt::Formatter<'_>, objections: &[Objection]) -> fmt::Result {
     out.write_str("what some messages carried may be lost or doubled:")?;
     for objection in objections.iter().take(SHOWN_REASONS) {
         write!(out, "\n  {objection}")?;
@@ -191,23 +193,33 @@ fn write_disagreement(
     if objections.len() > SHOWN_REASONS {
         write!(out, "\n  and {} more", objections.len() - SHOWN_REASONS)?;
     }
-    out.write_str("\n")?;
+    out.write_str("\n")
+}
+
+fn write_advice(
+    out: &mut fmt::Formatter<'_>,
+    needed: &[String],
+    to_delete: &[String],
+    is_enough: bool,
+) -> fmt::Result {
+    let (with, names) = (needed.join(","), to_delete.join(", "));
+    if !is_enough {
+        if !needed.is_empty() {
+            write!(out, "Even --with {with} would not agree at this point. ")?;
+        }
+        return out
+            .write_str("Choose another time with --at, or another --life, or add --accept-loss");
+    }
     if !to_delete.is_empty() {
-        let names = to_delete.join(", ");
         write!(
             out,
             "These began after the point, so delete them: {names}. "
         )?;
     }
-    match (needed, to_delete) {
-        ([], []) => out.write_str("Choose another time or --life, or add --accept-loss"),
-        ([], _) => out.write_str("Or add --accept-loss"),
-        _ => write!(
-            out,
-            "Restore these too, to the same time: --with {}. Or add --accept-loss",
-            needed.join(",")
-        ),
+    if !needed.is_empty() {
+        write!(out, "Restore these too, to the same time: --with {with}. ")?;
     }
+    out.write_str("Or add --accept-loss")
 }
 
 impl fmt::Display for Failure {
@@ -252,7 +264,8 @@ impl fmt::Display for Objection {
                 out,
                 "this changes the side that `{world}` has of its messages with `{peer}`, which is live"
             ),
-            Reason::KeepsItsSide(peer) => write!(
+            Reason::NotCovered(peer) => write!(out, "`{world}` has dealt with `{peer}`, which this token does not cover"),
+Reason::KeepsItsSide(peer) => write!(
                 out,
                 "`{peer}` keeps its side of messages with `{world}` that this leaves undone"
             ),

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use reprise_types::{FoundingId, Position, Timestamp};
+use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
 use reprise_world::outside::{Dealings, END};
 
 use super::{Directory, Ending, Facts, Failure, Jobs, LifeId, Request, Rule, Standing, Work, jobs};
@@ -17,6 +17,8 @@ pub(super) struct Session<'a> {
     /// The request's [margin](Request::margin).
     pub margin: Duration,
     jobs: &'a dyn Jobs,
+    /// The last entry that each fenced world may run, by nonce.
+    fences: BTreeMap<u64, LogIndex>,
     directories: Memo<(FoundingId, Point), Option<Arc<Directory>>>,
     endings: Memo<u64, Ending>,
     openings: Memo<u64, bool>,
@@ -68,6 +70,11 @@ impl<'a> Session<'a> {
             request,
             margin: request.margin(facts.archive_interval()?),
             jobs,
+            fences: (request
+                .replaced
+                .iter()
+                .filter_map(|it| Some((it.nonce, it.fence?.1))))
+            .collect(),
             directories: Memo::default(),
             endings: Memo::default(),
             openings: Memo::default(),
@@ -169,8 +176,13 @@ impl<'a> Session<'a> {
         reaches.then_some(()).ok_or(Failure::Behind)
     }
 
-    /// Whether its deletion or its voters show that the recording lacks no input up to a time, by the nodes' clocks.
+    /// Whether its deletion, its fence or its voters show that the recording lacks no input up to a time, by the nodes' clocks.
     pub(super) fn is_vouched_for(&self, life: &LifeId, time: Timestamp) -> Result<bool> {
-        Ok(self.ending(life)?.is_complete || self.facts.was_idle(life, time)?)
+        let ending = self.ending(life)?;
+        let is_fenced = self
+            .fences
+            .get(&life.nonce)
+            .is_some_and(|it| ending.last >= *it);
+        Ok(ending.is_complete || is_fenced || self.facts.was_idle(life, time)?)
     }
 }

@@ -360,7 +360,10 @@ fn nor_does_a_first_restore_by_name_drop_a_lost_world_whose_name_it_has_taken() 
         fleet.publish("east");
         let taken = Refusal::OthersFailed([("east".into(), Failure::NameTaken)].into());
 
-        for request in [renamed(&west, "west", End), renamed(&first, "old-east", End)] {
+        for request in [
+            renamed(&west, "west", End),
+            renamed(&first, "old-east", End),
+        ] {
             assert_eq!(fleet.plan(request).unwrap_err(), taken);
         }
         fleet.restore(renamed(&second, "eastern", End));

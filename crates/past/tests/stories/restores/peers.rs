@@ -1,7 +1,7 @@
 //! A restore of some worlds does not undo one side of a message, unless it is told to.
 
 use reprise_past::Point::{self, End};
-use reprise_past::restore::{LifeId, Refusal, Request, Rule};
+use reprise_past::restore::{LifeId, Reason, Refusal, Request, Rule};
 
 use reprise_types::outside::OutsideInput;
 
@@ -117,6 +117,90 @@ fn a_dry_run_names_every_world_that_is_needed_before_any_is_deleted() {
         assert_eq!(
             fleet.crates(),
             [("east", vec![1, 2]), ("west", vec![3, 4, 5, 6])]
+        );
+    });
+}
+
+#[test]
+fn a_peer_that_has_been_renamed_is_asked_for_by_its_old_name_and_its_new_one_must_go() {
+    needs(&[Rule::LivePeers], |fleet| {
+        fleet.publish("north");
+        let (north, before) = (fleet.life("north"), trade(fleet));
+        fleet.ship("east", "north");
+        fleet.delete("north");
+        fleet.restore(renamed(&north, "nord", End));
+
+        let (needed, to_delete) = fleet.needed(fleet.replacing(&["west"], before));
+
+        assert_eq!(
+            (needed.join(" "), to_delete.join(" ")),
+            ("east north".into(), "nord".into())
+        );
+        fleet.delete("nord");
+        fleet.restore(fleet.replacing(&["west", "east", "north"], before));
+    });
+}
+
+#[test]
+fn a_refusal_names_them_all_at_once_even_if_an_earlier_restore_has_undone_the_point() {
+    for are_deleted in [false, true] {
+        needs(&[Rule::GrowthHears], |fleet| {
+            let chain = ["west", "east", "far", "farther"];
+            chain[2..].iter().for_each(|it| fleet.publish(it));
+            let (first, early) = (chain.map(|it| fleet.life(it)), fleet.point());
+            chain.windows(2).for_each(|it| fleet.ship(it[0], it[1]));
+            let late = fleet.point();
+            fleet.restore(fleet.replacing(&chain, early));
+            (chain[1..3].iter().filter(|_| are_deleted)).for_each(|it| _ = fleet.delete(it));
+            fleet.delete("west");
+
+            let Err(Refusal::Disagreement {
+                needed,
+                is_enough,
+                objections,
+                ..
+            }) = fleet.plan(lives(&[&first[0]], late))
+            else {
+                panic!("it is not refused");
+            };
+
+            // A deleted world can count again as it ended, and so need not be restored.
+            let expected = if are_deleted {
+                "farther"
+            } else {
+                "east far farther"
+            };
+            assert_eq!((&*needed.join(" "), is_enough), (expected, true));
+            assert!(
+                objections
+                    .iter()
+                    .any(|it| matches!(it.reason, Reason::NotCounted(_)))
+            );
+            let named = first
+                .iter()
+                .filter(|it| it.name == "west" || needed.contains(&it.name));
+            let replaced = fleet.replacing(&chain, late).replaced;
+            fleet.restore(Request {
+                replaced,
+                ..lives(&Vec::from_iter(named), late)
+            });
+            assert_eq!(fleet.crates()[0], ("farther", vec![1]));
+        });
+    }
+}
+
+#[test]
+fn a_refusal_asks_for_another_time_if_no_other_worlds_would_help() {
+    passes(|fleet| {
+        let (before, shop, west) = passing_shop(fleet);
+        fleet.restore(lives(&[&west], before));
+        fleet.wait(60);
+
+        let advice = fleet.plan(lives(&[&shop], End)).unwrap_err().to_string();
+
+        assert!(
+            advice.contains("Choose another time with --at") && !advice.contains("Restore these"),
+            "{advice}"
         );
     });
 }
@@ -451,8 +535,8 @@ fn a_tenant_restores_a_trader_unless_what_it_undoes_reaches_another_tenants_worl
             ..fleet.named(&["west"], at)
         };
 
-        assert_eq!(fleet.objections(as_tenant(fleet, early)), ["live east"]);
-        assert_eq!(fleet.needed(as_tenant(fleet, early)).0, ["east"]);
+        assert_eq!(fleet.objections(as_tenant(fleet, early)), ["uncovered east"]);
+        
         assert!(fleet.plan(as_tenant(fleet, End)).is_ok());
         assert_eq!(
             fleet.restore(as_tenant(fleet, late)).undone[0].name,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_past::Point::{self, End};
 use reprise_past::restore::{Failure, LeftOut, Refusal, Request, Rule};
-use reprise_types::Position;
+use reprise_types::{LogIndex, Position};
 
 use super::operator::{accepting_loss, all, all_except, names, rolled_back};
 use super::{needs, passes};
@@ -241,6 +241,22 @@ fn a_refusal_blames_the_peer_that_takes_a_world_furthest_back() {
             rolled_back(&fleet.restore(idle(all_except(&["north"], End)))),
             ["west"]
         );
+    });
+}
+
+#[test]
+fn a_fence_shows_that_a_world_was_idle_once_the_archive_has_reached_it() {
+    passes(|fleet| {
+        fleet.heartbeat();
+        let (now, last) = (fleet.point(), fleet.game("west").last());
+        let fenced = |last| {
+            let mut request = fleet.replacing(&["west"], now);
+            request.replaced[0].fence = Some((1, last));
+            fleet.plan_from(&fleet.recordings(), request)
+        };
+
+        assert!(fenced(LogIndex(last.0 + 1)).unwrap_err().may_pass_soon());
+        assert!(fenced(last).is_ok());
     });
 }
 
