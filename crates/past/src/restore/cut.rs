@@ -139,13 +139,10 @@ impl Proof {
             return Ok(WorldId::DIRECTORY);
         };
         let time = last.max(source.directory.time) - session.margin;
-        let then = match time < source.directory.time {
-            true => session.directory(source.cluster.id, Point::Time(time))?,
-            false => None,
-        };
-        Ok(then.map_or(source.ledger.newest, |it| {
-            directory::newest_world(&it.tables)
-        }))
+        match time < source.directory.time {
+            true => session.facts.newest_world_by(source.cluster.id, time),
+            false => Ok(source.ledger.newest),
+        }
     }
 
     fn check(self, session: &Session, life: &LifeId, id: Option<WorldId>) -> Result<(), Failure> {

@@ -129,6 +129,8 @@ pub trait Facts: Sync {
     /// A cluster's directory at a point. It is `None` if the recording does not go back so far, or the directory did
     /// not yet record restores.
     fn directory(&self, cluster: FoundingId, at: Point) -> Result<Option<Directory>>;
+    /// The last world that it had listed by a time, or by the start of its recording if that is later.
+    fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId>;
     /// Its last state before `end` in which no deleted world had heard from one of these beyond that position.
     fn directory_within(
         &self,

@@ -273,11 +273,13 @@ impl<'a> Proposal<'a> {
             return Ok(None);
         }
         // A token's ledger hides the names that the token does not cover.
-let last = self.catalog.life(tip.life)?.name;
+        let last = self.catalog.life(tip.life)?.name;
         if !self.catalog.ledger.covers(&last) {
-    return Ok(Some(Conflict::of(&change.life, Reason::NotCovered(name))));
-}
-if self.is_live(peer.line) { return conflict(Reason::Live(last), None); }
+            return Ok(Some(Conflict::of(&change.life, Reason::NotCovered(name))));
+        }
+        if self.is_live(peer.line) {
+            return conflict(Reason::Live(last), None);
+        }
         // The final receipts of a line that is undone must be those of the last state that counted.
         let extent = Extent::Undone;
         let undone = (tip.extent == Extent::Whole).then_some(Line { extent, ..tip });

@@ -76,9 +76,9 @@ pub struct Objection {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
     /// The peer is live.
-Live(String),
-/// The peer is another tenant's, and so may be live.
-NotCovered(String),
+    Live(String),
+    /// The peer is another tenant's, and so may be live.
+    NotCovered(String),
     /// The peer has heard from log that would not count.
     KeepsItsSide(String),
     /// The log has heard from a part of the peer's that does not count.
@@ -264,8 +264,11 @@ impl fmt::Display for Objection {
                 out,
                 "this changes the side that `{world}` has of its messages with `{peer}`, which is live"
             ),
-            Reason::NotCovered(peer) => write!(out, "`{world}` has dealt with `{peer}`, which this token does not cover"),
-Reason::KeepsItsSide(peer) => write!(
+            Reason::NotCovered(peer) => write!(
+                out,
+                "`{world}` has dealt with `{peer}`, which this token does not cover"
+            ),
+            Reason::KeepsItsSide(peer) => write!(
                 out,
                 "`{peer}` keeps its side of messages with `{world}` that this leaves undone"
             ),

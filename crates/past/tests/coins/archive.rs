@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use reprise_directory::heard_by_deleted;
+use reprise_directory::{heard_by_deleted, newest_world};
 use reprise_past::Point;
 use reprise_past::restore::{
     Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
@@ -115,6 +115,16 @@ impl Facts for Archive<'_> {
         let is_in = |it: &(i64, _)| at.time().is_none_or(|time| timestamp(it.0) <= time);
         let position = cluster.log[1..=cluster.archived].partition_point(is_in);
         Ok((position >= cluster.floor).then(|| self.directory_at(cluster, position)))
+    }
+
+    fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId> {
+        let own = self.cluster(cluster);
+        let state = self.directory(cluster, Point::Time(time))?;
+        Ok(newest_world(
+            &state
+                .unwrap_or_else(|| self.directory_at(own, own.floor))
+                .tables,
+        ))
     }
 
     fn directory_within(

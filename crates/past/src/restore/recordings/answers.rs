@@ -77,6 +77,17 @@ impl Facts for Recordings {
         }))
     }
 
+    fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId> {
+        let life = self.life(&LifeId::directory(cluster))?;
+        let state = life
+            .state(Point::Time(time))
+            .or_else(|error| match error.downcast_ref() {
+                Some(&Unrecorded::Earlier(start)) => life.state(Point::Position(start)),
+                _ => Err(error),
+            })?;
+        Ok(reprise_directory::newest_world(state.world.tables()))
+    }
+
     fn directory_within(
         &self,
         cluster: FoundingId,

@@ -229,7 +229,7 @@ impl Fleet {
         let shown = objections.into_iter().map(|it| match it.reason {
             Reason::Live(peer) => format!("live {peer}"),
             Reason::NotCovered(peer) => format!("uncovered {peer}"),
-Reason::KeepsItsSide(peer) => format!("keeps {peer}"),
+            Reason::KeepsItsSide(peer) => format!("keeps {peer}"),
             Reason::NotCounted(peer) => format!("undone {peer}"),
             Reason::Foreign(peer) => format!("foreign {peer}"),
             Reason::Unrecorded(peer) => format!("unrecorded {peer}"),

@@ -535,8 +535,11 @@ fn a_tenant_restores_a_trader_unless_what_it_undoes_reaches_another_tenants_worl
             ..fleet.named(&["west"], at)
         };
 
-        assert_eq!(fleet.objections(as_tenant(fleet, early)), ["uncovered east"]);
-        
+        assert_eq!(
+            fleet.objections(as_tenant(fleet, early)),
+            ["uncovered east"]
+        );
+
         assert!(fleet.plan(as_tenant(fleet, End)).is_ok());
         assert_eq!(
             fleet.restore(as_tenant(fleet, late)).undone[0].name,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_past::Point::{self, End};
-use reprise_past::restore::{Failure, LeftOut, Refusal, Request, Rule};
+use reprise_past::restore::{Failure, LeftOut, LifeId, Refusal, Request, Rule};
 use reprise_types::{LogIndex, Position};
 
 use super::operator::{accepting_loss, all, all_except, names, rolled_back};
@@ -144,6 +144,21 @@ fn a_world_that_was_made_just_before_the_loss_is_made_again_although_the_archive
         );
         fleet.publish("stub");
         assert_eq!(fleet.crates()[0], ("stub", vec![1]));
+    });
+}
+
+#[test]
+fn so_it_is_if_the_directorys_recording_begins_within_the_margin() {
+    passes(|fleet| {
+        fleet.directory.archive_snapshot();
+        fleet.remove_files(&LifeId::directory(fleet.cluster), "log");
+        let bucket = std::mem::take(&mut fleet.own_bucket);
+        fleet.create("stub");
+        fleet.own_bucket = bucket;
+        fleet.worlds.remove("stub");
+        fleet.lose();
+
+        assert_eq!(names(&fleet.restore(all(End))), ["east", "stub", "west"]);
     });
 }
 
