@@ -81,7 +81,9 @@ Each rule has a planted bug, and a directed scenario that catches it in its firs
 | `deletions-hand-over-nothing` | 43 |
 | `pending-names-refuse` | None of 100. A refusal loses no crate |
 
-Those figures are from before the histories had matches, forced deletions and a short retention, which found nothing more. They still have no lost disks or old archives, and are too short for a match's archive to expire.
+Those figures are from before the histories had matches, forced deletions and a short retention. With those, 1 of 400 seeds found a needless refusal in the planner:
+if the margin reached back before the directory's recording, no world counted as newborn, and one with an empty archive stopped the restore.
+They still have no lost disks or old archives, and are too short for a match's archive to expire.
 After an accepted loss or a forced deletion they check only that every message settles.
 
 ## The cost
