@@ -81,6 +81,9 @@ A fence must be lifted if the command dies, and must never be lifted once the re
 The scenario `held_world_gets_a_primary_that_is_behind` has the second and third rows' failure, and catches the planted `release-by-a-stale-directory`.
 The cost is that a world stays fenced while the directory is down, and for up to 30 s after its command has died.
 
+We first refused a second run's fence until the first had lapsed. An outside check showed that a killed `--replace` could then not simply be run again.
+Now the later run takes the fence over under a new number, which is as safe, since the earlier run's record names the old one.
+
 The record deletes the world without an end in its own log, so nothing would have marked its archive as complete. Marking it at the fence is wrong, since
 a restart would forget to take the mark away. Instead the primary stays for up to 5 s after the deletion, and marks its hold as its end. If it dies just then,
 the mark is missing, and a later restore of that life is more cautious than it need be.
@@ -117,6 +120,8 @@ A restore by name that goes back over dealings with an expired match needs `--ac
 Six jobs remove archives at once, and each match takes about ten requests. At 20 ms a request that is thirty matches a second (reasoned, not measured).
 
 ## What it costs
+
+A fenced world stays awake, so `restore --all --replace` loads every sleeping world at once. We have not tried that with more than fit in memory.
 
 Ten tables and eleven rules, which count towards the directory's hash only once they are written, so older directories keep their hashes. A snapshot below revision 8
 leaves them out. An idle world does nothing new. `GET /v1/restores` builds the whole ledger on a gateway's thread, which is some megabytes for 20,000 worlds.

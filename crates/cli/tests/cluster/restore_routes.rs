@@ -74,7 +74,9 @@ fn a_fenced_world_stands_still_through_a_failover_and_goes_on_once_the_fence_is_
     assert_eq!(fence(&stage), first);
     wait_until_fenced(&stage);
 
-    ask(&stage, "DELETE", "restores/7", b"").unwrap();
+    let later = ask(&stage, "PUT", "worlds/mischief/fence?restore=8", b"").unwrap();
+    assert_ne!(later["fence"], first["fence"]);
+    ask(&stage, "DELETE", "restores/8", b"").unwrap();
     stage.run("write", json!({"text": "after"}));
     assert_says(
         replace(&stage, &first).unwrap_err(),

@@ -23,7 +23,8 @@ pub fn fences(tables: &Tables) -> impl Iterator<Item = Fence> {
     tables.rows(FENCES).map(unpack)
 }
 
-/// Fences a world for one run of a restore, or renews that fence.
+/// Fences a world for one run of a restore, or renews that fence. Another run may have died, so its fence gives way, and
+/// its record is then refused.
 pub fn fence(world: WorldId, restore: u64) -> Invocation {
     Rule::Fence.call(&(world, restore))
 }
@@ -48,19 +49,10 @@ pub(super) fn put_up(
     (world, restore): (WorldId, u64),
     time: Timestamp,
 ) -> Ruled {
-    let row = crate::world(store.tables(), world);
-    let name = row
-        .ok_or_else(|| superseded("that world has been deleted"))?
-        .name;
+    crate::world(store.tables(), world).ok_or_else(|| superseded("that world has been deleted"))?;
     let number = match fence_of(store.tables(), world) {
         Some(it) if it.restore == restore => it.number,
-        Some(_) => {
-            let seconds = FENCE_LEASE.as_secs();
-            return Err(superseded(format_args!(
-                "another restore has fenced `{name}`, and if that has died its fence lapses within {seconds} s"
-            )));
-        }
-        None => {
+        _ => {
             update_summary(store, |it| it.last_fence += 1)?;
             summary(store.tables()).last_fence
         }

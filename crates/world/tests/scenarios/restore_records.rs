@@ -431,13 +431,14 @@ fn a_world_is_replaced_only_under_the_fence_that_has_held_it_all_along() {
         cluster.call(directory::lapse_fences()).unwrap();
     };
     let lapsed = fence(&mut cluster);
-    assert_refused(
-        cluster.call(directory::fence(world, 8)),
-        "another restore has fenced",
-    );
     wait(&mut cluster, FENCE_LEASE);
+    assert_eq!(directory::fence_of(cluster.tables(), world), None);
+    let overtaken = fence(&mut cluster);
+    cluster.call(directory::fence(world, 8)).unwrap();
     let renewed = fence(&mut cluster);
-    assert_refused(cluster.write(&lapsed), "fence has been lifted");
+    for record in [lapsed, overtaken] {
+        assert_refused(cluster.write(&record), "fence has been lifted");
+    }
 
     for _ in 0..3 {
         wait(&mut cluster, FENCE_LEASE / 2);
