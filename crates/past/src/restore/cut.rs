@@ -139,13 +139,10 @@ impl Proof {
             return Ok(WorldId::DIRECTORY);
         };
         let time = last.max(source.directory.time) - session.margin;
-        let then = match time < source.directory.time {
-            true => session.directory(source.cluster.id, Point::Time(time))?,
-            false => None,
-        };
-        Ok(then.map_or(source.ledger.newest, |it| {
-            directory::newest_world(&it.tables)
-        }))
+        match time < source.directory.time {
+            true => session.facts.newest_world_by(source.cluster.id, time),
+            false => Ok(source.ledger.newest),
+        }
     }
 
     fn check(self, session: &Session, life: &LifeId, id: Option<WorldId>) -> Result<(), Failure> {
@@ -197,6 +194,8 @@ impl Attempt<'_> {
                 };
                 (wanted, Some(life.id))
             }));
+            let successors = worlds.values().filter(|it| it.parent.is_some());
+            self.search.successors = successors.map(|it| it.nonce).collect();
             self.admit(new)?;
             self.search.limit_newest(source.ledger.newest);
             self.search.settle();
@@ -344,8 +343,10 @@ impl Attempt<'_> {
         let whole_until = (self.proof.time(session.margin))
             .unwrap_or_else(|| source.directory.time - session.margin);
         let whole_until = whole_until.min(self.search.earliest_undone.unwrap_or(whole_until));
+        // A member whose archive lacks its opening may have traded all the same.
+        let may_trade = |it: &Member| it.asked.can_trade || !it.asked.is_open;
         let is_safe = forced_at <= whole_until - MAX_CLOCK_SKEW
-            || !self.search.members.values().any(|it| it.asked.can_trade)
+            || !self.search.members.values().any(may_trade)
             || session.request.accepts_loss
             || session.lacks(Rule::RecentForced);
         (is_safe.then_some(())).ok_or(Refusal::RecentForcedDeletion(forced_at))
@@ -361,6 +362,7 @@ fn superseded(worlds: Vec<Wanted>) -> Refusal {
     Refusal::Disagreement {
         needed: Vec::new(),
         to_delete: Vec::new(),
+        is_enough: false,
         objections: worlds.into_iter().map(objection).collect(),
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use reprise_directory::heard_by_deleted;
+use reprise_directory::{heard_by_deleted, newest_world};
 use reprise_past::Point;
 use reprise_past::restore::{
     Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
@@ -117,6 +117,16 @@ impl Facts for Archive<'_> {
         Ok((position >= cluster.floor).then(|| self.directory_at(cluster, position)))
     }
 
+    fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId> {
+        let own = self.cluster(cluster);
+        let state = self.directory(cluster, Point::Time(time))?;
+        Ok(newest_world(
+            &state
+                .unwrap_or_else(|| self.directory_at(own, own.floor))
+                .tables,
+        ))
+    }
+
     fn directory_within(
         &self,
         cluster: FoundingId,
@@ -154,6 +164,11 @@ impl Facts for Archive<'_> {
         let life = self.replay(life);
         let parent = (life.parent).filter(|it| it.1 > 0 && life.log[life.archived].is_open);
         Ok(parent.map(|it| (self.model.id_of(it.0), Position(it.1 as u64))))
+    }
+
+    fn has_opened(&self, life: &LifeId) -> Result<bool> {
+        let life = self.replay(life);
+        Ok(life.log[life.archived].is_open)
     }
 
     fn is_recorded(&self, life: &LifeId) -> Result<bool> {
