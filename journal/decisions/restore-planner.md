@@ -2,7 +2,7 @@
 
 **The problem.** The plan of a restore lived in the command, in 62 methods that read the bucket and the cluster while they decided. Only tests on real nodes
 could run it, and each batch of patches brought new bugs. **The choice.** The plan is a pure function in `past`, from the facts of an archive and a
-cluster's ledger to a record or a typed refusal. A model drives it, with the directory's real rules, and counts coins. **The figure.** It passed 120,000 random histories with 2.9 million restores, after six faults that
+cluster's ledger to a record or a typed refusal. A model drives it, with the directory's real rules, and counts coins. **The figure.** It passed 160,000 random histories with 3.8 million restores, after six faults that
 took from 400 to 27,000 histories each to find.
 
 The [directory's part](restores-by-record.md) and [what a world hears](what-a-world-hears.md) have entries of their own. This one supersedes most of [the restore plan](restore-plan.md).
@@ -71,11 +71,12 @@ The pending position is now only a fallback.
 
 ## What others found
 
-A check on real nodes found no lost coin, but advice that could not work. We had named a peer by its present name, and tried the life of its line that still counts. A command finds a life by the name that it had at the point,
+A check on real nodes found advice that could not work. We had named a peer by its present name, and tried the life of its line that still counts. A command finds a life by the name that it had at the point,
 so a renamed peer could not be restored as advised, and a point that had been undone took one refusal for each hop. The advice now follows the command, and says when only another time will do.
 
 The simulator found a needless refusal once in 400 histories. A world that was born just before the loss was not known for new if the directory's recording began within the margin.
 A test of the command found a silent loss: the forebears of a life from a cluster that is not replaced were not read.
+The check on real nodes found another, in an archive with no directory: a world kept the outcome of a message to a newborn one of which the archive had nothing. It now goes back, if it first met that one within the margin.
 
 ## Scale
 

@@ -240,6 +240,7 @@ impl Attempt<'_> {
         let ends = ends.into_iter().collect::<Result<Vec<_>, _>>()?;
         let mut deleted = Vec::from_iter(listing.deleted.iter().zip(ends));
         loop {
+            self.rule_out_unborn();
             self.search.settle();
             let is_beyond = |(&nonce, peer): (&u64, &Dealing)| {
                 let life = LifeId::of_peer(nonce, peer);
@@ -259,6 +260,43 @@ impl Attempt<'_> {
             }
             self.admit(Vec::from_iter(free.into_iter().map(|it| (it, None))))?;
         }
+    }
+
+    /// With no directory, a peer is not yet born if it was first met within the margin and its archive has no module.
+    /// An earlier one with no archive has ended, and its folder has been removed.
+    fn rule_out_unborn(&mut self) {
+        let session = self.session;
+        let members = Vec::from_iter(self.search.members.values());
+        let last = match self.proof {
+            Proof::Time(last) | Proof::Heartbeat { last, .. } => Some(last),
+            Proof::None => members.iter().map(|it| it.asked.time).max(),
+        };
+        let Some(since) = last
+            .filter(|_| !session.lacks(Rule::FutureWorlds))
+            .map(|it| it - session.margin)
+        else {
+            return;
+        };
+        let unborn = session.map(Work::Replay, &members, |member| {
+            let heard = member.asked.heard.iter();
+            let mut strangers = Vec::from_iter(heard.filter(|it| !self.listed.contains_key(it.0)));
+            if !strangers.is_empty() {
+                let earlier = session.standing(&member.life, Point::Time(since));
+                strangers.retain(|it| {
+                    earlier
+                        .as_ref()
+                        .is_ok_and(|then| !then.heard.contains_key(it.0))
+                });
+            }
+            let lives = strangers
+                .into_iter()
+                .map(|(&nonce, peer)| LifeId::of_peer(nonce, peer));
+            let is_unborn = |it: &LifeId| {
+                session.ending(it).is_ok_and(|it| !it.is_complete) && session.is_stub(it)
+            };
+            Vec::from_iter(lives.filter(is_unborn).map(|it| it.nonce))
+        });
+        (unborn.concat().into_iter()).for_each(|it| self.search.keep(it, Position(0)));
     }
 
     /// Every end is fixed before any replay, since the archives of a live cluster grow meanwhile.

@@ -117,6 +117,26 @@ fn an_archive_with_no_directory_is_cut_by_a_listing_and_recorded_from_then_on() 
 }
 
 #[test]
+fn there_a_world_goes_back_for_a_new_peer_that_the_archive_lacks_but_not_for_an_old_one() {
+    needs(&[Rule::FutureWorlds], |fleet| {
+        at_seven(fleet);
+        fleet.ship("west", "east");
+        let old = fleet.delete("east");
+        fleet.remove_files(&old, "");
+        fleet.wait(3600);
+        fleet.publish("young");
+        fleet.send("west", "young");
+        (0..2).for_each(|_| _ = fleet.advance("west", "young"));
+        let on_its_way = fleet.game("west").world.position();
+        fleet.advance("west", "young");
+        fleet.remove_files(&fleet.life("young"), "");
+        let request = lose_and_list(fleet, &["west"], &[]);
+
+        assert_eq!(fleet.restore(request).worlds[0].position, on_its_way);
+    });
+}
+
+#[test]
 fn there_a_deleted_world_whose_name_was_used_again_does_not_lose_its_last_message_unnoticed() {
     passes(|fleet| {
         at_seven(fleet);
