@@ -45,6 +45,9 @@ A replay asks the world whom each stretch of log dealt with (`World::watch_deali
 Where the sender's primary used to give up, it now looks the receiver up in the directory. If the line has another life, it logs `Follow`, which binds the messages to that one. If the line is pending it waits, and so does a message for a pending name.
 The successor has its parent's inboxes, so a repeat runs nothing. A primary acts only on a view of the directory that lists its own world, since an older view may lack the restore and have the final receipts of a life that is undone.
 
+A receiver that the directory has never listed was waited for for ten minutes, from the start again under each new primary, and later messages to its name queued behind. An outside check met that after a restore by an earlier release.
+One fresh read of the directory proves that such a receiver is of another cluster, so the wait is gone. `crate_is_bound_to_a_world_of_another_cluster` failed with it.
+
 The successor may have another name. There were three ways to allow for that.
 
 | Option | Verdict |
@@ -92,4 +95,3 @@ After an accepted loss or a forced deletion they check only that every message s
 - Binding a message to a known peer costs one look-up, and to a new peer one row that the receipt would have made anyway (reasoned).
 - A deletion carries 16 bytes for each listed peer.
 - A message for a successor that is deleted before it opens ends as `Unknown`, since that life has no inboxes to leave.
-- A message that is bound to a world of an earlier cluster, which left no final receipts and was not restored, may still wait ten minutes before it ends as `Unknown`.

@@ -257,8 +257,6 @@ pub(crate) const CROWDED_PASS_GAP: Duration = Duration::from_millis(4);
 pub(crate) const MAX_OWED_RECEIPTS: usize = 4096;
 /// How long a node keeps its links to a receiver, and remembers its primary, after the last message.
 pub(crate) const CHANNEL_LINGER: Duration = Duration::from_secs(30);
-/// How long a receiver that the directory has never listed is waited for.
-pub(crate) const UNLISTED_RECEIVER_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long the directory's executor may stand still before its node hands over the worlds that have messages to send.
 pub(crate) const STUCK_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A world's HTTP calls that may be under way.

@@ -21,7 +21,7 @@ use super::receivers::{Whereabouts, follow, goes_on, is_listed, whereabouts};
 use super::{Pass, Repeated, input_of, mail_of, post};
 use crate::commit::beginning::address_of;
 use crate::host::context::Context;
-use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT, UNLISTED_RECEIVER_TIMEOUT};
+use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT};
 
 #[derive(Default)]
 pub(super) struct Channel {
@@ -130,7 +130,7 @@ impl Channel {
             let subject = Subject::new(to, head.stream);
             if self.subject.replace(subject) != Some(subject) {
                 (self.node, self.receipt, self.in_flight) = Default::default();
-                self.settling = Repeated::default();
+                (self.settling, self.unlisted_since) = Default::default();
                 if to.name != name {
                     pass.renamed.insert(head.stream, name.to_owned());
                 }
@@ -347,8 +347,8 @@ impl Channel {
             Whereabouts::Ended(settlement) => settlement,
             Whereabouts::Unknown => {
                 let since = *self.unlisted_since.get_or_insert(context.now());
-                let due = since + UNLISTED_RECEIVER_TIMEOUT;
-                if !(context.has_come(due) && context.knows_directory_at(due)) {
+                // It was listed before the message was bound, unless it is of another cluster.
+                if !context.knows_directory_at(since) {
                     return true;
                 }
                 Settlement::Gone(to.clone())

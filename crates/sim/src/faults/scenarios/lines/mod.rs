@@ -196,6 +196,24 @@ impl Simulation {
         operator.finish()
     }
 
+    /// An earlier release has restored the sender with no record, and the new cluster has yet to reach the receiver's id.
+    pub(super) fn crate_is_bound_to_a_world_of_another_cluster(&mut self) -> Checked {
+        let mut operator = self.open_two_towns()?;
+        operator.create(NORTH)?;
+        operator.ship(WEST, NORTH)?;
+        operator.until_bound(WEST, NORTH)?;
+        let position = operator.world(WEST).expect("it is live").position();
+        operator.until_archived(WEST)?;
+        let state = operator.replay(&operator.life_of(WEST), position)?;
+
+        operator.lose_cluster()?;
+        operator.census.has_accepted_loss = true;
+        operator.send_state(WEST, &state)?;
+        operator.hold(WEST, false)?;
+        operator.until_answered(WEST)?;
+        operator.finish()
+    }
+
     /// The towns accept the names of both. The match must send nothing, and expire all the same.
     pub(super) fn match_of_a_fork_ships_a_crate(&mut self) -> Checked {
         const FORK: &str = "town-staging";
