@@ -86,13 +86,6 @@ impl Archive {
             || (self.heartbeats.get(&*self.bucket)?).was_idle(self.life(), last, time))
     }
 
-    /// The latest time at which it is known to have had every input of its world's.
-    pub fn whole_until(&self) -> Result<Option<Timestamp>> {
-        let (heartbeats, end) = (self.heartbeats.get(&*self.bucket)?, self.end()?);
-        let mut times = self.vouchers(&self.heartbeats)?.into_iter();
-        Ok(times.rfind(|&it| heartbeats.was_idle(self.life(), end, it)))
-    }
-
     /// When a voter last spoke of it, by that voter's clock.
     pub fn last_vouched(&self) -> Result<Option<Timestamp>> {
         Ok(self.vouchers(&self.heartbeats)?.pop_last())
