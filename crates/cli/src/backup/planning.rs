@@ -348,9 +348,10 @@ impl<'a> Planner<'a> {
             request.cluster = Some(*other);
             plan = recordings.plan(&request);
         }
-        if !matches!(plan, Err(Refusal::NoDirectory)) {
-            return Ok(plan?);
-        }
+        let refusal = match plan {
+            Err(refusal) if self.wants_listing(&refusal, &request, recordings)? => refusal,
+            plan => return Ok(plan?),
+        };
         let lister = Lister {
             source: &flags.source,
             facts: recordings,
@@ -362,8 +363,34 @@ impl<'a> Planner<'a> {
             assumes_deleted: flags.assume_deleted,
             accepts_loss: flags.accept_loss,
         };
-        request.listing = Some(lister.list()?);
+        request.listing = Some(match lister.list() {
+            Err(_) if refusal != Refusal::NoDirectory => return Err(refusal.into()),
+            listing => listing?,
+        });
         Ok(recordings.plan(&request)?)
+    }
+
+    /// Whether the source cluster has no directory, and all of its worlds must be known. So they must for the first
+    /// trader that a new cluster takes from the one that it replaces, since that makes the others pending.
+    fn wants_listing(
+        &self,
+        refusal: &Refusal,
+        request: &Request,
+        facts: &dyn Facts,
+    ) -> Result<bool> {
+        let (Refusal::Disagreement { .. }, Scope::Named(wanted), Some(ledger)) =
+            (refusal, &request.scope, &request.ledger)
+        else {
+            return Ok(*refusal == Refusal::NoDirectory);
+        };
+        if ledger.generation > 0 || !self.shares_archive(ledger)? {
+            return Ok(false);
+        }
+        let cluster = facts.birth(&wanted[0].from)?.map(|it| it.cluster);
+        Ok(!facts
+            .clusters()?
+            .iter()
+            .any(|it| it.has_directory && Some(it.id) == cluster))
     }
 
     /// The life that each named world comes from.

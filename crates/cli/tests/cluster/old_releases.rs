@@ -108,7 +108,7 @@ fn a_restore_says_that_a_releases_archive_does_not_know_its_templates() {
 #[test]
 fn an_empty_cluster_gets_every_world_of_each_releases_archive() {
     for release in Release::all() {
-        let stage = Stage::of_size(1, "bank", &[], &[]);
+        let stage = Stage::start_alone("bank", &[], &[]);
         let archive = release.path("archive");
 
         let answer = stage.order(&format!("restore --all --archive={}", archive.display()));

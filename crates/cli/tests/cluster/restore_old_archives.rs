@@ -13,14 +13,15 @@ use crate::rig::{Stage, assert_says, wait_until};
 /// One node that stays at a revision.
 fn cluster_at(revision: u8, folder: &TempDir, worlds: &[&'static str]) -> Stage {
     let revision = format!("--max-revision={revision}");
-    let flags = ["--", &flag(folder), "--archive-interval=100ms", &revision];
-    let stage = Stage::of_size(1, "caravan", worlds, &flags);
-    stage.wait_to_serve(0);
-    stage
+    Stage::start_alone(
+        "caravan",
+        worlds,
+        &[&flag(folder), "--archive-interval=100ms", &revision],
+    )
 }
 
 fn empty_cluster() -> Stage {
-    Stage::of_size(1, "caravan", &[], &[])
+    Stage::start_alone("caravan", &[], &[])
 }
 
 /// Ends a cluster of revision 7, once the archive has its worlds' logs and births.
@@ -52,6 +53,24 @@ fn a_time_gives_the_worlds_of_that_time_and_folders_that_hold_no_world_are_passe
         empty_cluster().order(&restore)["worlds"],
         json!({"restored": ["late", "west"]})
     );
+}
+
+#[test]
+fn a_trader_comes_back_first_and_its_peer_waits() {
+    let folder = TempDir::new().unwrap();
+    let old = cluster_at(7, &folder, &["west", "east"]);
+    old.order("messages accept west --world east");
+    old.run("stock", json!({"first": 1, "count": 2}));
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    lose(old, &folder);
+    let (new, archive) = (cluster_at(8, &folder, &[]), flag(&folder));
+
+    new.order(&format!("restore --world west {archive}"));
+    assert_eq!(new.order("world list")["pending"], json!(["east"]));
+    new.order(&format!("restore --all {archive}"));
+
+    assert_eq!([crates(&new, "east"), crates(&new, "west")], [[1], [2]]);
 }
 
 #[test]

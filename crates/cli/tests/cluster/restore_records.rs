@@ -9,10 +9,11 @@ use crate::rig::{Stage, assert_says, delayed_request, held_request, run, wait_un
 
 /// One node that archives to the folder.
 fn cluster(folder: &TempDir, worlds: &[&'static str]) -> Stage {
-    let flags = ["--", &flag(folder), "--archive-interval=100ms"];
-    let stage = Stage::of_size(1, "caravan", worlds, &flags);
-    stage.wait_to_serve(0);
-    stage
+    Stage::start_alone(
+        "caravan",
+        worlds,
+        &[&flag(folder), "--archive-interval=100ms"],
+    )
 }
 
 /// The west has six crates, and the others take its messages.
@@ -247,7 +248,7 @@ fn life_of(stage: &Stage) -> String {
 fn a_cluster_that_cannot_record_a_restore_says_so_and_takes_a_copy() {
     let (old, _folder, archive) = traders();
     life_of(&old);
-    let behind = Stage::of_size(1, "caravan", &[], &["--", "--max-revision=7"]);
+    let behind = Stage::start_alone("caravan", &[], &["--max-revision=7"]);
     let restore = format!("restore --world west {archive}");
 
     assert_says(
