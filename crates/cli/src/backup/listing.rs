@@ -3,6 +3,7 @@
 //! Nothing there records what an earlier restore undid. Where that could matter, the listing is refused and not guessed at.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -74,15 +75,39 @@ impl Lister<'_> {
         listed
             .retain(|it| it.kind != Kind::Unopened || cluster.is_none() || it.cluster() == cluster);
         listed.retain(|it| !self.except.contains(&it.name) || it.cluster() == cluster);
-        self.check_no_peer_left_out(&listed)?;
+        let doubtful = self.doubtful(&listed)?;
+        listed.retain(|it| !doubtful.contains(&it.name));
         if listed.iter().any(|it| it.birth.is_none()) {
             note_missing_terms();
         }
+        let mut deleted = wanted(self.lately_deleted(deleted, &listed, cluster)?)?;
+        let worlds = wanted(listed)?;
+        self.name_after_successors(&mut deleted, &worlds)?;
         Ok(Listing {
             cluster,
-            deleted: wanted(self.lately_deleted(deleted, &listed, cluster)?)?,
-            worlds: wanted(listed)?,
+            worlds,
+            deleted,
         })
+    }
+
+    /// A deleted world must not come back beside one that has taken its place. It cannot if it wants that one's name.
+    fn name_after_successors(&self, deleted: &mut [Wanted], listed: &[Wanted]) -> Result<()> {
+        let possible = (listed.iter().chain(&*deleted)).filter(|_| !deleted.is_empty());
+        let links = side_by_side(possible, self.jobs, |world| {
+            // If it cannot be read, the plan says why.
+            let parent = self.facts.parent(&world.from).unwrap_or_default();
+            Ok(parent.map(|it| (it.0.nonce, world.from.clone())))
+        })?;
+        let children = BTreeMap::from_iter(links.into_iter().flatten());
+        for world in deleted {
+            let line = successors(children.get(&world.from.nonce), |it| {
+                children.get(&it.nonce)
+            });
+            if let Some(last) = line.take(children.len()).last() {
+                world.name.clone_from(&last.name);
+            }
+        }
+        Ok(())
     }
 
     /// The life that had the name at the point if one did, after those that had been deleted by then.
@@ -212,10 +237,11 @@ impl Lister<'_> {
     }
 
     /// Fails if a world has heard from a life that was never deleted, and that a later one of its name has replaced.
-    fn check_no_peer_left_out(&self, listed: &[Entry]) -> Result<()> {
+    /// Such a world may be excepted. Those are returned, and must not wait to be restored as sound ones do.
+    fn doubtful(&self, listed: &[Entry]) -> Result<BTreeSet<String>> {
         let nonces = BTreeMap::from_iter(listed.iter().map(|it| (&it.name, it.life.life().nonce)));
         let doubtful =
-            (listed.iter()).filter(|it| !self.accepts_loss && !self.except.contains(&it.name));
+            (listed.iter()).filter(|it| !self.accepts_loss || self.except.contains(&it.name));
         let pairs = side_by_side(doubtful, self.jobs, |world| {
             // If it cannot be replayed, the plan says why.
             let standing = self
@@ -229,16 +255,15 @@ impl Lister<'_> {
                     && (world.cluster().is_none()
                         || life.birth()?.map(|it| it.cluster) == world.cluster())
                 {
-                    return Ok(Some(format!(
-                        "`{}` with life {} of `{name}`",
-                        world.name,
-                        life.life()
-                    )));
+                    let pair = format!("`{}` with life {} of `{name}`", world.name, life.life());
+                    return Ok(Some((world.name.clone(), pair)));
                 }
             }
             Ok(None)
         })?;
-        let pairs = Vec::from_iter(pairs.into_iter().flatten());
+        let (excepted, pairs): (Vec<_>, Vec<_>) =
+            (pairs.into_iter().flatten()).partition(|it| self.except.contains(&it.0));
+        let pairs = Vec::from_iter(pairs.into_iter().map(|it| it.1));
         ensure!(
             pairs.is_empty(),
             "some worlds have exchanged messages with a life that was never deleted and is not restored: {}. An \
@@ -246,7 +271,7 @@ impl Lister<'_> {
              --life, or add --accept-loss",
             pairs.join(", ")
         );
-        Ok(())
+        Ok(excepted.into_iter().map(|it| it.0).collect())
     }
 
     /// A deletion completes a world's archive at once, while those of its peers are an interval behind. So these may

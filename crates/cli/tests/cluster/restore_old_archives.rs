@@ -139,6 +139,7 @@ fn an_undone_world_does_not_return_unasked_from_an_archive_that_names_no_cluster
 
     third.order(&format!("{restore} --except young"));
     assert_eq!(crates(&third, "west"), [1, 2]);
+    assert_eq!(third.order("world list")["pending"], json!([]));
 }
 
 #[test]
