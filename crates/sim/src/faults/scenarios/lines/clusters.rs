@@ -1,8 +1,6 @@
 //! Clusters that follow each other in one run. Each has new machines and new checks, and all share the archive.
 
-use std::time::Duration;
-
-use reprise_types::{FoundingId, Revision, WorldId};
+use reprise_types::{FoundingId, Position, Revision, WorldId};
 
 use super::super::script::ms;
 use super::count::Census;
@@ -34,9 +32,9 @@ const FAULTS: [Fault; 14] = [
 ];
 
 impl<'a> Operator<'a> {
-    /// Founds the first cluster, which archives at this interval and has no games.
-    pub(super) fn new(sim: &'a mut Simulation, interval: Duration) -> Checked<Self> {
-        sim.backups = Some(Backups::reliable(interval, sim.dice.fork()));
+    /// Founds the first cluster, which has this archive and no games.
+    pub(super) fn new(sim: &'a mut Simulation, backups: Backups) -> Checked<Self> {
+        sim.backups = Some(backups);
         let settings = sim.settings.clone();
         let mut operator = Self {
             sim,
@@ -53,6 +51,7 @@ impl<'a> Operator<'a> {
     pub(super) fn lose_cluster(&mut self) -> Checked {
         self.say("the cluster is lost".into());
         self.take_census();
+        self.census.seen_at = Position(0);
         self.sim.backups().block(None);
         self.found_cluster(self.sim.settings.clone())
     }
