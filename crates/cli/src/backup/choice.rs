@@ -133,9 +133,12 @@ impl Origin {
                 Ok(Access::Open) => {}
                 // A token need not be for the old name, which may be another tenant's in this cluster.
                 Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => {}
-                // A run that was cut short may have made the world, and not yet named its testers.
+                // A copy that was cut short may have been made, and not yet been given its testers.
                 Ok(Access::Closed(none))
-                    if none.is_empty() && own.is_some() && !is_live(world)? => {}
+                    if none.is_empty()
+                        && own.is_some()
+                        && world.world != old.world
+                        && !is_live(world)? => {}
                 closed => return Ok(closed?.testers()),
             }
         }

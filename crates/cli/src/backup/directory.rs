@@ -1,11 +1,13 @@
 //! What a restore asks of its cluster's directory: the ledger, the record, and the fences around worlds that it replaces.
 
+use std::collections::BTreeSet;
+use std::iter::successors;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use reprise_directory::{FENCE_LEASE, Ledger, Place, Record};
+use reprise_directory::{FENCE_LEASE, Ledger, Life, Place, Record};
 use reprise_types::{LogIndex, WorldNonce, wire};
 use serde_json::Value as Json;
 
@@ -33,6 +35,22 @@ pub(super) fn ledger(cluster: &Cluster) -> Result<Ledger> {
 pub(super) fn source_of(ledger: &Ledger, name: &str) -> Option<Place> {
     let created = || ledger.worlds.values().find(|it| it.name == name)?.parent;
     (ledger.pending.get(name).map(|it| ledger.source(it))).or_else(created)
+}
+
+/// The lives that count in a life's line, and that it does not come from. The earliest is first.
+pub(super) fn lives_beyond(ledger: &Ledger, life: u64) -> Vec<&Life> {
+    let path = |last| {
+        successors(ledger.life(last), |it| ledger.life(it.parent?.life)).take(ledger.lives.len())
+    };
+    let tip = ledger.life(life).and_then(|it| ledger.lines.get(&it.line));
+    let own = BTreeSet::from_iter(path(life).map(|it| it.nonce));
+    let mut others = Vec::from_iter(
+        tip.into_iter()
+            .flat_map(|it| path(it.life))
+            .filter(|it| !own.contains(&it.nonce)),
+    );
+    others.reverse();
+    others
 }
 
 /// Whether any restore of a life's line has accepted a loss.

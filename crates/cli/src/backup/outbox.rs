@@ -28,6 +28,25 @@ pub(super) fn crossed_since(past: &Past, state: &State, at: Point) -> Json {
     shown
 }
 
+/// Adds all that passed in a later life, which the restore undoes too.
+pub(super) fn add_crossings_of(later: &Past, shown: &mut Json) {
+    let crossings = || {
+        let first = later.recording.origins()?.first().copied();
+        first.map_or(Ok(Vec::new()), |it| {
+            later.crossings_after(&later.load(&it)?)
+        })
+    };
+    if let Some(Json::Array(all)) = shown.get_mut("crossed") {
+        match later
+            .may_run_on
+            .then(|| crate::past::live::guarded("--at", crossings))
+        {
+            Some(Ok(more)) => all.extend(more),
+            _ => shown["crossed"] = Json::Null,
+        }
+    }
+}
+
 /// That, for people.
 pub(super) fn describe(outbox: &Json) -> String {
     if outbox.is_null() {
@@ -50,7 +69,7 @@ pub(crate) fn describe_crossed(all: Option<&Vec<Json>>) -> String {
         return String::new();
     }
     format!(
-        "\n{} crossed after that point, and the other side keeps their effects; --json lists them\n{}",
+        "\n{} crossed after that point, and a service or a live world keeps their effects; --json lists them\n{}",
         all.len(),
         table(
             &["position", "direction", "peer", "what", "value"],

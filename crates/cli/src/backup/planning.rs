@@ -44,6 +44,8 @@ pub(super) struct Decision {
     pub recordings: Recordings,
     /// Those that were chosen for the named worlds.
     pub origins: Vec<Origin>,
+    /// What counted before the plan.
+    pub before: Option<Ledger>,
 }
 
 /// The cluster to restore into.
@@ -327,6 +329,7 @@ impl<'a> Planner<'a> {
             plan,
             recordings,
             origins,
+            before: site.ledger.clone(),
         })
     }
 

@@ -19,7 +19,7 @@ use super::{directory, outbox, report, rewind, settings, transfer};
 use crate::access::{Access, Testers};
 use crate::api::{Target, path_step};
 use crate::output::Output;
-use crate::past::{Source, live, point};
+use crate::past::{Source, live, lives, point};
 
 /// Stands for the name of a world under `--all`.
 const EVERY_WORLD: &str = "-";
@@ -321,10 +321,15 @@ impl Restore {
         let origin = origin.filter(|it| it.life == world.from);
         let (mut state, outbox) = output.during("replaying", || {
             let state = decision.recordings.state(&world.from, world.position)?;
-            let outbox = match origin {
+            let mut outbox = match origin {
                 Some(origin) => outbox::crossed_since(&origin.open(&self.source)?, &state, self.at),
                 None => outbox::held(&state),
             };
+            let before = decision.before.iter().filter(|_| !self.source.is_folder());
+            for life in before.flat_map(|it| directory::lives_beyond(it, world.from.nonce)) {
+                let later = lives::latest_of(&self.source.bucket()?, &life.name, life.nonce)?;
+                outbox::add_crossings_of(&self.source.open_life(later)?, &mut outbox);
+            }
             anyhow::Ok((state, outbox))
         })?;
         let filled = (!self.dry_run).then(|| self.fill(ledger, world, Some(&mut state), output));

@@ -96,6 +96,21 @@ fn a_message_just_before_the_fence_refuses_a_replacement_and_the_world_serves_on
 }
 
 #[test]
+fn a_closed_world_is_replaced_twice_and_what_its_second_life_has_sent_is_listed() {
+    let (mut stage, _folder, archive) = traders();
+    stage.order("world close west");
+    let restore = format!("restore --world west --replace --at {} {archive}", now());
+    assert_eq!(stage.order(&restore)["closed"], true);
+    stage.order("outbox release --world west");
+    pay(&mut stage, "west", "east");
+
+    let again = stage.order(&format!("{restore} --accept-loss"));
+
+    assert_eq!(again["outbox"]["crossed"][0]["peer"], "east");
+    assert_eq!(again["closed"], true);
+}
+
+#[test]
 fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
     let (mut stage, _folder, archive) = traders();
     let time = now();
