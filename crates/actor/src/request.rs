@@ -135,6 +135,8 @@ pub enum RestoreRequest {
     Commit { restore: u64, parts: u32 },
     /// `{"archived"}`, once the archive has the directory as it is now. That is false if the cluster has no archive.
     AwaitArchive,
+    /// `{"archived"}`, once the archive has the request's world through this position.
+    AwaitWorldArchive(reprise_types::Position),
     /// Fences the request's world. `{"fence", "index", "has_module"}`, once the archive has all of its log that can be run.
     Fence(u64),
     /// The same for a world that a rewind has already fenced in its own log. `{"fence"}`, without waiting for the archive.
@@ -327,7 +329,11 @@ impl RequestKind {
             | Self::Write { .. }
             | Self::DisposeOfTimers { .. }
             | Self::Failover
-            | Self::Restores(RestoreRequest::Fence(_) | RestoreRequest::DeletePending)
+            | Self::Restores(
+                RestoreRequest::Fence(_)
+                | RestoreRequest::AwaitWorldArchive(_)
+                | RestoreRequest::DeletePending,
+            )
             | Self::Fleet(
                 CreateWorld
                 | CreateWorldFor(_)

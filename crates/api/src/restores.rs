@@ -69,6 +69,9 @@ impl Api<'_> {
             | RestoreRequest::LiftFences(_) => {
                 return Ok(Step::Respond(json!({})));
             }
+            &RestoreRequest::AwaitWorldArchive(position) => {
+                (self.listed_world(pending)?.id, Goal::Position(position))
+            }
             RestoreRequest::AwaitArchive => (
                 WorldId::DIRECTORY,
                 Goal::Position(self.directory.position()),
@@ -117,7 +120,9 @@ impl Api<'_> {
     ) -> Result<Option<Invocation>, Error> {
         let (tables, caller) = (self.directory.tables(), pending.caller);
         let change = match *request {
-            RestoreRequest::Ledger | RestoreRequest::AwaitArchive => return Ok(None),
+            RestoreRequest::Ledger
+            | RestoreRequest::AwaitArchive
+            | RestoreRequest::AwaitWorldArchive(_) => return Ok(None),
             RestoreRequest::Stage {
                 restore,
                 index,
@@ -212,7 +217,10 @@ impl Api<'_> {
             let reason = wait.obstacle.as_deref();
             let reason = reason.unwrap_or("it has no primary that this node can reach");
             return Err(ErrorCode::Unavailable.because(match wait.goal {
-                Goal::Position(_) => format!("the directory has not been archived: {reason}"),
+                Goal::Position(_) if wait.world == WorldId::DIRECTORY => {
+                    format!("the directory has not been archived: {reason}")
+                }
+                Goal::Position(_) => format!("`{}` has not been archived: {reason}", pending.name),
                 Goal::Fence(_) => format!(
                     "`{}` has not been fenced and archived: {reason}",
                     pending.name

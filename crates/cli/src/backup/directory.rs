@@ -83,6 +83,19 @@ pub(super) fn await_archive(cluster: &Cluster, accepts_loss: bool) -> Result<()>
     Ok(())
 }
 
+/// Waits until the archive has a live world as it is now.
+pub(super) fn await_archive_of(world: &Target) -> Result<()> {
+    let position = world.send(Request::get("status"))?["position"].as_u64();
+    let path = format!("archived?position={}", position.unwrap_or(0));
+    let answer = patiently(|| world.send(Request::post(&path, "").repeatable()))?;
+    anyhow::ensure!(
+        answer["archived"] == true,
+        "`{}` is not archived, so it cannot be replaced; delete it first",
+        world.world
+    );
+    Ok(())
+}
+
 /// Creates the world of a pending name, on nodes that have room for so many bytes unless it is forced. It may be repeated.
 pub(super) fn create(
     name: &Target,

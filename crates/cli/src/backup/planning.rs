@@ -99,6 +99,11 @@ impl<'a> Planner<'a> {
 
     fn survey_and_plan(&self, needed: &[String]) -> Result<(Site, Decision)> {
         let site = self.site(needed)?;
+        // An archive that is behind or failing must show before any world is fenced.
+        let replaced = site.replaced.iter().filter(|_| self.flags.replace);
+        side_by_side(replaced, REQUESTS, |it| {
+            directory::await_archive_of(&self.world_of(it))
+        })?;
         let unfenced = (site.replaced.iter()).map(|it| Replaced {
             nonce: it.nonce,
             fence: None,
@@ -319,7 +324,8 @@ impl<'a> Planner<'a> {
                 except: except.clone(),
             };
         }
-        let mut plan = self.ask(&recordings, request, &except)?;
+        let plan = self.ask(&recordings, request, &except);
+        let mut plan = plan.map_err(|it| with_uncovered(it, site.ledger.as_ref()))?;
         self.check(site, &plan)?;
         self.check_source(site, &plan, &recordings)?;
         if let (Some(record), Some(access)) = (&mut plan.record, flags.access()) {
@@ -539,6 +545,20 @@ impl<'a> Planner<'a> {
             );
         }
         Ok(())
+    }
+}
+
+/// No flag lets a token restore a world that it is not for.
+fn with_uncovered(error: anyhow::Error, ledger: Option<&Ledger>) -> anyhow::Error {
+    let (Some(Refusal::Disagreement { needed, .. }), Some(ledger)) = (error.downcast_ref(), ledger)
+    else {
+        return error;
+    };
+    let uncovered =
+        Vec::from_iter(needed.iter().filter(|it| !ledger.covers(it)).cloned()).join(", ");
+    match uncovered.is_empty() {
+        true => error,
+        false => error.context(format!("this takes a token that is also for {uncovered}")),
     }
 }
 

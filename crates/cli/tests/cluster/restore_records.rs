@@ -111,6 +111,22 @@ fn a_closed_world_is_replaced_twice_and_what_its_second_life_has_sent_is_listed(
 }
 
 #[test]
+fn a_replacement_is_of_the_live_world_although_only_its_namesake_had_been_archived() {
+    let folder = TempDir::new().unwrap();
+    let archive = flag(&folder);
+    let stage = Stage::start_alone("caravan", &["west"], &[&archive, "--archive-interval=1h"]);
+    stage.order("world delete west --yes");
+    publish(&stage, "caravan", "west");
+    stage.run("stock", json!({"first": 1, "count": 2}));
+
+    let answer = stage.order(&format!(
+        "restore --world west --replace --dry-run {archive}"
+    ));
+
+    assert_eq!(answer["life"], stage.listed("west")["nonce"]);
+}
+
+#[test]
 fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
     let (mut stage, _folder, archive) = traders();
     let time = now();

@@ -62,3 +62,11 @@ pub(super) fn filling(http: &HttpRequest) -> Result<Option<RequestKind>, Error> 
         is_forced: flag(http, "force")?,
     })))
 }
+
+/// The wait for one world's archive.
+pub(super) fn archived(http: &HttpRequest) -> Result<RequestKind, Error> {
+    let position = Position(parameter(http, "position")?.unwrap_or(0));
+    Ok(RequestKind::Restores(RestoreRequest::AwaitWorldArchive(
+        position,
+    )))
+}

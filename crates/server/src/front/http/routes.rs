@@ -226,6 +226,7 @@ async fn of_world(
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
         ("PUT", ["fence"]) => super::restores::fence(http)?,
         ("DELETE", ["fence"]) => RequestKind::Recover(RecoveryRequest::Fence(false)),
+        ("POST", ["archived"]) => super::restores::archived(http)?,
         ("DELETE", ["pending"]) => RequestKind::Restores(RestoreRequest::DeletePending),
         (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
