@@ -105,6 +105,79 @@ fn a_world_that_one_record_both_replaces_and_undoes_leaves_its_final_receipts() 
 }
 
 #[test]
+fn a_world_that_was_deleted_without_its_state_was_paid_by_one_whose_opening_the_archive_lacks() {
+    needs(Lack::Planner(Rule::RecentForced), |model| {
+        let (hub, shop) = (
+            model.replace(&[("hub", 0)], End).unwrap()[0],
+            model.publish("shop", [], 0),
+        );
+        model.pay(hub, 0, "shop", SETTLED);
+        model.delete_without_state(shop);
+        model.archive_directory();
+        model.lose_cluster();
+
+        if model.restore(&all(End)).is_err() {
+            model.find_cluster_again();
+        }
+    });
+}
+
+#[test]
+fn a_sender_is_told_by_the_final_receipts_of_one_life_what_its_successor_then_contradicts() {
+    needs(Lack::Planner(Rule::BirthsCount), |model| {
+        let (bank, shop) = (model.publish("bank", [2], 0), model.publish("shop", [], 0));
+        let early = model.point();
+        model.pay(bank, 2, "shop", SETTLED);
+        let second = model.replace(&[("shop", shop)], End).unwrap()[0];
+        model.pay(0, 0, "shop", RUN);
+        model.delete(0);
+        // The shop's line then ends in its first life, which the bank needs, while the message stays bound to the second.
+        model
+            .replace(&[("bank", bank), ("shop", shop)], early)
+            .unwrap();
+        model.delete(model.find("shop").unwrap());
+        model.replace(&[("bank", bank)], End).unwrap();
+
+        if let Some(hub) = model.replace(&[("hub", 0)], End) {
+            model.settle_all(hub[0]);
+            model.delete(hub[0]);
+        }
+        model.replace(&[("shop", second)], End);
+    });
+}
+
+#[test]
+fn a_world_that_was_made_again_empty_does_not_count_beside_the_one_whose_place_it_took() {
+    for is_lost in [false, true] {
+        needs(Lack::Planner(Rule::EmptySuccessors), |model| {
+            let shop = model.create("shop", 0);
+            model.pay(0, 0, "shop", BOUND);
+            let bare = model.point();
+            model.open(shop);
+            model.advance(0, 0, true);
+            model.live().into_iter().for_each(|it| model.delete(it));
+            model.archive_directory();
+            model.restore(&all(bare)).unwrap();
+            let [hub, second] = ["hub", "shop"].map(|it| model.fill(it, 0));
+            [hub, second].into_iter().for_each(|it| model.open(it));
+            model.settle_all(hub);
+            [hub, second].into_iter().for_each(|it| model.delete(it));
+            if is_lost {
+                model.lose_cluster();
+            }
+            model.restore(&all(bare)).unwrap();
+
+            let both = model.named(&[("hub", hub), ("shop", shop), ("store", second)], End);
+            model.commit(reprise_directory::delete_pending(
+                "shop",
+                crate::model::nonce(shop),
+            ));
+            _ = model.restore(&both);
+        });
+    }
+}
+
+#[test]
 fn log_that_starts_counting_has_run_a_message_whose_sender_has_since_been_told_otherwise() {
     needs(Lack::Planner(Rule::GrowthPeers), |model| {
         let shop = model.publish("shop", [], 0);
