@@ -32,6 +32,8 @@ use crate::past::lives;
 const PATIENCE_INTERVALS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
+/// How often the worlds that have been made meanwhile are fenced too.
+const FENCING_ROUNDS: usize = 5;
 
 pub(super) struct Planner<'a> {
     flags: &'a Restore,
@@ -100,10 +102,17 @@ impl<'a> Planner<'a> {
     fn survey_and_plan(&self, needed: &[String]) -> Result<(Site, Decision)> {
         let site = self.site(needed)?;
         // An archive that is behind or failing must show before any world is fenced.
-        let replaced = site.replaced.iter().filter(|_| self.flags.replace);
-        side_by_side(replaced, REQUESTS, |it| {
-            directory::await_archive_of(&self.world_of(it))
-        })?;
+        let flags = self.flags;
+        if flags.replace
+            || site
+                .ledger
+                .as_ref()
+                .map_or(Ok(false), |it| self.shares_archive(it))?
+        {
+            side_by_side(&site.replaced, REQUESTS, |it| {
+                unless_gone(directory::await_archive_of(&self.world_of(it)))
+            })?;
+        }
         let unfenced = (site.replaced.iter()).map(|it| Replaced {
             nonce: it.nonce,
             fence: None,
@@ -121,23 +130,9 @@ impl<'a> Planner<'a> {
     ) -> Result<Decision> {
         if !site.replaced.is_empty() {
             drop(decision);
-            let fence = |life: &Life| {
-                let fence = fences.put_up(&self.world_of(life));
-                let fence = fence.context("nothing has been deleted")?;
-                let fence = Some((fence.number, fence.index));
-                Ok(Replaced {
-                    nonce: life.nonce,
-                    fence,
-                })
-            };
-            let fenced = self
-                .output
-                .during("fencing", || side_by_side(&site.replaced, REQUESTS, fence))?;
-            // Worlds may have been made, and have dealt with these, until the fences went up.
-            let ledger = self
-                .ledger()?
-                .map(|it| self.without(it, &site.empty))
-                .transpose()?;
+            let fencing = self.output.during("fencing", || self.fence(site, fences));
+            let (fenced, ledger) = fencing.context("nothing has been deleted")?;
+            let ledger = Some(self.without(ledger, &site.empty)?);
             decision = self.plan(
                 &Site {
                     ledger,
@@ -167,6 +162,38 @@ impl<'a> Planner<'a> {
             })?);
         directory::write(fences.cluster, record)?;
         Ok(decision)
+    }
+
+    /// Also gives the ledger as it is once they all stand still. Until then matches may end, and others be made.
+    fn fence(&self, site: &Site, fences: &Fences<'_>) -> Result<(Vec<Replaced>, Ledger)> {
+        let (mut fenced, mut next) = (BTreeMap::new(), site.replaced.clone());
+        for _ in 0..FENCING_ROUNDS {
+            let put_up = |life: &Life| {
+                Ok(unless_gone(fences.put_up(&self.world_of(life)))?.map(|it| (life.nonce, it)))
+            };
+            fenced.extend(side_by_side(&next, REQUESTS, put_up)?.into_iter().flatten());
+            let ledger = self.ledger()?.context("the cluster gives no ledger")?;
+            let is_new = |it: &&Life| {
+                self.is_of_all(&ledger, it)
+                    && !fenced.contains_key(&it.nonce)
+                    && !site.empty.contains(it)
+            };
+            next = ledger.worlds.values().filter(is_new).cloned().collect();
+            if next.is_empty() {
+                fenced.retain(|nonce, _| ledger.worlds.contains_key(nonce));
+                let replaced = (fenced.into_iter()).map(|(nonce, it)| Replaced {
+                    nonce,
+                    fence: Some((it.number, it.index)),
+                });
+                return Ok((replaced.collect(), ledger));
+            }
+        }
+        bail!("worlds are being made as fast as they can be fenced; stop that, and run this again")
+    }
+
+    /// Whether --all means this live world.
+    fn is_of_all(&self, ledger: &Ledger, life: &Life) -> bool {
+        self.flags.all && ledger.covers(&life.name) && !self.flags.except.contains(&life.name)
     }
 
     fn world_of(&self, life: &Life) -> Target {
@@ -224,10 +251,7 @@ impl<'a> Planner<'a> {
             return Ok(Site::default());
         };
         let names = BTreeSet::from_iter(self.names().into_iter().map(|it| flags.new_name(it)));
-        let is_asked = |it: &&Life| match flags.all {
-            true => ledger.covers(&it.name) && !flags.except.contains(&it.name),
-            false => names.contains(&*it.name),
-        };
+        let is_asked = |it: &&Life| self.is_of_all(&ledger, it) || names.contains(&*it.name);
         let asked = Vec::from_iter(ledger.worlds.values().filter(is_asked).cloned());
         let is_begun = |it: &Life| it.parent.is_some_and(|it| it.position > Position(0));
         let may_be_empty = |it: &Life| !flags.all || is_begun(it) || needed.contains(&it.name);
@@ -324,8 +348,7 @@ impl<'a> Planner<'a> {
                 except: except.clone(),
             };
         }
-        let plan = self.ask(&recordings, request, &except);
-        let mut plan = plan.map_err(|it| with_uncovered(it, site.ledger.as_ref()))?;
+        let mut plan = self.ask(&recordings, request, &except)?;
         self.check(site, &plan)?;
         self.check_source(site, &plan, &recordings)?;
         if let (Some(record), Some(access)) = (&mut plan.record, flags.access()) {
@@ -548,17 +571,17 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// No flag lets a token restore a world that it is not for.
-fn with_uncovered(error: anyhow::Error, ledger: Option<&Ledger>) -> anyhow::Error {
-    let (Some(Refusal::Disagreement { needed, .. }), Some(ledger)) = (error.downcast_ref(), ledger)
-    else {
-        return error;
-    };
-    let uncovered =
-        Vec::from_iter(needed.iter().filter(|it| !ledger.covers(it)).cloned()).join(", ");
-    match uncovered.is_empty() {
-        true => error,
-        false => error.context(format!("this takes a token that is also for {uncovered}")),
+/// A match may expire at any moment.
+fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(crate::api::Refusal::is_not_found) =>
+        {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }
 

@@ -74,6 +74,38 @@ fn a_trader_comes_back_first_and_its_peer_waits() {
 }
 
 #[test]
+fn a_sender_goes_back_for_a_young_receiver_of_which_the_archive_has_nothing() {
+    let folder = TempDir::new().unwrap();
+    let old = cluster_at(7, &folder, &["west", "east"]);
+    old.order("messages accept west --world east");
+    old.run("stock", json!({"first": 1, "count": 2}));
+    ship(&old, "east");
+    wait_for_outbox(&old);
+    wait_until("a heartbeat", || {
+        life_in(&folder, &old, "west")
+            .last_vouched()
+            .unwrap()
+            .is_some()
+    });
+    lose(old, &folder);
+    for part in ["east", ".ends"] {
+        fs::remove_dir_all(folder.path().join(part)).unwrap();
+    }
+    let new = empty_cluster();
+
+    let answer = new.order(&format!(
+        "restore --all --max-rollback=1h {}",
+        flag(&folder)
+    ));
+
+    assert!(answer["states"][0]["rolled_back_from"].is_u64());
+    assert_eq!(
+        new.order("outbox show --world west")["outbox"]["waiting"],
+        1
+    );
+}
+
+#[test]
 fn the_worlds_of_two_clusters_are_not_mixed_unasked() {
     let folder = TempDir::new().unwrap();
     lose(cluster_at(7, &folder, &["west"]), &folder);

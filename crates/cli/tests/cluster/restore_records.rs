@@ -127,7 +127,7 @@ fn a_replacement_is_of_the_live_world_although_only_its_namesake_had_been_archiv
 }
 
 #[test]
-fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
+fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had_although_others_come_and_go() {
     let (mut stage, _folder, archive) = traders();
     let time = now();
     publish(&stage, "caravan", "young");
@@ -135,8 +135,24 @@ fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
     pay(&mut stage, "west", "young");
     stage.order("world delete north --yes");
 
-    let answer = stage.order(&format!("restore --all --replace --at {time} {archive}"));
+    let mut restore = stage.command();
+    restore.args([
+        "--json",
+        "restore",
+        "--all",
+        "--replace",
+        "--at",
+        &time,
+        &archive,
+    ]);
+    let come_and_go = || {
+        stage.order("world delete east --yes");
+        publish(&stage, "caravan", "younger");
+    };
 
+    let answer = delayed_request(&mut restore, &stage.urls[0], "fence?restore", come_and_go);
+
+    let answer: serde_json::Value = answer.unwrap().parse().unwrap();
     assert_eq!(
         answer["worlds"],
         json!({"restored": ["east", "north", "west"]})

@@ -63,10 +63,10 @@ pub(super) fn filling(http: &HttpRequest) -> Result<Option<RequestKind>, Error> 
     })))
 }
 
-/// The wait for one world's archive.
-pub(super) fn archived(http: &HttpRequest) -> Result<RequestKind, Error> {
-    let position = Position(parameter(http, "position")?.unwrap_or(0));
-    Ok(RequestKind::Restores(RestoreRequest::AwaitWorldArchive(
-        position,
-    )))
+/// The wait for one world's archive, or the deletion of a pending name.
+pub(super) fn of_name(http: &HttpRequest) -> Result<RequestKind, Error> {
+    Ok(RequestKind::Restores(match http.method().as_str() {
+        "DELETE" => RestoreRequest::DeletePending,
+        _ => RestoreRequest::AwaitWorldArchive(Position(parameter(http, "position")?.unwrap_or(0))),
+    }))
 }

@@ -5,7 +5,7 @@ use hyper::body::Body;
 use reprise_auth::Need;
 use reprise_node::{
     Duty, FleetRequest, Grant, ImportOptions, Newcomer, Publication, RecoveryRequest, RequestKind,
-    RestoreRequest, TokenRequest, Until,
+    TokenRequest, Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::input::Staging;
@@ -226,8 +226,7 @@ async fn of_world(
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
         ("PUT", ["fence"]) => super::restores::fence(http)?,
         ("DELETE", ["fence"]) => RequestKind::Recover(RecoveryRequest::Fence(false)),
-        ("POST", ["archived"]) => super::restores::archived(http)?,
-        ("DELETE", ["pending"]) => RequestKind::Restores(RestoreRequest::DeletePending),
+        ("POST", ["archived"]) | ("DELETE", ["pending"]) => super::restores::of_name(http)?,
         (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => super::outside::request(http, steps).await?,
