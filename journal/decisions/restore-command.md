@@ -2,7 +2,7 @@
 
 **The problem.** `reprise restore` inferred which worlds had existed and what earlier restores had done, in 4,406 lines that no simulator ran.
 **The choice.** The command chooses lives, asks [the planner](restore-planner.md), writes [one record](restores-by-record.md), and fills pending names.
-**The figure.** `cli/src/backup` lost nine files and about 1,050 lines, although it gained `--replace`, `--cluster` and a dry run that checks everything. Speed was not measured.
+**The figure.** `cli/src/backup` lost nine files and about 950 lines, although it gained `--replace`, `--cluster` and a dry run that checks everything. Speed was not measured.
 
 ## How we knew
 
@@ -45,9 +45,22 @@ break the bound that `--jobs` puts on memory. `broadcast` cannot be stolen, but 
 - A name that was pending at an earlier time was filled there, although a later time was asked for. That was found by reading, after a test had failed for a reason of its own.
 - By name and into an unrelated cluster, a forebear's trades were not compared, and a crate was lost. An old test showed it.
 
+## What an outside check found
+
+| Fault | Fix |
+|---|---|
+| `--replace` of a closed world failed, since its second plan asked the fenced world a question | Only a copy asks it |
+| A failing archive kept a world fenced for a minute. A young world was planned from an earlier namesake. A dry run passed before the last message was archived | One missing rule: the command waits until the archive has each live world as it is now, before any plan |
+| `--all --replace` failed if a match ended before its fence | A world that has gone is passed over, and those that are made meanwhile are fenced in further rounds |
+| The list of what had crossed left out the later lives that a restore undoes | It reads those too |
+| From an archive with no directory, a sender kept its side of a message to a world too young to be archived | The planner takes the sender back |
+
+Archives that f116f0ee wrote and restored from showed one more. `--except` of a doubtful world left it pending, so the next `--all` brought it back. It is now not listed at all.
+
 ## Costs
 
 - A restore or a rewind needs a cluster at revision 8. Copies and forks do not.
+- A `--replace` that is interrupted leaves its worlds fenced for up to 30 s, unless it is run again.
 - A restore waits for the cluster's archive, unless it has `--accept-loss`.
 - A trader that goes by name into a cluster with another archive takes its peers, `--closed` or `--accept-loss`.
 - Worlds that were restored and then deleted stay deleted. To begin again, delete every world and give `--cluster`, or use `--replace`.
