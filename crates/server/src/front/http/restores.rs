@@ -62,3 +62,11 @@ pub(super) fn filling(http: &HttpRequest) -> Result<Option<RequestKind>, Error> 
         is_forced: flag(http, "force")?,
     })))
 }
+
+/// The wait for one world's archive, or the deletion of a pending name.
+pub(super) fn of_name(http: &HttpRequest) -> Result<RequestKind, Error> {
+    Ok(RequestKind::Restores(match http.method().as_str() {
+        "DELETE" => RestoreRequest::DeletePending,
+        _ => RestoreRequest::AwaitWorldArchive(Position(parameter(http, "position")?.unwrap_or(0))),
+    }))
+}
