@@ -9,10 +9,11 @@ use crate::rig::{Stage, assert_says, delayed_request, held_request, run, wait_un
 
 /// One node that archives to the folder.
 fn cluster(folder: &TempDir, worlds: &[&'static str]) -> Stage {
-    let flags = ["--", &flag(folder), "--archive-interval=100ms"];
-    let stage = Stage::of_size(1, "caravan", worlds, &flags);
-    stage.wait_to_serve(0);
-    stage
+    Stage::start_alone(
+        "caravan",
+        worlds,
+        &[&flag(folder), "--archive-interval=100ms"],
+    )
 }
 
 /// The west has six crates, and the others take its messages.
@@ -95,7 +96,38 @@ fn a_message_just_before_the_fence_refuses_a_replacement_and_the_world_serves_on
 }
 
 #[test]
-fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
+fn a_closed_world_is_replaced_twice_and_what_its_second_life_has_sent_is_listed() {
+    let (mut stage, _folder, archive) = traders();
+    stage.order("world close west");
+    let restore = format!("restore --world west --replace --at {} {archive}", now());
+    assert_eq!(stage.order(&restore)["closed"], true);
+    stage.order("outbox release --world west");
+    pay(&mut stage, "west", "east");
+
+    let again = stage.order(&format!("{restore} --accept-loss"));
+
+    assert_eq!(again["outbox"]["crossed"][0]["peer"], "east");
+    assert_eq!(again["closed"], true);
+}
+
+#[test]
+fn a_replacement_is_of_the_live_world_although_only_its_namesake_had_been_archived() {
+    let folder = TempDir::new().unwrap();
+    let archive = flag(&folder);
+    let stage = Stage::start_alone("caravan", &["west"], &[&archive, "--archive-interval=1h"]);
+    stage.order("world delete west --yes");
+    publish(&stage, "caravan", "west");
+    stage.run("stock", json!({"first": 1, "count": 2}));
+
+    let answer = stage.order(&format!(
+        "restore --world west --replace --dry-run {archive}"
+    ));
+
+    assert_eq!(answer["life"], stage.listed("west")["nonce"]);
+}
+
+#[test]
+fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had_although_others_come_and_go() {
     let (mut stage, _folder, archive) = traders();
     let time = now();
     publish(&stage, "caravan", "young");
@@ -103,8 +135,24 @@ fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had() {
     pay(&mut stage, "west", "young");
     stage.order("world delete north --yes");
 
-    let answer = stage.order(&format!("restore --all --replace --at {time} {archive}"));
+    let mut restore = stage.command();
+    restore.args([
+        "--json",
+        "restore",
+        "--all",
+        "--replace",
+        "--at",
+        &time,
+        &archive,
+    ]);
+    let come_and_go = || {
+        stage.order("world delete east --yes");
+        publish(&stage, "caravan", "younger");
+    };
 
+    let answer = delayed_request(&mut restore, &stage.urls[0], "fence?restore", come_and_go);
+
+    let answer: serde_json::Value = answer.unwrap().parse().unwrap();
     assert_eq!(
         answer["worlds"],
         json!({"restored": ["east", "north", "west"]})
@@ -247,7 +295,7 @@ fn life_of(stage: &Stage) -> String {
 fn a_cluster_that_cannot_record_a_restore_says_so_and_takes_a_copy() {
     let (old, _folder, archive) = traders();
     life_of(&old);
-    let behind = Stage::of_size(1, "caravan", &[], &["--", "--max-revision=7"]);
+    let behind = Stage::start_alone("caravan", &[], &["--max-revision=7"]);
     let restore = format!("restore --world west {archive}");
 
     assert_says(

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use reprise_past::Point::{self, End};
-use reprise_past::restore::{Failure, LeftOut, Refusal, Request, Rule};
-use reprise_types::Position;
+use reprise_past::restore::{Failure, LeftOut, LifeId, Refusal, Request, Rule};
+use reprise_types::{LogIndex, Position};
 
 use super::operator::{accepting_loss, all, all_except, names, rolled_back};
 use super::{needs, passes};
@@ -148,6 +148,21 @@ fn a_world_that_was_made_just_before_the_loss_is_made_again_although_the_archive
 }
 
 #[test]
+fn so_it_is_if_the_directorys_recording_begins_within_the_margin() {
+    passes(|fleet| {
+        fleet.directory.archive_snapshot();
+        fleet.remove_files(&LifeId::directory(fleet.cluster), "log");
+        let bucket = std::mem::take(&mut fleet.own_bucket);
+        fleet.create("stub");
+        fleet.own_bucket = bucket;
+        fleet.worlds.remove("stub");
+        fleet.lose();
+
+        assert_eq!(names(&fleet.restore(all(End))), ["east", "stub", "west"]);
+    });
+}
+
+#[test]
 fn the_stub_of_a_restore_that_was_cut_short_stands_at_its_source_and_holds_up_no_later_one() {
     passes(|fleet| {
         fleet.ship("west", "east");
@@ -241,6 +256,22 @@ fn a_refusal_blames_the_peer_that_takes_a_world_furthest_back() {
             rolled_back(&fleet.restore(idle(all_except(&["north"], End)))),
             ["west"]
         );
+    });
+}
+
+#[test]
+fn a_fence_shows_that_a_world_was_idle_once_the_archive_has_reached_it() {
+    passes(|fleet| {
+        fleet.heartbeat();
+        let (now, last) = (fleet.point(), fleet.game("west").last());
+        let fenced = |last| {
+            let mut request = fleet.replacing(&["west"], now);
+            request.replaced[0].fence = Some((1, last));
+            fleet.plan_from(&fleet.recordings(), request)
+        };
+
+        assert!(fenced(LogIndex(last.0 + 1)).unwrap_err().may_pass_soon());
+        assert!(fenced(last).is_ok());
     });
 }
 
