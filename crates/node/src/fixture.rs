@@ -15,8 +15,10 @@ use reprise_snapshot::{Label, Snapshot, SnapshotOptions, Writer};
 use reprise_types::{Epoch, LogIndex, Moment, Timestamp, WorldId};
 use reprise_world::World;
 
+use crate::host::Host;
 use crate::host::context::Context;
-use crate::replicator::Replicator;
+use crate::host::shard::ShardState;
+use crate::peers::Peers;
 
 const WORLD: WorldId = WorldId(1);
 
@@ -26,18 +28,19 @@ pub(crate) fn with_context(test: impl FnOnce(&mut Context<'_>)) {
         steady: Moment(0),
         wall: Timestamp(0),
     };
-    let (process, random) = (
-        rig::process(Tuning::default(), clocks),
-        SeedableRng::from_seed([0; 32]),
-    );
-    test(&mut Context {
-        world: WORLD,
-        configuration: Default::default(),
-        host: Replicator::new(process, Default::default(), random, clocks).host_mut(),
-        effects: &mut Vec::new(),
+    let process = rig::process(Tuning::default(), clocks);
+    let peers = Peers::new(process.clone(), Default::default(), clocks.steady);
+    let host = &mut Host::new(process, peers, clocks);
+    let shard = &mut ShardState::new(SeedableRng::from_seed([0; 32]), clocks.steady);
+    let effects = &mut Vec::new();
+    test(&mut Context::new(
+        WORLD,
+        Default::default(),
+        host,
+        shard,
         clocks,
-        alarm: None,
-    });
+        effects,
+    ));
 }
 
 /// Runs the jobs that have been asked for, and returns their names.

@@ -19,6 +19,7 @@ use super::gather::Gatherer;
 use super::spooler::spool_of;
 use crate::host::backlog::Share;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 use crate::host::spools::Segment;
 
 /// What a handover needs to know of its copy.
@@ -217,7 +218,7 @@ impl Archiver {
             .writing
             .take()
             .expect("its job has just ended");
-        context.host.spools.add(context.world);
+        context.request(HostRequest::Spooled);
         match is_kept {
             true => context.discard(segment),
             false => self.keep_in_memory(segment, settings, context),
@@ -254,12 +255,7 @@ impl Archiver {
             return self.report_forsaken(last, context);
         }
         reached("node: log that is handed over waits in memory");
-        context
-            .host
-            .spools
-            .add(world)
-            .in_memory
-            .push((segment, share));
+        context.request(HostRequest::SpoolInMemory(segment, share));
         let news = ArchiveNews::OnlyInMemory(last);
         context.report(Report::Archive { world, news });
     }

@@ -519,7 +519,7 @@ mod tests {
     fn a_doubt_outlasts_a_survey_that_began_before_it() {
         with_context(|context| {
             let mut sender = LogSender::default();
-            context.host.spools.is_listed = true;
+            context.host.for_test().spools.is_listed = true;
             let mut turn = |sender: &mut LogSender| {
                 as_a_replica(|it| sender.advance(it, &mut Archived::default(), true, context));
                 run_jobs(context)

@@ -77,7 +77,7 @@ impl MatchExpiry {
         if directory::ended_matches(tables).next().is_some()
             && self.filings.fire(MATCH_FILING_INTERVAL, context)
         {
-            context.host.call_directory(directory::note_filed(u64::MAX));
+            context.call_directory(directory::note_filed(u64::MAX));
         }
     }
 
@@ -89,7 +89,7 @@ impl MatchExpiry {
         context: &mut Context<'_>,
     ) {
         match self.filing.take(context) {
-            Some(Ok(last)) => context.host.call_directory(directory::note_filed(last)),
+            Some(Ok(last)) => context.call_directory(directory::note_filed(last)),
             Some(Err(error)) => self.report(&error, context),
             None => {}
         }
@@ -134,7 +134,7 @@ impl MatchExpiry {
                 }
                 Some(Some((batch, due_through))) => {
                     let call = directory::expire_matches(due_through, &batch.matches);
-                    context.host.call_directory(call);
+                    context.call_directory(call);
                     Step::Recording(batch, context.wake_after(context.tuning().request_timeout))
                 }
             },

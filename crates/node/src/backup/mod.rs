@@ -143,12 +143,7 @@ impl Archiver {
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         self.finish_handing(context);
-        self.forsaken += context
-            .host
-            .spools
-            .losses
-            .remove(&context.world)
-            .unwrap_or(0);
+        self.forsaken += context.host.take_spool_losses(context.world);
         let is_wanted = context.config().archiving.is_some() && self.is_archived(copy, context);
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
         if !is_wanted || !(context.votes() || self.is_in_debt(copy)) {
@@ -478,7 +473,7 @@ impl Archiver {
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
         let held = if is_counted { copy.log.bytes() } else { 0 };
         let total = self.share.set(held, &context.host.backlog);
-        let is_full = is_held && context.host.writes.is_full();
+        let is_full = is_held && context.host.disk.is_full();
         let skips = is_full && planted("full-disk-skips-the-archive");
         if is_counted && total > settings.backlog_bytes && !self.spool(settings, copy, context)
             || skips
@@ -654,8 +649,8 @@ mod tests {
     fn a_restarted_voter_that_loses_its_vote_before_it_has_a_state_stays_in_debt() {
         with_context(|context| {
             as_a_replica(|brief| {
-                context.host.process = rig::process(Default::default(), context.clocks);
-                let process = Arc::get_mut(&mut context.host.process).unwrap();
+                context.host.for_test().process = rig::process(Default::default(), context.clocks);
+                let process = Arc::get_mut(&mut context.host.for_test().process).unwrap();
                 process.config.archiving = Some(brief.settings.clone());
                 context.configuration =
                     Configuration::founding([VoterId::unknown(process.config.node)]);

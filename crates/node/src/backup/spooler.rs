@@ -10,6 +10,7 @@ use super::Brief;
 use super::gather::Gatherer;
 use super::task::ArchiveTask;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 
 #[derive(Default)]
 pub(super) struct Spooler {
@@ -40,7 +41,7 @@ impl Spooler {
         let outcome = self.task.take(context);
         if let Some(outcome) = &outcome {
             // Even a job that has failed may have left a file.
-            context.host.spools.add(context.world);
+            context.request(HostRequest::Spooled);
             self.rest_until = outcome.is_err().then(|| context.now() + settings.interval);
             self.task.problem = None;
         }

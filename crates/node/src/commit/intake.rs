@@ -256,7 +256,7 @@ fn stamp_encoded(
 ) -> Vec<u8> {
     let head = Batch {
         time: context.world_time(),
-        seed: context.host.random.random(),
+        seed: context.shard.random.random(),
         inputs: Vec::new(),
         checks,
     };

@@ -14,6 +14,7 @@ use reprise_types::{BootId, Epoch, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
 use crate::host::context::Context;
+use crate::host::requests::{DirectoryNews, HostRequest};
 use crate::limits::MAX_WAITING_READS;
 
 enum Reader {
@@ -216,7 +217,7 @@ impl Reads {
         let progress = delivery.progress();
         if let Some((began, _)) = self.for_node.take_if(|it| it.1 <= progress.index) {
             let stamp = (context.host.directory.stamp().0, progress.position);
-            context.host.directory_reads.on_read(began, stamp);
+            context.request(HostRequest::Directory(DirectoryNews::Read(began, stamp)));
         }
     }
 }

@@ -80,7 +80,7 @@ impl Standby {
     }
 
     fn is_calm(&mut self, delivery: &Delivery, context: &Context<'_>) -> bool {
-        if !context.host.activity.is_batching() || context.world == WorldId::DIRECTORY {
+        if !context.shard.activity.is_batching() || context.world == WorldId::DIRECTORY {
             return false;
         }
         let (progress, now) = (delivery.progress(), context.now());
@@ -129,7 +129,7 @@ impl Company {
         context: &mut Context<'_>,
     ) -> bool {
         let progress = delivery.progress();
-        let may_wait = context.host.activity.is_batching()
+        let may_wait = context.shard.activity.is_batching()
             && group.is_primary()
             && context.world != WorldId::DIRECTORY
             && progress.outside.news() == 0

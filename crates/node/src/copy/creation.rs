@@ -93,7 +93,7 @@ impl WorldCopy {
         self.wake(context);
         self.delivery.retire(context);
         self.reads.abandon();
-        context.host.world_clocks.remove(&context.world);
+        context.shard.world_clocks.remove(&context.world);
         (self.poison, self.archiver) = (Poison::new(context), Archiver::default());
         (
             self.fence,

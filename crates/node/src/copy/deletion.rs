@@ -10,6 +10,7 @@ use reprise_wal::{Entry, RecordBody};
 use super::WorldCopy;
 use crate::copy::ending::{self, Debt};
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 use crate::peers::message::Message;
 use crate::peers::reports::Answer;
 use crate::state::poison;
@@ -24,14 +25,14 @@ impl WorldCopy {
 
     pub(super) fn on_abandon(&mut self, from: NodeId, is_order: bool, context: &mut Context<'_>) {
         if context.world == WorldId::DIRECTORY
-            || context.host.writes.is_stalled() && !self.has_abandoned()
+            || context.host.disk.is_stalled() && !self.has_abandoned()
         {
             return;
         }
         if is_order && !self.has_abandoned() {
             self.fence.abandoned = Some(context.write(RecordBody::Abandon));
             let later = context.now() + context.tuning().node_lost;
-            context.host.abandonments.finish_at(context.world, later);
+            context.request(HostRequest::FinishAbandoningAt(later));
         }
         let answer = Answer {
             is_done: self
@@ -43,7 +44,7 @@ impl WorldCopy {
             seats: self.group.configuration().lives().collect(),
         };
         match from == context.config().node {
-            true => (context.host.abandonments).hear(context.world, from, answer),
+            true => context.request(HostRequest::Abandoning(answer)),
             false => context.send(from, Message::Abandoning(answer)),
         }
     }

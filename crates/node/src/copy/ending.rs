@@ -27,6 +27,7 @@ use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use crate::backup::Archiver;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 use crate::limits::FINAL_REPLAY_TIMEOUT;
 use crate::peers::message::Message;
 
@@ -60,7 +61,7 @@ pub(super) fn is_archived(
 
 pub(super) fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>) {
     match node == context.config().node {
-        true => (context.host.deletions).answer(context.world, &ending, reach, context.effects),
+        true => context.request(HostRequest::Ending(ending, reach)),
         false => context.send(node, Message::Ending(ending, reach)),
     }
 }
@@ -237,7 +238,7 @@ impl Finisher {
                     .fire(context.tuning().input_retry, context)
             {
                 reached("node: a world finishes its own deletion");
-                (context.host).call_directory(self.remains.deletion(context.world, reach));
+                context.call_directory(self.remains.deletion(context.world, reach));
             }
             return;
         }

@@ -114,7 +114,7 @@ impl WorldCopy {
                 .lapsing
                 .fire(context.tuning().input_retry * 2, context)
         {
-            context.host.call_directory(directory::lapse_fences());
+            context.call_directory(directory::lapse_fences());
         }
     }
 

@@ -7,6 +7,7 @@ use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
 use reprise_snapshot::Label;
 use reprise_snapshot::aside::Aside;
+use reprise_types::input::Action;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId};
@@ -75,7 +76,7 @@ impl WorldCopy {
             && std::mem::replace(&mut self.era_begun, era(epoch)) != era(epoch)
         {
             reached("node: the directory begins an era");
-            let call = context.host.own_call(calls::begin_era(era(epoch) as u32));
+            let call = context.own_input(Action::Invoke(calls::begin_era(era(epoch) as u32)));
             group.propose(stamp(vec![call], Vec::new(), context));
             group.advance(context);
         }

@@ -6,6 +6,7 @@ use reprise_types::probe::reached;
 use super::WorldCopy;
 use crate::host::context::Context;
 use crate::host::load_queue::{Claim, Unloaded};
+use crate::host::requests::HostRequest;
 
 impl WorldCopy {
     pub(crate) fn claim(&self, now: Moment) -> Claim {
@@ -45,7 +46,7 @@ impl WorldCopy {
             && !self.state_manager.is_saving()
         {
             reached("node: a copy that cannot sleep drops its state to make room");
-            context.host.fullness.loads.note(context.world, reason);
+            context.request(HostRequest::Unloaded(reason));
             self.state_manager.unload(&mut self.delivery, context);
         }
     }

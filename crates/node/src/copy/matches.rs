@@ -18,6 +18,7 @@ use super::WorldCopy;
 use crate::commit::intake::stamp;
 use crate::copy::ending::Debt;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 use crate::limits::MAX_TEMPLATE_LOANS;
 use crate::peers::message::Message;
 
@@ -97,9 +98,7 @@ impl Matches {
                 .telling_directory
                 .fire(context.tuning().node_lost, context)
         {
-            context
-                .host
-                .call_directory(set_overdue(context.world, is_now));
+            context.call_directory(set_overdue(context.world, is_now));
         }
     }
 
@@ -111,7 +110,7 @@ impl Matches {
         match (&self.filling.1, steps) {
             (&Filling::Asked(lender, _), Ok(steps)) if lender == from => {
                 let steps = with_own_quota(steps, context);
-                let inputs = steps.into_iter().map(|it| context.host.own_action(it));
+                let inputs = steps.into_iter().map(|it| context.own_input(it));
                 self.filling.1 = Filling::Logging(inputs.collect());
             }
             (&Filling::Asked(lender, _), Err(problem)) if lender == from => {
@@ -123,7 +122,7 @@ impl Matches {
 
     fn ask(&mut self, template: WorldId, context: &mut Context<'_>) {
         let own = context.config().node;
-        context.host.link_to_voters(template, context.now());
+        context.request(HostRequest::LinkToVoters(template));
         let mut voters = context.host.likely_voters(template);
         voters.retain(|&it| context.host.peers.is_up(it));
         let first = voters

@@ -11,6 +11,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 
 use super::WorldCopy;
 use crate::host::context::Context;
+use crate::host::requests::{DirectoryNews, HostRequest};
 use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
 use crate::state::Sources;
@@ -200,7 +201,9 @@ impl WorldCopy {
                 );
                 context.report(Report::RivalCopy { world, peer });
                 // A confined reader has a say in its own worlds' logs, and none in the directory's.
-                context.host.has_rival |= world == WorldId::DIRECTORY;
+                if world == WorldId::DIRECTORY {
+                    context.request(HostRequest::Directory(DirectoryNews::Rival));
+                }
             }
             None => {}
         }

@@ -51,6 +51,7 @@ use crate::copy::short_turn::Turns;
 use crate::copy::sleep::Sleep;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
+use crate::host::requests::{DirectoryNews, HostRequest};
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
 use crate::outside::Courier;
 use crate::state::fence::Fence;
@@ -109,7 +110,7 @@ impl WorldCopy {
         if log.has_abandoned {
             fence.abandoned = Some(0);
             let now = context.now();
-            context.host.abandonments.finish_at(context.world, now);
+            context.request(HostRequest::FinishAbandoningAt(now));
         }
         let asleep = log.asleep;
         let mut copy = Self {
@@ -361,7 +362,7 @@ impl WorldCopy {
     fn archive_and_trim(&mut self, dispensable: LogIndex, context: &mut Context<'_>) {
         let archived = self.archive(dispensable, context);
         self.trim(archived, context);
-        if archived < dispensable && context.host.writes.is_full() {
+        if archived < dispensable && context.host.disk.is_full() {
             self.trim_disk(dispensable, context);
         }
     }
@@ -397,7 +398,7 @@ impl WorldCopy {
     fn put_back_entries(&mut self, context: &mut Context<'_>) {
         let log = self.group.log();
         if self.state_manager.is_fetching_entries()
-            && context.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+            && context.shard.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
             && let Some((after, entries)) =
                 log.ending_at(log.base(), context.tuning().message_bytes)
             && let Some(write) = self.group.prepend(after, entries, context)
@@ -431,13 +432,13 @@ impl WorldCopy {
     fn trim(&mut self, through: LogIndex, context: &mut Context<'_>) {
         let base = self.group.log().base().index;
         if through > base
-            && context.has_come(context.host.next_trim_at)
+            && context.has_come(context.shard.next_trim_at)
             && self
                 .group
                 .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), context)
         {
             reached("node: the log is trimmed");
-            context.host.next_trim_at = context.wake_after(TRIM_PAUSE);
+            context.shard.next_trim_at = context.wake_after(TRIM_PAUSE);
         }
     }
 
@@ -529,7 +530,7 @@ impl WorldCopy {
         let is_straggling = self.apply_lag.is_straggling(&self.delivery, context);
         if context.world == WorldId::DIRECTORY {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
-            context.host.directory_reads.stuck_since = since;
+            context.request(HostRequest::Directory(DirectoryNews::StuckSince(since)));
         }
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = context.host.is_willing_to_lead()

@@ -99,7 +99,7 @@ impl Moves {
         self.nominate_at = Some(context.wake_after(context.tuning().node_lost));
         let voters = placement.seating.voters.iter().copied();
         let voters = voters.filter(|&it| context.host.peers.is_willing_to_lead(it));
-        if let Some(voter) = voters.choose(&mut context.host.random) {
+        if let Some(voter) = voters.choose(&mut context.shard.random) {
             reached("node: a joiner asks for a primary that it can reach");
             context.send(voter, Message::Nominate);
         }
@@ -186,9 +186,7 @@ impl Moves {
             self.reported = (present.at, Retry::default());
         }
         if is_news && self.reported.1.fire(context.tuning().input_retry, context) {
-            context
-                .host
-                .call_directory(calls::seat(context.world, present));
+            context.call_directory(calls::seat(context.world, present));
         }
     }
 

@@ -93,9 +93,7 @@ impl RemovedCopies {
         }
         match self.witness.filter(|it| it.0 == group.epoch()) {
             Some((_, index)) if delivery.progress().index < index => return,
-            Some(_) => context
-                .host
-                .call_directory(calls::clear_departure(departure)),
+            Some(_) => context.call_directory(calls::clear_departure(departure)),
             // It also takes an entry for a quiet world to find that a copy has gone.
             None => {
                 let holders = context.holders();

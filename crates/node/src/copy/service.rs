@@ -204,7 +204,7 @@ impl Service {
     /// Whether this node's disk has stalled, while the world goes on without it, or will once it has been handed over.
     fn is_only_stalled(&mut self, group: &Group, context: &mut Context<'_>) -> bool {
         let since = self.unfed_since.take().unwrap_or(context.now());
-        if !context.host.writes.is_stalled() {
+        if !context.host.disk.is_stalled() {
             return false;
         }
         let committed = group.log().at(group.commit()).map(|it| it.epoch);
@@ -291,7 +291,7 @@ impl Service {
             context.report(Report::Incomplete { world, is_alone });
         }
         // Full disks look like stalled ones, and their nodes like absent ones.
-        let is_stalled = context.host.writes.is_stalled();
+        let is_stalled = context.host.disk.is_stalled();
         let is_absent = matches!(obstacle, Some(Obstacle::Absent(_) | Obstacle::Unreachable));
         self.is_world_waiting =
             context.is_out_of_room() || matches!(obstacle, Some(Obstacle::Absent(_)));

@@ -73,7 +73,7 @@ impl WorldCopy {
         );
         let entries = self.group.commit().0.saturating_sub(commit.0);
         let messages = self.delivery.progress().outside.news();
-        (context.host.activity).count(entries, messages, &mut self.turns.last_count);
+        (context.shard.activity).count(entries, messages, &mut self.turns.last_count);
     }
 
     /// Returns whether that is enough.
@@ -100,7 +100,7 @@ impl WorldCopy {
         self.execute(context);
 
         let latest = context.now()
-            + match context.host.activity.is_batching() {
+            + match context.shard.activity.is_batching() {
                 true => BATCHING_REVIEW_DELAY,
                 false => REVIEW_DELAY,
             };

@@ -24,6 +24,7 @@ use crate::commit::revisions::Reviser;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
 use crate::host::load_queue::{LoadLimits, Unloaded};
+use crate::host::requests::HostRequest;
 use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
 
 #[derive(Default)]
@@ -142,7 +143,7 @@ impl Sleep {
     }
 
     fn set_bytes(&mut self, bytes: u64, context: &mut Context<'_>) {
-        let sleepers = &mut context.host.fullness.sleepers;
+        let sleepers = &mut context.shard.sleepers;
         sleepers.remove(&(self.bytes, context.world));
         // Smaller ones fit in the room that a cap leaves.
         sleepers.extend((bytes > LEAST_CAP_BYTES).then_some((bytes, context.world)));
@@ -199,7 +200,7 @@ impl WorldCopy {
     pub(super) fn wake(&mut self, context: &mut Context<'_>) {
         if let Phase::Asleep(Summary { through, .. }) = self.sleep.phase {
             reached("node: a copy wakes");
-            (context.host.fullness.loads).note(context.world, Unloaded::Idle);
+            context.request(HostRequest::Unloaded(Unloaded::Idle));
             if std::mem::take(&mut self.sleep.has_no_actors) {
                 super::start_executor(context);
             }
@@ -503,8 +504,8 @@ fn is_within(span: Duration, due: Timestamp, context: &mut Context<'_>) -> bool 
 
 /// When a copy may wake for upkeep that all of the node's copies may have at once.
 fn next_turn_to_wake(context: &mut Context<'_>) -> Moment {
-    let turn = context.host.next_wake_at.max(context.now());
-    context.host.next_wake_at = turn + UPKEEP_WAKE_GAP;
+    let turn = context.shard.next_wake_at.max(context.now());
+    context.shard.next_wake_at = turn + UPKEEP_WAKE_GAP;
     turn
 }
 

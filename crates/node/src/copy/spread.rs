@@ -185,7 +185,7 @@ impl Gathering {
 /// The most players that the world may have for its primary to gather them.
 fn most_gathered(primary: Option<NodeId>, context: &Context<'_>) -> usize {
     let is_batching = primary.is_some_and(|it| match it == context.config().node {
-        true => context.host.activity.is_batching(),
+        true => context.shard.activity.is_batching(),
         false => context.host.peers.is_batching(it),
     });
     // A read copy is there to take players, whatever the size of its world.

@@ -8,12 +8,15 @@ use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecu
 use reprise_directory as directory;
 use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
+use reprise_types::input::{Action, Input, Invocation};
 use reprise_types::membership::{Configuration, EntryId, Succession, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_wal::{Folder, Owner, RecordBody};
 
 use crate::host::Host;
 use crate::host::clock::{Calendars, WorldClock};
+use crate::host::requests::{HostRequest, HostView};
+use crate::host::shard::{ShardState, own_input};
 use crate::limits::{MAX_FULL_DISK_BACKLOG_BYTES, MAX_REST, MAX_UNFLUSHED_BYTES};
 use crate::peers::InFlightKey;
 use crate::peers::calendar::Reading;
@@ -23,7 +26,8 @@ pub(crate) struct Context<'a> {
     pub world: WorldId,
     /// The copy's, as the turn began.
     pub configuration: Configuration,
-    pub host: &'a mut Host,
+    pub host: HostView<'a>,
+    pub shard: &'a mut ShardState,
     pub effects: &'a mut Vec<Effect>,
     pub clocks: Now,
     /// The earliest that any part of the copy has asked to be woken.
@@ -40,7 +44,40 @@ impl Alarm for Context<'_> {
     }
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    pub(crate) fn new(
+        world: WorldId,
+        configuration: Configuration,
+        host: &'a mut Host,
+        shard: &'a mut ShardState,
+        clocks: Now,
+        effects: &'a mut Vec<Effect>,
+    ) -> Self {
+        Self {
+            world,
+            configuration,
+            host: HostView::of(host),
+            shard,
+            effects,
+            clocks,
+            alarm: None,
+        }
+    }
+
+    pub(crate) fn request(&mut self, request: HostRequest) {
+        self.host
+            .request(self.world, request, self.clocks.steady, self.effects);
+    }
+
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
+        let call = self.own_input(Action::Invoke(invocation));
+        self.request(HostRequest::CallDirectory(call));
+    }
+
+    pub(crate) fn own_input(&mut self, action: Action) -> Input {
+        own_input(self.config().node, action, &mut self.shard.random)
+    }
+
     pub(crate) fn now(&self) -> Moment {
         self.clocks.steady
     }
@@ -89,7 +126,7 @@ impl Context<'_> {
     }
 
     pub(crate) fn world_clock(&mut self) -> &mut WorldClock {
-        self.host.world_clocks.entry(self.world).or_default()
+        self.shard.world_clocks.entry(self.world).or_default()
     }
 
     /// The time that an entry would be given now.
@@ -176,22 +213,20 @@ impl Context<'_> {
 
     /// Between `wait` and half as much again.
     pub(crate) fn jitter(&mut self, wait: Duration) -> Duration {
-        wait + wait * self.host.random.random_range(0..512) / 1024
+        wait + wait * self.shard.random.random_range(0..512) / 1024
     }
 
     pub(crate) fn send(&mut self, peer: NodeId, message: Message) {
         self.host
-            .peers
             .send(peer, Body::World(self.world, message), self.effects);
     }
 
     /// Sends to a node's copy of another world. The node may be this one.
     pub(crate) fn send_to_world(&mut self, node: NodeId, world: WorldId, message: Message) {
         match node == self.config().node {
-            true => self.host.local_messages.push((world, message)),
+            true => self.shard.local_messages.push((world, message)),
             false => self
                 .host
-                .peers
                 .send(node, Body::World(world, message), self.effects),
         }
     }
@@ -199,7 +234,7 @@ impl Context<'_> {
     /// Sends what may be asked for again before it has come.
     pub(crate) fn send_keyed(&mut self, peer: NodeId, key: InFlightKey, message: Message) {
         let (body, now) = (Body::World(self.world, message), self.now());
-        (self.host.peers).send_keyed(peer, (Some(key), body), now, self.effects);
+        self.host.send_keyed(peer, key, body, now, self.effects);
     }
 
     /// Whether that is large, and still on its way.
@@ -209,11 +244,11 @@ impl Context<'_> {
 
     /// Logs a record, and returns the number of the write that will hold it.
     pub(crate) fn write(&mut self, body: RecordBody) -> u64 {
-        self.host.writes.push(self.world, body)
+        self.shard.writes.push(self.world, body)
     }
 
     pub(crate) fn is_flushed(&self, write: u64) -> bool {
-        write <= self.host.writes.flushed()
+        write <= self.shard.writes.flushed()
     }
 
     pub(crate) fn folder(&self) -> Arc<dyn Folder> {
@@ -238,7 +273,7 @@ impl Context<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Pending<T> {
         let (pending, promise) = Pending::new(self.world);
-        let counted = self.host.jobs.entry(self.world).or_default().clone();
+        let counted = self.shard.jobs.entry(self.world).or_default().clone();
         self.effects
             .push(Effect::vital_job(self.world, name, move || {
                 let result = work();
@@ -249,7 +284,7 @@ impl Context<'_> {
     }
 
     pub(crate) fn has_jobs(&self) -> bool {
-        let counted = self.host.jobs.get(&self.world);
+        let counted = self.shard.jobs.get(&self.world);
         counted.is_some_and(|counted| Arc::strong_count(counted) > 1)
     }
 
@@ -289,16 +324,16 @@ impl reprise_replication::Host for Context<'_> {
     }
 
     fn is_disk_backlogged(&self) -> bool {
-        let (writes, is_on_ballast) = (&self.host.writes, self.host.fullness.is_on_ballast);
+        let (writes, is_on_ballast) = (&self.shard.writes, self.host.fullness.is_on_ballast);
         // All that a full disk is owed comes before a deletion, so a world that can do without it adds little to that.
         let is_room_spoken_for = is_on_ballast
-            || writes.is_full() && writes.unflushed_bytes() >= MAX_FULL_DISK_BACKLOG_BYTES;
+            || self.host.disk.is_full() && writes.unflushed_bytes() >= MAX_FULL_DISK_BACKLOG_BYTES;
         writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
             || is_room_spoken_for && self.world != WorldId::DIRECTORY && !self.is_out_of_room()
     }
 
     fn is_disk_stalled(&self) -> bool {
-        self.host.writes.is_stalled()
+        self.host.disk.is_stalled()
     }
 
     fn send(&mut self, node: NodeId, message: reprise_replication::Message) {

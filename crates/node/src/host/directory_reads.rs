@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_actor::DirectorySnapshot;
 use reprise_types::{Moment, Position, WorldId};
 
 use super::context::Context;
+use super::requests::HostRequest;
 use crate::limits::STUCK_DIRECTORY_TIMEOUT;
 
 #[derive(Default)]
@@ -16,7 +18,7 @@ pub(crate) struct DirectoryReads {
     /// Whether some world is waiting for a read that may not have begun.
     pub is_wanted: bool,
     /// When the directory's executor was given the oldest work that it has not done, unless most voters' are behind too.
-    pub stuck_since: Option<Moment>,
+    pub(super) stuck_since: Option<Moment>,
     /// When the last read began, and the era and position that it led to, until a majority's hashes have borne that out.
     unconfirmed: Option<(Moment, (u64, Position))>,
     /// The agreed directory has all that was committed before this.
@@ -30,7 +32,19 @@ pub(crate) struct DirectoryReads {
 }
 
 impl DirectoryReads {
-    pub(crate) fn on_read(&mut self, began: Moment, stamp: (u64, Position)) {
+    pub(super) fn want(&mut self, world: WorldId) {
+        self.is_wanted = true;
+        self.waiting.insert(world);
+    }
+
+    pub(super) fn confirm_since(&mut self, moment: Moment, agreed: &DirectorySnapshot) {
+        if let Some((began, _)) = self.unconfirmed.take_if(|it| it.1 <= agreed.stamp()) {
+            self.current_at = Some(began);
+        }
+        self.is_wanted |= self.current_at < Some(moment) && self.unconfirmed.is_none();
+    }
+
+    pub(super) fn on_read(&mut self, began: Moment, stamp: (u64, Position)) {
         // If each read replaced the last, frequent ones might never be confirmed.
         self.unconfirmed.get_or_insert((began, stamp));
         self.unseen = Some((began, stamp));
@@ -52,8 +66,7 @@ impl DirectoryReads {
 impl Context<'_> {
     /// Asks for a read, and for a turn when one ends. That may be one that has already begun.
     pub(crate) fn read_directory(&mut self) {
-        self.host.directory_reads.is_wanted = true;
-        self.host.directory_reads.waiting.insert(self.world);
+        self.request(HostRequest::ReadDirectory);
     }
 
     pub(crate) fn awaits_directory_read(&self) -> bool {
@@ -79,13 +92,9 @@ impl Context<'_> {
 
     /// Whether the agreed directory has all that was committed before `moment`. If not, the copy gets another turn soon.
     pub(crate) fn knows_directory_at(&mut self, moment: Moment) -> bool {
-        let (reads, agreed) = (&mut self.host.directory_reads, &self.host.agreed_directory);
-        if let Some((began, _)) = reads.unconfirmed.take_if(|it| it.1 <= agreed.stamp()) {
-            reads.current_at = Some(began);
-        }
-        let is_known = reads.current_at >= Some(moment);
+        self.request(HostRequest::ConfirmDirectorySince(moment));
+        let is_known = self.host.directory_reads.current_at >= Some(moment);
         if !is_known {
-            reads.is_wanted |= reads.unconfirmed.is_none();
             self.wake_after(self.tuning().peer_retry);
         }
         is_known

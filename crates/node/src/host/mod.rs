@@ -1,4 +1,7 @@
-//! What all of a node's copies share, and the [`Context`](context::Context) through which each reaches it.
+//! What surrounds a copy, and the [`Context`](context::Context) through which it reaches that.
+//!
+//! The [`Host`] is the node's state. A copy can only read it, and make [requests] of it.
+//! The [`ShardState`](shard::ShardState) belongs to the copies of one replicator, which change it as they like.
 
 pub(crate) mod abandonments;
 pub(crate) mod activity;
@@ -7,9 +10,12 @@ pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
 pub(crate) mod directory_reads;
+pub(crate) mod disk_health;
 pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
+pub(crate) mod requests;
+pub(crate) mod shard;
 pub(crate) mod spools;
 pub(crate) mod stutter;
 pub(crate) mod writes;
@@ -17,37 +23,30 @@ pub(crate) mod writes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rand::Rng;
-use rand_chacha::ChaCha12Rng;
 use reprise_actor::{DirectorySnapshot, Now, Process};
 use reprise_directory as directory;
-use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::input::Input;
 use reprise_types::membership::Configuration;
 use reprise_types::membership::Succession;
-use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use crate::host::abandonments::Abandonments;
-use crate::host::activity::Activity;
 use crate::host::backlog::Backlog;
-use crate::host::clock::WorldClock;
 use crate::host::deletions::Deletions;
-use crate::host::writes::Writes;
+use crate::host::disk_health::DiskHealth;
 use crate::peers::Peers;
 use crate::peers::calendar::VettedCalendar;
-use crate::peers::message::Message;
 use crate::peers::reports::Memory;
 
-/// What a node's copies share.
+/// The node's own state. Copies see it through a [`HostView`](requests::HostView), and so cannot change it.
 pub(crate) struct Host {
     pub process: Arc<Process>,
     pub directory: DirectorySnapshot,
     /// The latest that a majority's hashes have confirmed.
     pub agreed_directory: DirectorySnapshot,
     pub peers: Peers,
-    pub writes: Writes,
+    pub disk: DiskHealth,
     pub stutter: stutter::Stutter,
-    pub activity: Activity,
-    pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
     /// This log was a founder's when `reprise cluster init` was given.
@@ -63,18 +62,10 @@ pub(crate) struct Host {
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
     pub directory_calls: Vec<Input>,
-    /// From one of this node's copies to another, which has it before the next turn.
-    pub local_messages: Vec<(WorldId, Message)>,
     /// The worlds that had snapshots here when the process started, once that is known. A copy of any other has
     /// none when it is made, since a copy that is dropped removes its files.
     pub worlds_with_files: Option<BTreeSet<WorldId>>,
-    pub next_trim_at: Moment,
-    /// When the next sleeping copy may wake for its upkeep.
-    pub next_wake_at: Moment,
-    /// Held by each of a world's jobs while it works, so that they can be counted.
-    pub jobs: BTreeMap<WorldId, Arc<()>>,
     pub calendar: VettedCalendar,
-    pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
     pub spools: spools::Spools,
     /// The archive's heartbeats, which are read at most once an interval however many worlds begin.
@@ -99,8 +90,6 @@ pub(crate) struct Fullness {
     /// Whether the log is being written only in the room that is kept for deletions.
     pub is_on_ballast: bool,
     pub loads: load_queue::LoadQueue,
-    /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
-    pub sleepers: BTreeSet<(u64, WorldId)>,
 }
 
 /// What decides how much more of the disk a copy will take, even if its world grows no more.
@@ -112,7 +101,7 @@ pub(crate) struct DiskNeed {
 }
 
 impl Host {
-    pub(crate) fn new(process: Arc<Process>, peers: Peers, random: ChaCha12Rng, now: Now) -> Self {
+    pub(crate) fn new(process: Arc<Process>, peers: Peers, now: Now) -> Self {
         Self {
             heartbeats: Default::default(),
             directory: process.empty_directory(),
@@ -124,10 +113,8 @@ impl Host {
             ),
             process,
             peers,
-            writes: Writes::default(),
+            disk: DiskHealth::default(),
             stutter: Default::default(),
-            activity: Default::default(),
-            random,
             is_leaving: false,
             saw_founding: false,
             has_rival: false,
@@ -136,12 +123,7 @@ impl Host {
             successions: Vec::new(),
             are_links_stale: true,
             directory_calls: Vec::new(),
-            local_messages: Vec::new(),
             worlds_with_files: None,
-            next_trim_at: now.steady,
-            next_wake_at: now.steady,
-            jobs: BTreeMap::new(),
-            world_clocks: BTreeMap::new(),
             backlog: Arc::default(),
             spools: Default::default(),
             borrowed: Arc::default(),
@@ -156,35 +138,26 @@ impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving
             && !self.fullness.is_on_ballast
-            && !self.writes.is_stalled()
+            && !self.disk.is_stalled()
             && !self.stutter.is_outpaced()
-    }
-
-    pub(crate) fn review_activity(&mut self, now: Moment) {
-        self.activity
-            .review(self.process.config.tuning.batching_worlds, now);
-        let node = &self.process.waiting_writes;
-        if node.is_batching() != self.activity.is_batching() {
-            node.set_batching(self.activity.is_batching());
-        }
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {
         match node == self.process.config.node {
-            true => self.writes.is_full() || self.fullness.is_on_ballast,
+            true => self.disk.is_full() || self.fullness.is_on_ballast,
             false => self.peers.is_disk_full(node),
         }
     }
 
     /// Whether the disk has more than so many bytes beyond what its worlds need.
     pub(crate) fn has_spare_disk(&self, bytes: u64) -> bool {
-        !self.writes.is_full() && self.fullness.spare_disk_bytes.unwrap_or(u64::MAX) > bytes
+        !self.disk.is_full() && self.fullness.spare_disk_bytes.unwrap_or(u64::MAX) > bytes
     }
 
     /// Whether it is full, and has no [ballast](Fullness::is_on_ballast) to use either.
     pub(crate) fn is_log_blocked(&self, node: NodeId) -> bool {
         match node == self.process.config.node {
-            true => self.writes.is_full(),
+            true => self.disk.is_full(),
             false => self.peers.is_disk_full(node) && self.peers.disk_failing_since(node).is_some(),
         }
     }
@@ -195,12 +168,6 @@ impl Host {
         let up = voters.nodes().filter(|&it| self.peers.is_up(it));
         let with_room = up.clone().filter(|&it| !self.is_disk_full(it));
         with_room.count() < voters.majority() && up.count() >= voters.majority()
-    }
-
-    /// In a large fleet, two nodes have no link unless one of them asks for it.
-    pub(crate) fn link_to_voters(&mut self, world: WorldId, now: Moment) {
-        let until = now + crate::limits::CHANNEL_LINGER;
-        self.are_links_stale |= self.receivers.insert(world, until).is_none();
     }
 
     /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
@@ -225,29 +192,5 @@ impl Host {
         let placement = || directory::placement(self.directory.tables(), WorldId::DIRECTORY);
         !self.declared_lost.is_empty()
             && placement().is_some_and(|it| it.seating.voters.iter().all(is_lost))
-    }
-
-    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
-        let call = self.own_call(invocation);
-        self.directory_calls.push(call);
-    }
-
-    pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
-        self.own_action(Action::Invoke(invocation))
-    }
-
-    pub(crate) fn own_action(&mut self, action: Action) -> Input {
-        // No process has this boot, so no one is sent the answer.
-        let origin = Origin {
-            node: self.process.config.node,
-            boot: BootId(0),
-            ticket: 0,
-        };
-        Input::Keyed(Box::new(Keyed {
-            origin,
-            caller: Identity::OWNER,
-            key: self.random.random(),
-            action,
-        }))
     }
 }

@@ -1,4 +1,4 @@
-//! The writes that all of a node's worlds share, and how well the disk keeps up with them.
+//! The writes to the node's log that all of a shard's worlds share.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,9 +6,6 @@ use std::time::Duration;
 use reprise_actor::Effect;
 use reprise_types::{Moment, WorldId};
 use reprise_wal::{Record, RecordBody};
-
-/// A disk is far behind another when it takes this many times as long.
-const FAR_BEHIND: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -21,9 +18,6 @@ pub(crate) struct Writes {
     unflushed_bytes: usize,
     last_flush_time: Duration,
     last_flush_at: Moment,
-    outpaced_since: Option<Moment>,
-    is_stalled: bool,
-    is_full: bool,
 }
 
 impl Writes {
@@ -57,7 +51,7 @@ impl Writes {
 
     pub(crate) fn on_flushed(&mut self, write: u64, now: Moment) {
         (self.last_flush_time, self.last_flush_at) = (self.wait(now), now);
-        self.is_full = false;
+
         while self.flushed() < write {
             let (_, bytes, _) = self
                 .unflushed
@@ -65,10 +59,6 @@ impl Writes {
                 .expect("only issued writes are flushed");
             self.unflushed_bytes -= bytes;
         }
-    }
-
-    pub(crate) fn on_full(&mut self) {
-        self.is_full = true;
     }
 
     /// The last write that is durable.
@@ -92,27 +82,8 @@ impl Writes {
         self.unflushed.front().map(|&(.., world)| world)
     }
 
-    /// Decides whether this disk has stalled: whether it has been far behind a peer's for `limit`.
-    /// Slowness alone is not enough, or a stall that every node shares would cause elections.
-    pub(crate) fn compare(&mut self, best_peer: Option<Duration>, limit: Duration, now: Moment) {
-        let wait = self.wait(now);
-        let is_outpaced =
-            best_peer.is_some_and(|peer| wait > (peer * FAR_BEHIND).max(limit / FAR_BEHIND));
-        self.outpaced_since = is_outpaced.then(|| self.outpaced_since.unwrap_or(now));
-        self.is_stalled = self
-            .outpaced_since
-            .is_some_and(|since| now >= since + limit);
-    }
-
-    pub(crate) fn is_stalled(&self) -> bool {
-        self.is_stalled
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.is_full
-    }
-
-    fn wait(&self, now: Moment) -> Duration {
+    /// How long the oldest unflushed write has waited.
+    pub(crate) fn wait(&self, now: Moment) -> Duration {
         let oldest = self.unflushed.front();
         oldest.map_or(Duration::ZERO, |&(issued, ..)| now.since(issued))
     }

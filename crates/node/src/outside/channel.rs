@@ -21,6 +21,7 @@ use super::receivers::{Whereabouts, follow, goes_on, is_listed, whereabouts};
 use super::{Pass, Repeated, input_of, mail_of, post};
 use crate::commit::beginning::address_of;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT, UNLISTED_RECEIVER_TIMEOUT};
 
 #[derive(Default)]
@@ -376,8 +377,8 @@ impl Channel {
         // Nothing tells a channel of a link that breaks or comes up, or of a change in the directory.
         context.wake_after(tuning.peer_retry);
 
-        let host = &mut *context.host;
-        host.link_to_voters(world, now);
+        context.request(HostRequest::LinkToVoters(world));
+        let host = &context.host;
         let is_reachable = self
             .node
             .is_some_and(|it| self.is_relayed || host.peers.is_up(it));

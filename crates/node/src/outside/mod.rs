@@ -148,8 +148,7 @@ fn post((node, world): (NodeId, WorldId), mail: Mail, context: &mut Context<'_>)
     if let (Mail::Input(input), false) = (&mail, context.host.peers.is_up(node)) {
         return relay::send((node, world), input, context);
     }
-    let body = Body::World(world, Message::Outside(mail));
-    context.host.peers.send(node, body, context.effects);
+    context.send_to_world(node, world, Message::Outside(mail));
 }
 
 /// The parcel that an effect carries whole, if any. The simulator uses this to check messages as they leave.

@@ -19,8 +19,7 @@ pub(super) fn send((to, world): (NodeId, WorldId), input: &Proposal, context: &m
     for relay in std::collections::BTreeSet::from_iter(voters) {
         if relay != from && context.host.peers.is_up(relay) {
             let input = Box::new(input.clone());
-            let body = Body::World(world, Message::Relayed { from, to, input });
-            context.host.peers.send(relay, body, context.effects);
+            context.send_to_world(relay, world, Message::Relayed { from, to, input });
         }
     }
 }

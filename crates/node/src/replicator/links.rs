@@ -124,7 +124,7 @@ impl Replicator {
         let wanted = self.wanted_peers(now);
         let (directory, config) = (&self.host.directory, &self.host.process.config);
         let voters = *self.directory_copy().configuration();
-        (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
+        (self.host.peers).want(&wanted, &mut self.shard.random, now.steady);
 
         // Founders always want each other, so it is enough that the later dials the earlier. That
         // ends when the directory first moves, since a founder may then be retired unawares. It also
@@ -223,7 +223,7 @@ impl Replicator {
                 ping.lost.iter().for_each(|&disk| self.fence(disk, effects));
             }
         }
-        let Host { peers, random, .. } = &mut self.host;
+        let (peers, random) = (&mut self.host.peers, &mut self.shard.random);
         let (links, was_up) = (peers.linked().len(), peers.is_up(envelope.from));
         let arrival = peers.receive(envelope, random, now.steady);
         self.host.are_links_stale |= self.host.peers.linked().len() != links;

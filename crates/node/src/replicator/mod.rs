@@ -34,6 +34,7 @@ use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
 use crate::host::Host;
 use crate::host::context::Context;
+use crate::host::shard::ShardState;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 pub use crate::peers::message::leadership_claimed;
@@ -51,6 +52,7 @@ use crate::replicator::notes::Notes;
 /// Replicates every world of one node.
 pub struct Replicator {
     host: Host,
+    shard: ShardState,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     founding: Bootstrap,
@@ -123,7 +125,7 @@ impl Actor for Replicator {
             }
             ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
             ReplicatorEvent::DiskFull => {
-                self.host.writes.on_full();
+                self.host.disk.on_full();
                 self.wake_all();
             }
             ReplicatorEvent::HandOver => {
@@ -156,7 +158,7 @@ impl Actor for Replicator {
         self.review_disk(now);
         self.review_ballast(now.steady, effects);
         self.review_stutter(now.steady);
-        self.host.review_activity(now.steady);
+        self.shard.review_activity(&self.host.process, now.steady);
         self.prune_links(now.steady, effects);
 
         let due = std::iter::from_fn(|| self.alarms.take_due(now.steady));
@@ -172,7 +174,7 @@ impl Actor for Replicator {
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
-        self.host.writes.issue(now.steady, effects);
+        self.shard.writes.issue(now.steady, effects);
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady, effects);
 
@@ -231,7 +233,8 @@ impl Replicator {
             spool_sender: Default::default(),
             settled_peers: None,
             readers: BTreeMap::new(),
-            host: Host::new(process, peers, random, now),
+            host: Host::new(process, peers, now),
+            shard: ShardState::new(random, now.steady),
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             founding: Bootstrap::Unknown(None),
@@ -345,13 +348,13 @@ impl Replicator {
             self.host.peers.knock(&self.addresses, now.steady, effects);
         }
         let health = Health {
-            flush_time: self.host.writes.flush_time(now.steady),
+            flush_time: self.shard.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
             is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
-            is_batching: self.host.activity.is_batching(),
+            is_batching: self.shard.activity.is_batching(),
             is_disk_full: self.host.is_disk_full(config.node),
             memory: self.host.fullness.memory,
-            is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
+            is_disk_failing: self.host.disk.is_full() || self.host.disk.is_stalled(),
             votes_in_directory,
             lacks_addresses: self.needs_addresses(),
             revision: config.machine.revision,
@@ -373,10 +376,11 @@ impl Replicator {
     }
 
     fn on_flushed(&mut self, write: u64, now: Now) {
-        if self.host.writes.is_full() {
+        if self.host.disk.is_full() {
             self.wake_all();
         }
-        self.host.writes.on_flushed(write, now.steady);
+        self.host.disk.on_flushed();
+        self.shard.writes.on_flushed(write, now.steady);
         self.routine.extend(std::mem::take(&mut self.writing));
     }
 
@@ -409,11 +413,6 @@ impl Replicator {
         (self.address_file).load(self.host.process.folder.clone(), effects);
     }
 
-    #[cfg(test)]
-    pub(crate) fn host_mut(&mut self) -> &mut Host {
-        &mut self.host
-    }
-
     fn add_copy(
         &mut self,
         world: WorldId,
@@ -422,14 +421,8 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        let mut context = Context {
-            world,
-            configuration: log.configuration,
-            host: &mut self.host,
-            effects,
-            clocks: now,
-            alarm: None,
-        };
+        let (host, shard) = (&mut self.host, &mut self.shard);
+        let mut context = Context::new(world, log.configuration, host, shard, now, effects);
         self.copies.insert(
             world,
             Box::new(WorldCopy::new(log, lifecycle, &mut context)),
@@ -455,10 +448,10 @@ impl Replicator {
         let Host {
             process,
             peers,
-            writes,
+            disk,
             ..
         } = &mut self.host;
-        let was_stalled = writes.is_stalled();
+        let (writes, was_stalled) = (&self.shard.writes, disk.is_stalled());
         // A write may be for a world that has no voters within reach, or none any more.
         let yardsticks = writes
             .yardstick()
@@ -468,8 +461,9 @@ impl Replicator {
         let best_peer = copies.find_map(|copy| peers.best_flush_time(copy.configuration().nodes()));
         // A copy learns who votes only from entries that it has flushed, which a stall may prevent.
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
-        writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
-        if writes.is_stalled() != was_stalled {
+        let limit = process.config.tuning.disk_stall;
+        disk.compare(writes.wait(now.steady), best_peer, limit, now.steady);
+        if disk.is_stalled() != was_stalled {
             self.wake_all();
         }
     }

@@ -125,7 +125,7 @@ impl Replicator {
     }
 
     pub(crate) fn review_exit(&mut self, effects: &mut Vec<Effect>) {
-        let is_settled = |it: &Kept| it.is_settled(&self.host.writes);
+        let is_settled = |it: &Kept| it.is_settled(&self.shard.writes);
         if self.notes.is_exiting && self.notes.kept.values().all(is_settled) {
             self.notes.is_exiting = false;
             effects.push(Effect::Report(Report::Exiting { keeper: None }));
@@ -145,8 +145,8 @@ impl Replicator {
             return self.review_exit(effects);
         };
         let note = RecordBody::Note(self.host.process.life);
-        let write = self.host.writes.push(WorldId::DIRECTORY, note);
-        self.host.writes.issue(now.steady, effects);
+        let write = self.shard.writes.push(WorldId::DIRECTORY, note);
+        self.shard.writes.issue(now.steady, effects);
         self.notes.own = OwnNote::Flushing { write, keeper };
     }
 
@@ -226,7 +226,7 @@ impl Replicator {
             ended,
             next,
         };
-        let write = is_logged.then(|| log(note, &mut self.host.writes));
+        let write = is_logged.then(|| log(note, &mut self.shard.writes));
         self.notes.kept.insert(ended.node, Kept { note, write });
     }
 
@@ -236,7 +236,7 @@ impl Replicator {
         let claim = predecessor.map(|it| it.succeeded_by(ping.life));
         let note = self.notes.kept.get_mut(&from);
         let is_heir = note
-            .is_some_and(|it| it.meet(ping.life, claim.map(|it| it.ended), &mut self.host.writes));
+            .is_some_and(|it| it.meet(ping.life, claim.map(|it| it.ended), &mut self.shard.writes));
         match claim.filter(|_| predecessor.is_some_and(|it| it.is_confirmed)) {
             Some(succession) => self.hear_of(succession),
             None if is_heir => self.host.peers.send(from, Body::Note(Note::Spent), effects),

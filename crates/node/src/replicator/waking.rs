@@ -2,10 +2,12 @@
 
 use reprise_actor::{Effect, Now, ToReplicator, Tuning};
 use reprise_types::WorldId;
+use reprise_types::input::{Action, Invocation};
 
 use super::Replicator;
 use crate::copy::WorldCopy;
 use crate::host::context::Context;
+use crate::host::shard::own_input;
 
 /// What is left of the work that one round of turns may do.
 struct Share {
@@ -36,6 +38,12 @@ impl Share {
 }
 
 impl Replicator {
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
+        let (node, action) = (self.host.process.config.node, Action::Invoke(invocation));
+        let call = own_input(node, action, &mut self.shard.random);
+        self.host.directory_calls.push(call);
+    }
+
     pub(crate) fn wake_all(&mut self) {
         self.woken.extend(self.copies.keys());
     }
@@ -94,7 +102,7 @@ impl Replicator {
                 (self.host.directory_reads).take_answered(|| self.host.directory.stamp());
             let is_held = |world: &WorldId| self.copies.contains_key(world);
             self.woken.extend(answered.into_iter().filter(is_held));
-            while let Some((world, message)) = self.host.local_messages.pop() {
+            while let Some((world, message)) = self.shard.take_local_message() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
             let world = if self.woken.remove(&WorldId::DIRECTORY) {
@@ -145,14 +153,8 @@ impl Replicator {
             self.active.insert(world);
         }
         let before = (copy.is_held(), copy.configuration().at);
-        let mut context = Context {
-            world,
-            configuration: *copy.configuration(),
-            host: &mut self.host,
-            effects,
-            clocks: now,
-            alarm: None,
-        };
+        let (host, shard) = (&mut self.host, &mut self.shard);
+        let mut context = Context::new(world, *copy.configuration(), host, shard, now, effects);
         let result = act(copy, &mut context);
         if (copy.is_held(), copy.configuration().at) != before {
             self.host.are_links_stale = true;

@@ -306,9 +306,9 @@ impl ArchiveFetch {
         context: &mut Context<'_>,
     ) -> Result<Step, String> {
         let start = (origin.as_ref()).map_or_else(EntryId::default, |it| it.1.label().into());
-        let (base, writes) = (sources.log.base().index, &context.host.writes);
+        let (base, writes) = (sources.log.base().index, &context.shard.writes);
         if start.index < base {
-            if writes.is_full() || writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
+            if context.host.disk.is_full() || writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
                 context.wake_after(context.tuning().peer_retry);
                 return Ok(Step::Found(origin));
             }

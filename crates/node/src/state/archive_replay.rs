@@ -108,7 +108,7 @@ impl ArchiveReplay {
             }
             Stage::Proven(label, frozen) => {
                 self.is_writing = true;
-                let (nonce, options) = (context.host.random.random(), context.tuning().snapshots);
+                let (nonce, options) = (context.shard.random.random(), context.tuning().snapshots);
                 context.spawn("write a snapshot", move || {
                     let writer = Writer::new(folder, label, *frozen, None, nonce, options);
                     Ok(Stage::Writing(writer))

@@ -24,7 +24,6 @@ use super::fetch::{Fetch, Terms};
 use super::need::{Goal, Need};
 use super::shards::Shards;
 use crate::host::context::Context;
-use crate::host::load_queue::LoadLimits;
 use crate::limits::{HOPELESS_LOADS, MAX_UNFLUSHED_BYTES};
 use crate::peers::message::{Message, SnapshotMessage};
 
@@ -227,7 +226,7 @@ impl Restore {
             Step::Fetching(fetch) if base.index > LogIndex(0) => {
                 fetch.take_heart(context);
                 if let Some(peer) = peer
-                    && context.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+                    && context.shard.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
                 {
                     context.send(peer, Message::FetchEntries { base });
                 }
@@ -288,9 +287,8 @@ impl Restore {
             },
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             &mut Step::AwaitingMemory(ref snapshot, bytes) => {
-                let (world, limits) = (context.world, LoadLimits::of(context.config()));
-                let loads = &mut context.host.fullness.loads;
-                if world != WorldId::DIRECTORY && !loads.reserve(world, bytes, limits) {
+                let world = context.world;
+                if world != WorldId::DIRECTORY && !context.host.reserve_memory(world, bytes) {
                     reached("node: a copy waits for memory");
                     return None;
                 }

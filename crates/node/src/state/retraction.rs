@@ -14,6 +14,7 @@ use reprise_wal::Folder;
 
 use crate::commit::delivery::Delivery;
 use crate::host::context::Context;
+use crate::host::requests::{DirectoryNews, HostRequest};
 
 #[derive(Default)]
 pub(crate) struct Retraction {
@@ -38,14 +39,12 @@ impl Retraction {
             context.again();
             return;
         }
-        let host = &mut *context.host;
+        let host = &context.host;
         let is_corrupted = !host.agreed_directory.is_intact() || !host.directory.is_intact();
-        if !host.agreed_directory.is_intact() {
-            host.agreed_directory = host.process.empty_directory();
-        }
         if is_corrupted {
-            host.directory = host.agreed_directory.clone();
+            context.request(HostRequest::Directory(DirectoryNews::Corrupted));
         }
+        let host = &context.host;
         // A directory snapshot that nothing speaks against is better than none at all.
         let is_suspect = is_corrupted || fault.divergence.is_some();
         if (is_suspect || host.agreed_directory.position() > Position(0))

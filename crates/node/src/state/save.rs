@@ -364,7 +364,7 @@ impl Saver {
 
     fn write(&self, (label, frozen): (Label, Frozen), context: &mut Context<'_>) -> Step {
         let (folder, previous) = (context.folder(), self.previous.clone());
-        let (nonce, options) = (context.host.random.random(), context.tuning().snapshots);
+        let (nonce, options) = (context.shard.random.random(), context.tuning().snapshots);
         let write =
             move || Writer::new(folder, label, frozen, previous.as_ref(), nonce, options).step();
         Step::Writing(context.spawn("write a snapshot", write), context.now())

@@ -153,7 +153,7 @@ pub(crate) fn last_known_time(progress: &Progress, context: &Context<'_>) -> Tim
         Position(0) => WorldId::DIRECTORY,
         _ => context.world,
     };
-    let clock = context.host.world_clocks.get(&world);
+    let clock = context.shard.world_clocks.get(&world);
     let time = clock.map(|it| it.unsteered(context.now()));
     progress.time.get().max(time.unwrap_or_default())
 }

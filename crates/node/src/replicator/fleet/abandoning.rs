@@ -49,7 +49,7 @@ impl Replicator {
         let ending = self.judge_tally(&placement, tally);
         if is_order && ending == Ending::Complete {
             let delete = calls::delete_unmoved_world(&placement, reach.max(tally.reach));
-            self.host.call_directory(delete);
+            self.call_directory(delete);
         }
         ending
     }

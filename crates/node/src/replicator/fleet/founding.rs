@@ -97,7 +97,7 @@ impl Replicator {
                     }
                 }
             }
-            Bootstrap::Writing(id, write) if write <= self.host.writes.flushed() => {
+            Bootstrap::Writing(id, write) if write <= self.shard.writes.flushed() => {
                 self.know_founding(id, effects);
             }
             _ => {}
@@ -151,7 +151,7 @@ impl Replicator {
         }
         self.check_for_earlier_cluster(replace)?;
 
-        let random = u64::from(self.host.random.random_range(1..=u32::MAX));
+        let random = u64::from(self.shard.random.random_range(1..=u32::MAX));
         let id = FoundingId(random << 32 | u64::from(self.host.process.life.nonce as u32));
         self.adopt(id, true);
         Ok(())
@@ -198,9 +198,9 @@ impl Replicator {
     fn adopt(&mut self, id: FoundingId, is_witness: bool) {
         if is_witness {
             self.host.saw_founding = true;
-            (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Nonce(id.0));
+            (self.shard.writes).push(WorldId::DIRECTORY, RecordBody::Nonce(id.0));
         }
-        let write = (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Founding(id));
+        let write = (self.shard.writes).push(WorldId::DIRECTORY, RecordBody::Founding(id));
         self.founding = Bootstrap::Writing(id, write);
         // A lone founder has waited with its copy of the directory, in which it would have elected itself.
         if let Some(directory) = self.copies.get_mut(&WorldId::DIRECTORY) {

@@ -144,7 +144,7 @@ impl Replicator {
     pub(crate) fn fence(&mut self, disk: DiskId, effects: &mut Vec<Effect>) {
         if self.host.peers.fence(disk) {
             self.host.process.lost_disks.note(disk);
-            (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Lost(disk));
+            (self.shard.writes).push(WorldId::DIRECTORY, RecordBody::Lost(disk));
             self.wake_all();
             self.exit_if_lost(effects);
         }

@@ -125,7 +125,7 @@ impl Replicator {
         self.placement.nominate_at = Some(next);
         let peers = &mut self.host.peers;
         let voters = peers.directory_voters().filter(|&it| peers.is_up(it));
-        if let Some(voter) = voters.choose(&mut self.host.random) {
+        if let Some(voter) = voters.choose(&mut self.shard.random) {
             reached("node: a node asks for a primary of the directory that it can reach");
             let nomination = Body::World(WorldId::DIRECTORY, Message::Nominate);
             peers.send(voter, nomination, effects);
@@ -169,7 +169,7 @@ impl Replicator {
         let incarnation = self.deleted.incarnation_of(world);
         let incarnation = incarnation.filter(|_| !planted("forget-a-deletion"))?;
         reached("node: a forgotten world has a copy again");
-        self.host
+        self.shard
             .writes
             .push(world, RecordBody::Relist(incarnation));
         Some(WorldLog {
@@ -180,7 +180,7 @@ impl Replicator {
 
     /// Has the log let go of every dropped copy whose world has been deleted.
     fn forget_deleted(&mut self) {
-        let (tables, writes) = (self.host.agreed_directory.tables(), &mut self.host.writes);
+        let (tables, writes) = (self.host.agreed_directory.tables(), &mut self.shard.writes);
         let is_deleted = |&world: &_, _: &mut _| directory::is_deleted(tables, world);
         let gone = Vec::from_iter(self.dropped.extract_if(.., is_deleted));
         // A dropped copy's incarnation has yet to be used. Founders are 0.
@@ -217,8 +217,7 @@ impl Replicator {
         self.woken.remove(&world);
         self.writing.remove(&world);
         self.alarms.set(world, None);
-        self.host.jobs.remove(&world);
-        self.host.world_clocks.remove(&world);
+        self.shard.forget(world);
         effects.push(Effect::ForgetWorld(world));
     }
 

@@ -14,6 +14,7 @@ use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
 use reprise_directory::{
     self as directory, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
 };
+use reprise_types::input::{Action, Invocation};
 use reprise_types::probe::reached;
 use reprise_types::{Features, Moment, NodeId, WorldId};
 
@@ -21,6 +22,7 @@ use self::headway::{Laggards, Stalls};
 use self::node_report::Reporter;
 use self::steady_time::Stopwatch;
 use crate::host::Host;
+use crate::host::shard::own_input;
 use crate::limits::{
     NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
 };
@@ -184,7 +186,14 @@ impl Replicator {
             return (state.look_at, state.plan_at) = (soon, soon);
         }
         if now >= state.look_at {
-            state.look(&mut self.host, now);
+            for call in state.look(&self.host, now) {
+                let call = own_input(
+                    self.host.process.config.node,
+                    Action::Invoke(call),
+                    &mut self.shard.random,
+                );
+                self.host.directory_calls.push(call);
+            }
         }
         let plan = state.take_plan(now);
         if now >= state.plan_at {
@@ -194,7 +203,7 @@ impl Replicator {
     }
 
     fn carry_out(&mut self, plan: &Plan, effects: &mut Vec<Effect>) {
-        plan.calls().for_each(|call| self.host.call_directory(call));
+        plan.calls().for_each(|call| self.call_directory(call));
         let Host {
             directory, process, ..
         } = &self.host;
@@ -223,8 +232,8 @@ impl Replicator {
 }
 
 impl ControllerState {
-    /// Has the founders listed, or else corrects each row that is no longer true.
-    fn look(&mut self, host: &mut Host, now: Moment) {
+    /// Returns the calls that list the founders, or else correct each row that is no longer true.
+    fn look(&mut self, host: &Host, now: Moment) -> Vec<Invocation> {
         let (directory, process) = (host.directory.clone(), host.process.clone());
         let mut news = Vec::new();
         if !directory::is_founded(directory.tables()) {
@@ -268,7 +277,7 @@ impl ControllerState {
             true => now + tuning.survey_interval,
             false => now + tuning.input_retry,
         };
-        news.into_iter().for_each(|call| host.call_directory(call));
+        news
     }
 
     fn sight(&self, row: &NodeRow, host: &Host, now: Moment) -> Sighting {
