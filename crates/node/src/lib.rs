@@ -9,8 +9,8 @@
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
 //!
-//! The folders are layers, and each uses only those before it: `peers`, `host`, `commit`, `state`,
-//! `backup`, `copy` and `replicator`.
+//! The folders are layers, and each uses only those before it: `peers`, `host`, `fleet`, `commit`,
+//! `outside`, `state`, `backup`, `copy` and `replicator`.
 
 // The fixture shares a file with the tests outside the crate.
 #[cfg(test)]
@@ -21,6 +21,7 @@ mod commit;
 mod copy;
 #[cfg(test)]
 mod fixture;
+mod fleet;
 mod host;
 mod limits;
 mod outside;

@@ -3,9 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 8] = [
+const LAYERS: [&str; 9] = [
     "peers",
     "host",
+    "fleet",
     "commit",
     "outside",
     "state",

@@ -12,6 +12,7 @@ use reprise_types::input::{Action, Check, Input};
 use reprise_types::membership::VoterId;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
+use crate::fleet::losses::known_lives;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
 
@@ -65,7 +66,8 @@ impl Replicator {
     /// `node lost` would shut out whichever disk the reader had last claimed.
     fn is_anothers_disk(&self, claim: VoterId) -> bool {
         self.host.peers.life(claim.node) != Some(claim)
-            && (self.known_lives()).any(|it| it.disk == claim.disk && it.node != claim.node)
+            && known_lives(&self.host, &self.copies)
+                .any(|it| it.disk == claim.disk && it.node != claim.node)
     }
 
     fn review_reach(&mut self, reader: NodeId, now: Now, effects: &mut Vec<Effect>) {

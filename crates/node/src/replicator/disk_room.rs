@@ -21,7 +21,6 @@ pub(crate) struct DiskRoom {
     free_bytes: Option<u64>,
     measuring: Option<Pending<Option<u64>>>,
     measure_at: Moment,
-    pub(super) ballast: super::ballast::Ballast,
 }
 
 impl DiskRoom {
@@ -44,8 +43,8 @@ impl DiskRoom {
         }
     }
 
-    pub(crate) fn has_less_than(&self, bytes: u64) -> bool {
-        self.free_bytes.is_some_and(|it| it < bytes)
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        self.free_bytes
     }
 
     /// No cap refuses a reducer that rewrites rows so that they no longer compress. So room is kept for every

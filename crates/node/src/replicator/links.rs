@@ -7,6 +7,8 @@ use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
+use crate::fleet::FleetEvent;
+use crate::fleet::rivals::was_never_alone;
 use crate::host::Host;
 use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL};
 use crate::outside::relay;
@@ -218,10 +220,13 @@ impl Replicator {
             && ours.is_some()
             && envelope.founding == ours
         {
-            self.look_for_rival(ping);
-            if !self.host.has_rival {
-                ping.lost.iter().for_each(|&disk| self.fence(disk, effects));
-            }
+            let event = FleetEvent::Pinged {
+                disk: ping.life.disk,
+                growth: ping.health.growth,
+                has_rival: ping.health.has_rival,
+                lost: ping.lost.clone(),
+            };
+            self.tell_fleet(event, now, effects);
         }
         let (peers, random) = (&mut self.host.peers, &mut self.shard.random);
         let (links, was_up) = (peers.linked().len(), peers.is_up(envelope.from));
@@ -232,11 +237,13 @@ impl Replicator {
         };
 
         let from = arrival.from;
-        if let Some(theirs) = arrival.founding {
-            self.hear_founding(theirs);
-            if arrival.is_new_stranger {
-                effects.extend(self.report_stranger(from, theirs));
-            }
+        if let Some(id) = arrival.founding {
+            let event = FleetEvent::FoundingHeard {
+                peer: from,
+                id,
+                is_new_stranger: arrival.is_new_stranger,
+            };
+            self.tell_fleet(event, now, effects);
         }
         if arrival.is_new_process {
             if was_up {
@@ -270,13 +277,14 @@ impl Replicator {
             }
             Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
             Body::Closed(closure) => self.on_closure(closure),
-            Body::Deleting => self.disk_room.ballast.on_told(now.steady),
+            Body::Deleting => self.tell_fleet(FleetEvent::DeletionHeard, now, effects),
             Body::Started(world) => self.end_wait_for(world, || Done::Started, effects),
             Body::Unfillable(world) => self.end_wait_for(world, || Done::Unfillable, effects),
-            Body::NodeReport(node_report) => {
-                self.controller
-                    .on_node_report(from, node_report, &self.host, now.steady)
-            }
+            Body::NodeReport(node_report) => self.tell_fleet(
+                FleetEvent::PeerReport(from, Box::new(node_report)),
+                now,
+                effects,
+            ),
             Body::Addresses(addresses) => {
                 for (node, address) in addresses {
                     let earlier = self.told_addresses.insert(node, address.clone());
@@ -320,9 +328,7 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         if let Message::Replication(it) = &mut message
-            && crate::replicator::fleet::rivals::was_never_alone(
-                self.directory_copy().configuration(),
-            )
+            && was_never_alone(self.directory_copy().configuration())
         {
             it.disown_growth();
         }
@@ -373,7 +379,7 @@ impl Replicator {
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
             self.report_link(peer, up, effects);
-            self.controller.on_link_changed(now.steady);
+            self.tell_fleet(FleetEvent::LinkChanged, now, effects);
             self.wake_all();
         }
     }

@@ -4,17 +4,22 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
+mod abandoning;
 mod alarms;
-mod ballast;
 mod calendar;
 mod confinement;
 mod disk_room;
-mod emptied_archive;
-mod fleet;
-mod heartbeat;
+mod ending;
+mod fleet_control;
+mod fullness;
 mod links;
+mod losses;
+mod node_report;
 mod notes;
+mod partners;
+mod placement;
 mod spool_sender;
+mod starting;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +29,6 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
-use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
@@ -32,6 +36,9 @@ use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 use crate::commit::revisions::fleet_revision;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
+use crate::fleet::founding::earlier_cluster;
+use crate::fleet::losses::exit_if_lost;
+use crate::fleet::{FleetControl, FleetEvent};
 use crate::host::Host;
 use crate::host::context::Context;
 use crate::host::shard::ShardState;
@@ -41,13 +48,11 @@ pub use crate::peers::message::leadership_claimed;
 use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
-use crate::replicator::fleet::controller::FleetController;
-use crate::replicator::fleet::founding::Bootstrap;
-use crate::replicator::fleet::partners::Partners;
-use crate::replicator::fleet::placement::Placement;
-use crate::replicator::fleet::starting::Creations;
 use crate::replicator::links::{Calls, UnheardFounders};
 use crate::replicator::notes::Notes;
+use crate::replicator::partners::Partners;
+use crate::replicator::placement::Placement;
+use crate::replicator::starting::Creations;
 
 /// Replicates every world of one node.
 pub struct Replicator {
@@ -55,9 +60,6 @@ pub struct Replicator {
     shard: ShardState,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
-    founding: Bootstrap,
-    /// The last life of the first founder that was seen to have no founding.
-    unfounded_first: Option<VoterId>,
     copies: BTreeMap<WorldId, Box<WorldCopy>>,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
@@ -68,7 +70,8 @@ pub struct Replicator {
     placement: Placement,
     partners: Partners,
     creations: Creations,
-    controller: FleetController,
+    fleet: FleetControl,
+    reporter: node_report::Reporter,
     /// Where each peer that has a link may be.
     addresses: Vec<(NodeId, String)>,
     /// Those of them that the shell was last told to dial.
@@ -83,7 +86,6 @@ pub struct Replicator {
     unheard_founders: UnheardFounders,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
-    heartbeat: heartbeat::HeartbeatSender,
     spool_sender: spool_sender::SpoolSender,
     /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
     settled_peers: Option<usize>,
@@ -101,7 +103,6 @@ pub struct Replicator {
     writing: BTreeSet<WorldId>,
     alarms: Alarms<WorldId>,
     is_drained: bool,
-    has_announced_rival: bool,
 }
 
 impl Actor for Replicator {
@@ -154,20 +155,22 @@ impl Actor for Replicator {
         self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
-        self.review_founding(now.steady, effects);
         self.review_disk(now);
-        self.review_ballast(now.steady, effects);
+        let free_disk_bytes = self.disk_room.free_bytes();
+        self.with_fleet(now, effects, |fleet, context| {
+            fleet.review_log(free_disk_bytes, context)
+        });
         self.review_stutter(now.steady);
         self.shard.review_activity(&self.host.process, now.steady);
         self.prune_links(now.steady, effects);
 
         let due = std::iter::from_fn(|| self.alarms.take_due(now.steady));
         self.routine.extend(due);
-        self.announce_rival(effects);
-        self.send_heartbeat(now, effects);
+        self.with_fleet(now, effects, FleetControl::announce);
         self.take_turns(now, effects);
         if !self.host.has_rival {
-            self.keep_fleet(now, effects);
+            self.with_fleet(now, effects, FleetControl::report);
+            self.with_fleet(now, effects, FleetControl::control);
             self.review_abandonments(now, effects);
         }
         self.send_spools(now.steady, effects);
@@ -190,12 +193,9 @@ impl Actor for Replicator {
         [
             self.alarms.next(),
             self.turns_due_at,
-            self.heartbeat.due_at,
             self.spool_sender.due_at,
             self.host.peers.deadline(),
-            self.controller.deadline().filter(|_| !self.host.has_rival),
-            // A node that has peers is woken to ping them.
-            (self.founding.deadline()).filter(|_| self.host.process.config.is_lone_founder()),
+            self.fleet.deadline(&self.host),
         ]
         .into_iter()
         .flatten()
@@ -218,7 +218,8 @@ impl Replicator {
             placement: Placement::default(),
             partners: Partners::default(),
             creations: Creations::default(),
-            controller: FleetController::default(),
+            fleet: FleetControl::default(),
+            reporter: Default::default(),
             addresses: Vec::new(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),
@@ -229,7 +230,6 @@ impl Replicator {
             unheard_founders: UnheardFounders::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
-            heartbeat: Default::default(),
             spool_sender: Default::default(),
             settled_peers: None,
             readers: BTreeMap::new(),
@@ -237,8 +237,6 @@ impl Replicator {
             shard: ShardState::new(random, now.steady),
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
-            founding: Bootstrap::Unknown(None),
-            unfounded_first: None,
             active: BTreeSet::new(),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
@@ -249,7 +247,6 @@ impl Replicator {
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
             is_drained: false,
-            has_announced_rival: false,
         }
     }
 
@@ -264,12 +261,14 @@ impl Replicator {
             ToReplicator::Listed(directory) => {
                 self.on_listed(directory, now, effects);
             }
-            ToReplicator::Loss(ticket, loss) => {
-                let done = Done::LossNoted(self.on_loss(loss, now, effects));
-                effects.push(ticket.done(world, done));
-            }
+            ToReplicator::Loss(ticket, loss) => self.on_loss(ticket, world, loss, now, effects),
             ToReplicator::Init { ticket, replace } => {
-                effects.push(ticket.done(world, Done::Founded(self.found(replace))));
+                let event = FleetEvent::Init {
+                    ticket,
+                    world,
+                    replace,
+                };
+                self.tell_fleet(event, now, effects);
             }
             ToReplicator::AwaitStart(ticket) => {
                 self.await_start(world, ticket, now, effects);
@@ -280,7 +279,7 @@ impl Replicator {
             ToReplicator::AwaitArchive(ticket) => {
                 self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
             }
-            ToReplicator::Deleting => self.disk_room.ballast.on_asked(now.steady),
+            ToReplicator::Deleting => self.tell_fleet(FleetEvent::DeletionAsked, now, effects),
             ToReplicator::ForceEnd(ticket) => {
                 self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
             }
@@ -350,7 +349,7 @@ impl Replicator {
         let health = Health {
             flush_time: self.shard.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
+            is_steady: self.host.stutter.is_steady(now.steady) && self.reporter.has_caught_up,
             is_batching: self.shard.activity.is_batching(),
             is_disk_full: self.host.is_disk_full(config.node),
             memory: self.host.fullness.memory,
@@ -359,7 +358,7 @@ impl Replicator {
             lacks_addresses: self.needs_addresses(),
             revision: config.machine.revision,
             fleet_revision: self.fleet_revision,
-            earlier_cluster: self.earlier_cluster(),
+            earlier_cluster: earlier_cluster(self.confined_reader(), config),
             archives: config.archiving.is_some(),
             directory: self.host.directory.stamp(),
             growth: self.directory_copy().growth(),
@@ -369,7 +368,7 @@ impl Replicator {
         };
         if is_ping_due || !self.host.calendar.is_settled() {
             self.share_calendars(now);
-            self.tell_of_closures(now.steady, effects);
+            self.tell_fleet(FleetEvent::Pinging, now, effects);
         }
         self.host.peers.send_parts(now.steady, effects);
         self.host.peers.ping(health, now, effects);
@@ -388,11 +387,19 @@ impl Replicator {
         let Some(mut recovered) = self.recovered.take() else {
             return;
         };
-        self.recover_founding(&recovered, effects);
+        if let Some(id) = recovered.founding {
+            let directory = recovered.worlds.get(&WorldId::DIRECTORY);
+            let is_witness = directory.is_some_and(|it| it.nonce == Some(id.0));
+            self.tell_fleet(
+                FleetEvent::FoundingRecovered { id, is_witness },
+                now,
+                effects,
+            );
+        }
         if let Some(recovery_reason) = recovered.recovery_reason {
             effects.push(Effect::Report(Report::Doubt(recovery_reason.to_string())));
         }
-        self.exit_if_lost(effects);
+        effects.extend(exit_if_lost(&self.host));
 
         let directory = recovered.worlds.remove(&WorldId::DIRECTORY);
         let mut lifecycle = match &directory {

@@ -25,7 +25,7 @@ pub(crate) struct Fence {
     has_been_released: bool,
     /// The first committed end.
     end: Option<LogIndex>,
-    /// The write by which this copy has [abandoned](crate::replicator::fleet::abandoning) its world.
+    /// The write by which this copy has [abandoned](crate::replicator::abandoning) its world.
     pub abandoned: Option<u64>,
     /// The log has been searched after the first of these, and up to the second.
     searched: (LogIndex, LogIndex),

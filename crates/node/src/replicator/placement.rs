@@ -16,7 +16,8 @@ use reprise_wal::{DeletedRun, RecordBody, WorldLog};
 
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
-use crate::peers::message::{Body, Message};
+use crate::fleet::FleetEvent;
+use crate::peers::message::{Body, Closure, Message};
 use crate::replicator::Replicator;
 
 #[derive(Default)]
@@ -51,7 +52,7 @@ impl Replicator {
             let newest = directory::newest_world(self.host.directory.tables());
             let is_current = self.directory_copy().is_serving();
             (self.host.process.metrics).on_newest_world(newest, is_current, now.steady);
-            self.controller.on_listed(now.steady, &self.host);
+            self.tell_fleet(FleetEvent::Listed, now, effects);
             if self.placement.fresh_from.is_some() {
                 let changed = directory::changed_worlds(old.tables(), self.host.directory.tables());
                 self.add_copies(&changed, now, effects);
@@ -129,6 +130,29 @@ impl Replicator {
             reached("node: a node asks for a primary of the directory that it can reach");
             let nomination = Body::World(WorldId::DIRECTORY, Message::Nominate);
             peers.send(voter, nomination, effects);
+        }
+    }
+
+    /// A peer says that a world has been closed, which this node's directory may not show yet.
+    pub(crate) fn on_closure(
+        &mut self,
+        Closure {
+            world,
+            testers,
+            as_of,
+        }: Closure,
+    ) {
+        let known = directory::testers(self.host.directory.tables(), world);
+        let admits_more =
+            known.is_none_or(|all| all.iter().any(|it| testers.binary_search(it).is_err()));
+        if admits_more
+            && !planted("keep-a-closure-quiet")
+            && self.host.directory.stamp() < as_of
+            && let Some(copy) = self.copies.get_mut(&world)
+        {
+            reached("node: a peer tells of a world's closure");
+            copy.on_closed_elsewhere(as_of);
+            self.woken.insert(world);
         }
     }
 

@@ -1,38 +1,37 @@
 //! Looking after the fleet, which is the work of the directory's primary.
 //!
-//! Every node sends it a [`node_report`]. It lists what it sees of the nodes, and has a job draw a
+//! Every node sends it a [`NodeReport`]. It lists what it sees of the nodes, and has a job draw a
 //! [`Plan`] of repairs and moves. All that it knows is in memory and is sent again each round, so
 //! whoever is elected next can carry on.
 
 mod headway;
-mod node_report;
 mod steady_time;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
+use reprise_actor::{Effect, Member, Pending, Report, Tuning};
 use reprise_directory::{
     self as directory, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
 };
-use reprise_types::input::{Action, Invocation};
+use reprise_types::input::Invocation;
 use reprise_types::probe::reached;
 use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use self::headway::{Laggards, Stalls};
-use self::node_report::Reporter;
 use self::steady_time::Stopwatch;
+use crate::fleet::context::{FleetContext, FleetEffect};
 use crate::host::Host;
-use crate::host::shard::own_input;
 use crate::limits::{
     NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
 };
 use crate::peers::message::{Body, Message};
 use crate::peers::reports::NodeReport;
-use crate::replicator::Replicator;
 
 #[derive(Default)]
 pub(crate) struct FleetController {
-    reporter: Reporter,
+    /// Whom this node last sent its report, and when the next is due.
+    reports_to: Option<NodeId>,
+    report_at: Moment,
     laggards: Laggards,
     /// While it knows of no fleet controller, when to see whether it needs one.
     seek_at: Moment,
@@ -85,14 +84,9 @@ impl Reign {
 
 impl FleetController {
     pub(crate) fn deadline(&self) -> Option<Moment> {
-        let node_report = self.reporter.controller.map(|_| self.reporter.due);
+        let node_report = self.reports_to.map(|_| self.report_at);
         let state = self.state.as_ref().map(|it| it.look_at.min(it.plan_at));
         node_report.into_iter().chain(state).min()
-    }
-
-    /// Whether nearly all of this node's copies served at its last report. Until then no busy peer gives way to it.
-    pub(crate) fn has_caught_up(&self) -> bool {
-        self.reporter.has_caught_up
     }
 
     /// A move may have ended, and so made room for the next.
@@ -159,74 +153,88 @@ impl FleetController {
             .extend(node_report.is_struggling.then_some((from, now)));
         state.stalls.on_node_report(from, node_report.stalls, now);
     }
-}
 
-impl Replicator {
-    pub(crate) fn keep_fleet(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if self.directory_copy().primary().is_none() {
-            self.seek_controller(now, effects);
+    /// Takes up or lays down the work of the fleet controller, and asks for this node's report if one is due.
+    pub(super) fn follow_primary(&mut self, context: &mut FleetContext<'_>) {
+        let (primary, now) = (context.copies.directory().primary, context.now());
+        if primary.is_none() {
+            self.seek_controller(context);
         }
-        let (primary, now) = (self.directory_copy().primary(), now.steady);
-        if primary != Some(self.host.process.config.node) {
-            self.controller.state = None;
-        } else if self.controller.state.is_none() {
-            self.controller.state = Some(ControllerState {
+        let config = &context.host.process.config;
+        if primary != Some(config.node) {
+            self.state = None;
+        } else if self.state.is_none() {
+            self.state = Some(ControllerState {
                 since: now,
                 ..ControllerState::default()
             });
         }
-        self.send_node_report(primary, now, effects);
 
-        let is_current = self.directory_copy().is_serving();
-        let Some(state) = &mut self.controller.state else {
+        let is_first = std::mem::replace(&mut self.reports_to, primary) != primary;
+        if primary.is_some() && (is_first || now >= self.report_at) {
+            self.report_at = now + config.tuning.survey_interval;
+            self.relieve_laggards(context);
+            context.ask(FleetEffect::GatherReport { is_first });
+        }
+    }
+
+    pub(super) fn send_report(&mut self, report: NodeReport, context: &mut FleetContext<'_>) {
+        let controller = self
+            .reports_to
+            .expect("a report is gathered for a fleet controller");
+        match controller == context.host.process.config.node {
+            true => self.on_node_report(controller, report, context.host, context.now()),
+            false => context
+                .host
+                .peers
+                .send(controller, Body::NodeReport(report), context.effects),
+        }
+    }
+
+    pub(super) fn control(&mut self, context: &mut FleetContext<'_>) {
+        let (is_current, now) = (context.copies.directory().is_serving, context.now());
+        let Some(state) = &mut self.state else {
             return;
         };
         if !is_current {
-            let soon = now + self.host.process.config.tuning.peer_retry;
+            let soon = now + context.host.process.config.tuning.peer_retry;
             return (state.look_at, state.plan_at) = (soon, soon);
         }
         if now >= state.look_at {
-            for call in state.look(&self.host, now) {
-                let call = own_input(
-                    self.host.process.config.node,
-                    Action::Invoke(call),
-                    &mut self.shard.random,
-                );
-                self.host.directory_calls.push(call);
-            }
+            let calls = state.look(context.host, now);
+            calls.into_iter().for_each(|it| context.call_directory(it));
         }
         let plan = state.take_plan(now);
         if now >= state.plan_at {
-            state.begin_plan(plan.is_some(), &self.host, now, effects);
+            state.begin_plan(plan.is_some(), context.host, now, context.effects);
         }
-        plan.into_iter().for_each(|it| self.carry_out(&it, effects));
+        plan.into_iter().for_each(|it| carry_out(&it, context));
     }
+}
 
-    fn carry_out(&mut self, plan: &Plan, effects: &mut Vec<Effect>) {
-        plan.calls().for_each(|call| self.call_directory(call));
-        let Host {
-            directory, process, ..
-        } = &self.host;
-        effects.extend(plan.orders.iter().map(|placement| {
-            reached("node: the steward orders a move");
-            let names = placement
-                .goal
-                .iter()
-                .map(|&it| directory.name(it, &process.config));
-            Effect::Report(Report::Ordered {
-                world: placement.world,
-                voters: names.collect(),
-            })
-        }));
+fn carry_out(plan: &Plan, context: &mut FleetContext<'_>) {
+    plan.calls().for_each(|call| context.call_directory(call));
+    let Host {
+        directory, process, ..
+    } = &*context.host;
+    context.effects.extend(plan.orders.iter().map(|placement| {
+        reached("node: the steward orders a move");
+        let names = placement
+            .goal
+            .iter()
+            .map(|&it| directory.name(it, &process.config));
+        Effect::Report(Report::Ordered {
+            world: placement.world,
+            voters: names.collect(),
+        })
+    }));
 
-        for &(world, _, heir) in &plan.hand_overs {
-            reached("node: the steward moves a primary");
-            if heir != self.host.process.config.node {
-                (self.host.peers).send(heir, Body::World(world, Message::Nominate), effects);
-            } else if let Some(copy) = self.copies.get_mut(&world) {
-                copy.nominate();
-                self.woken.insert(world);
-            }
+    for &(world, _, heir) in &plan.hand_overs {
+        reached("node: the steward moves a primary");
+        if heir != context.host.process.config.node {
+            (context.host.peers).send(heir, Body::World(world, Message::Nominate), context.effects);
+        } else {
+            context.ask(FleetEffect::Nominate(world));
         }
     }
 }

@@ -6,16 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_actor::{Effect, Now};
 use reprise_directory::Headway;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, Position, WorldId};
 
-use super::Reign;
+use super::{FleetController, Reign};
+use crate::fleet::context::{FleetContext, FleetEffect};
 use crate::host::Host;
 use crate::limits::{SHUNNED_GRACES, SLOWEST_BYTES_PER_S};
 use crate::peers::reports::Stall;
-use crate::replicator::Replicator;
 
 /// What the fleet controller has heard of them.
 #[derive(Default)]
@@ -87,34 +86,38 @@ fn allowance(stall: Stall, reign: &Reign) -> Duration {
 #[derive(Default)]
 pub(super) struct Laggards(BTreeMap<NodeId, ((u64, Position), Moment)>);
 
-impl Replicator {
+impl FleetController {
     /// A primary that needs a repair, and cannot reach the fleet controller, asks for one that it can.
-    pub(super) fn seek_controller(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let Host { peers, process, .. } = &self.host;
+    pub(super) fn seek_controller(&mut self, context: &mut FleetContext<'_>) {
+        let now = context.now();
+        let Host { peers, process, .. } = &*context.host;
         let tuning = &process.config.tuning;
-        if now.steady < self.controller.seek_at {
+        if now < self.seek_at {
             return;
         }
-        self.controller.seek_at = now.steady + tuning.survey_interval;
-        let is_lost = |node| {
-            (peers.down_since(node)).is_some_and(|it| now.steady >= it + tuning.repair_grace)
-        };
-        let mut led = (self.copies.values()).filter(|it| it.primary() == Some(process.config.node));
-        if led.any(|it| it.configuration().nodes().any(is_lost)) {
-            self.seek_fresh_directory(now, effects);
+        self.seek_at = now + tuning.survey_interval;
+        let is_lost =
+            |node| (peers.down_since(node)).is_some_and(|it| now >= it + tuning.repair_grace);
+        let mut led = context
+            .copies
+            .all()
+            .filter(|it| it.primary == Some(process.config.node));
+        if led.any(|it| it.configuration.nodes().any(is_lost)) {
+            context.ask(FleetEffect::SeekDirectoryPrimary);
         }
     }
 
     /// A primary that hears no more from the directory would never carry out an order. A voter that does
     /// hear asks to take over, once in each grace period.
-    pub(super) fn relieve_laggards(&mut self, now: Moment) {
+    pub(super) fn relieve_laggards(&mut self, context: &mut FleetContext<'_>) {
+        let now = context.now();
         let Host {
             peers,
             directory,
             process,
             ..
-        } = &self.host;
-        let Laggards(laggards) = &mut self.controller.laggards;
+        } = &*context.host;
+        let Laggards(laggards) = &mut self.laggards;
         laggards.retain(|&peer, it| peers.is_up(peer) && peers.directory_of(peer) == it.0);
         for peer in peers.linked().filter(|&it| peers.is_up(it)) {
             if peers.directory_of(peer) < directory.stamp() {
@@ -126,11 +129,12 @@ impl Replicator {
 
         let grace = process.config.tuning.repair_grace;
         for (peer, _) in laggards.extract_if(.., |_, it| now >= it.1 + grace) {
-            for (&world, copy) in &mut self.copies {
-                if copy.primary() == Some(peer) && copy.configuration().names(process.config.node) {
+            for copy in context.copies.all() {
+                if copy.primary == Some(peer) && copy.configuration.names(process.config.node) {
                     reached("node: a primary is out of touch with the directory");
-                    copy.nominate();
-                    self.woken.insert(world);
+                    context
+                        .fleet_effects
+                        .push(FleetEffect::Nominate(copy.world));
                 }
             }
         }

@@ -10,7 +10,7 @@ use reprise_actor::Effect;
 use reprise_types::probe::reached;
 use reprise_types::{Features, Moment};
 
-use super::Replicator;
+use super::context::{FleetContext, FleetEffect};
 use crate::peers::message::Body;
 
 /// Enough for elections, the deletion, and the dropping of its copies.
@@ -36,41 +36,43 @@ impl Ballast {
     pub(super) fn on_told(&mut self, now: Moment) {
         self.wanted_until = Some(now + DELETION_TIME);
     }
-}
 
-impl Replicator {
-    pub(super) fn review_ballast(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        let has_no_room = self.disk_room.has_less_than(LEAST_FREE_BYTES);
-        let (ballast, host) = (&mut self.disk_room.ballast, &mut self.host);
-        if ballast.wanted_until.is_none() || now < ballast.review_at {
+    pub(super) fn review(&mut self, free_disk_bytes: Option<u64>, context: &mut FleetContext<'_>) {
+        let has_no_room = free_disk_bytes.is_some_and(|it| it < LEAST_FREE_BYTES);
+        let (now, host) = (context.now(), &mut *context.host);
+        if self.wanted_until.is_none() || now < self.review_at {
             return;
         }
-        ballast.review_at = now + host.process.config.tuning.input_retry;
-        ballast.wanted_until.take_if(|it| *it <= now);
+        self.review_at = now + host.process.config.tuning.input_retry;
+        self.wanted_until.take_if(|it| *it <= now);
 
         let is_any_full =
             (host.peers.linked().chain([host.process.config.node])).any(|it| host.is_disk_full(it));
         if is_any_full
-            && Some(now) < ballast.asked_until
+            && Some(now) < self.asked_until
             && Features::at(host.directory.revision()).deletions_use_ballast
         {
             for peer in Vec::from_iter(host.peers.linked()) {
-                host.peers.send(peer, Body::Deleting, effects);
+                host.peers.send(peer, Body::Deleting, context.effects);
             }
         }
 
         // Beside two disks with room, a third would spend it on calls.
         let is_needed = || {
-            is_any_full && (self.copies.values()).any(|it| host.is_out_of_room(it.configuration()))
+            is_any_full
+                && context
+                    .copies
+                    .all()
+                    .any(|it| host.is_out_of_room(it.configuration))
         };
-        let is_open = ballast.wanted_until.is_some() && (ballast.is_open || is_needed());
-        if std::mem::replace(&mut ballast.is_open, is_open) != is_open {
+        let is_open = self.wanted_until.is_some() && (self.is_open || is_needed());
+        if std::mem::replace(&mut self.is_open, is_open) != is_open {
             reached("node: a deletion may use the ballast");
-            effects.push(Effect::UseBallast(is_open));
+            context.effects.push(Effect::UseBallast(is_open));
         }
         let is_in_use = is_open && has_no_room;
         if std::mem::replace(&mut host.fullness.is_on_ballast, is_in_use) != is_in_use {
-            self.wake_all();
+            context.ask(FleetEffect::WakeAll);
         }
     }
 }

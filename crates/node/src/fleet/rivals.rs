@@ -6,10 +6,10 @@
 //! That lasts as long as its process.
 
 use reprise_actor::{Effect, Report};
+use reprise_types::DiskId;
 use reprise_types::membership::{Configuration, Growth};
 
-use crate::peers::message::Ping;
-use crate::replicator::Replicator;
+use super::context::{FleetContext, FleetEffect};
 
 /// Whether the directory shows that the cluster had several founders. No world of it has ever had one seat,
 /// so a growth there can only have been forged, as by a confined reader, and is not heeded.
@@ -17,24 +17,35 @@ pub(crate) fn was_never_alone(directory: &Configuration) -> bool {
     directory.voters.len() > 1 && directory.growth.is_none()
 }
 
-impl Replicator {
-    /// This needs no handshake, which two nodes that have been given one id could keep each other from.
-    pub(crate) fn look_for_rival(&mut self, ping: &Ping) {
-        let is_rival = Growth::are_rivals(self.directory_copy().growth(), ping.health.growth);
-        let is_lost = self.host.peers.lost().contains(&ping.life.disk);
-        self.host.has_rival |= (is_rival || ping.health.has_rival) && !is_lost;
-    }
+/// Takes what a ping from `disk` says. This needs no handshake, which two nodes that have been given one id could
+/// keep each other from.
+pub(super) fn look_for_rival(
+    disk: DiskId,
+    growth: Option<Growth>,
+    has_rival: bool,
+    context: &mut FleetContext<'_>,
+) {
+    let is_rival = Growth::are_rivals(context.copies.directory().growth, growth);
+    let is_lost = context.host.peers.lost().contains(&disk);
+    context.host.has_rival |= (is_rival || has_rival) && !is_lost;
+}
 
-    pub(crate) fn announce_rival(&mut self, effects: &mut Vec<Effect>) {
-        if !self.host.has_rival || std::mem::replace(&mut self.has_announced_rival, true) {
+#[derive(Default)]
+pub(super) struct Rivals {
+    has_announced: bool,
+}
+
+impl Rivals {
+    pub(super) fn announce(&mut self, context: &mut FleetContext<'_>) {
+        if !context.host.has_rival || std::mem::replace(&mut self.has_announced, true) {
             return;
         }
-        let (directory, config) = (&self.host.directory, &self.host.process.config);
-        let voters = self.directory_copy().configuration().nodes();
-        effects.push(Effect::Report(Report::TwoHistories {
+        let (directory, config) = (&context.host.directory, &context.host.process.config);
+        let voters = context.copies.directory().configuration.nodes();
+        context.effects.push(Effect::Report(Report::TwoHistories {
             voters: voters.map(|it| directory.name(it, config)).collect(),
         }));
-        self.wake_all();
+        context.ask(FleetEffect::WakeAll);
     }
 }
 

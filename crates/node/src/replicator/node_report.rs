@@ -3,20 +3,16 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use reprise_actor::Effect;
 use reprise_directory as directory;
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, WorldId};
 
 use crate::limits::MAX_COPIES_BEHIND;
-use crate::peers::message::Body;
 use crate::peers::reports::NodeReport;
 use crate::replicator::Replicator;
 
 #[derive(Default)]
 pub(super) struct Reporter {
-    /// Whom this node last sent its report, and when the next is due.
-    pub(super) controller: Option<NodeId>,
-    pub(super) due: Moment,
+    /// Whether nearly all of the copies served at the last report. Until then no busy peer gives way to this node.
     pub(super) has_caught_up: bool,
     /// The worlds that the controller takes this node to lead in their sleep.
     asleep: BTreeSet<WorldId>,
@@ -25,31 +21,11 @@ pub(super) struct Reporter {
 }
 
 impl Replicator {
-    pub(super) fn send_node_report(
-        &mut self,
-        controller: Option<NodeId>,
-        now: Moment,
-        effects: &mut Vec<Effect>,
-    ) {
-        let reporter = &mut self.controller.reporter;
-        let is_new = std::mem::replace(&mut reporter.controller, controller) != controller;
-        let Some(controller) = controller.filter(|_| is_new || now >= reporter.due) else {
-            return;
-        };
-        reporter.due = now + self.host.process.config.tuning.survey_interval;
-        if is_new {
+    /// `is_first` says that the fleet controller is new, and has heard nothing of the sleeping copies.
+    pub(super) fn node_report(&mut self, is_first: bool, now: Moment) -> NodeReport {
+        if is_first {
             self.active.extend(self.copies.keys());
         }
-        self.relieve_laggards(now);
-
-        let report = self.node_report(now);
-        match controller == self.host.process.config.node {
-            true => (self.controller).on_node_report(controller, report, &self.host, now),
-            false => (self.host.peers).send(controller, Body::NodeReport(report), effects),
-        }
-    }
-
-    fn node_report(&mut self, now: Moment) -> NodeReport {
         let (config, tables) = (&self.host.process.config, self.host.directory.tables());
         let share = config.tuning.sleepers_per_report;
         let mut report = NodeReport {
@@ -59,7 +35,7 @@ impl Replicator {
             rounds_per_pass: self.copies.len().div_ceil(share) as u32,
             ..NodeReport::default()
         };
-        let reporter = &mut self.controller.reporter;
+        let reporter = &mut self.reporter;
         let rest = self
             .copies
             .range((Bound::Excluded(reporter.passed), Bound::Unbounded));

@@ -11,8 +11,6 @@ use crate::host::Host;
 
 #[derive(Default)]
 pub(crate) struct Partners {
-    /// When those whose directories are behind are next told of [closed worlds](super::closures).
-    pub(super) tell_of_closures_at: reprise_types::Moment,
     /// The voters of each copy that is held, by its own log or by the directory.
     by_world: BTreeMap<WorldId, Vec<NodeId>>,
     /// How often each node is named there.
