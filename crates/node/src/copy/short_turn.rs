@@ -1,18 +1,18 @@
 //! Appending, committing and executing do not review a copy's other parts.
 //!
-//! After such a *routine* event, a copy that is serving takes a short turn, which only moves inputs into the
+//! After such a *routine* event, a copy that is steady takes a short turn, which only moves inputs into the
 //! log and committed entries to the executor. A full turn, the *review*, follows a little later, and serves for
-//! all the short turns before it. It follows at once if the copy's [`Standing`] has changed.
+//! all the short turns before it. It follows at once if the copy's [`Phase`] has changed.
 //!
 //! Most short turns are shorter still. An append, an acknowledgement or a flush brings no input, so only Raft runs.
 
 use std::time::Duration;
 
-use reprise_types::membership::EntryId;
+use reprise_types::Moment;
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, Moment, NodeId, WorldId};
 
 use super::WorldCopy;
+use super::phase::Phase;
 use crate::host::activity::LastCount;
 use crate::host::context::Context;
 
@@ -22,8 +22,10 @@ const BATCHING_REVIEW_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// As of the last review, unless the next turn must be one.
-    standing: Option<Standing>,
+    /// As of the last review, once there has been one.
+    phase: Option<Phase>,
+    /// Whether the next turn must be a review, whatever the phase.
+    is_review_wanted: bool,
     review_at: Option<Moment>,
     /// When the parts that move inputs next need a turn.
     inputs_due_at: Option<Moment>,
@@ -31,18 +33,19 @@ pub(super) struct Turns {
     last_count: LastCount,
 }
 
-/// What a routine event can change that the other parts must hear of without delay.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Standing {
-    epoch: Epoch,
-    primary: NodeId,
-    configuration: EntryId,
-}
-
 impl Turns {
     /// Makes the next turn a full one.
     pub(super) fn want_review(&mut self) {
-        self.standing = None;
+        self.is_review_wanted = true;
+    }
+
+    fn on_review(&mut self, phase: Phase, alarm: Option<Moment>) {
+        let last = self.phase.replace(phase);
+        debug_assert!(
+            last.is_none_or(|it| it.may_become(phase)),
+            "a copy has gone from {last:?} to {phase:?}"
+        );
+        (self.is_review_wanted, self.review_at) = (false, alarm);
     }
 
     /// Something other than Raft has news, so the next turn must move inputs.
@@ -59,8 +62,7 @@ impl WorldCopy {
             // A copy that takes no part moves no inputs, and must not be woken to do so for ever.
             self.turns.inputs_due_at = None;
             self.advance(context);
-            self.turns.standing = self.standing(context);
-            self.turns.review_at = context.alarm;
+            self.turns.on_review(self.phase(context), context.alarm);
         }
         context.alarm = context
             .alarm
@@ -79,7 +81,7 @@ impl WorldCopy {
     /// Returns whether that is enough.
     fn take_short_turn(&mut self, context: &mut Context<'_>) -> bool {
         let is_review_due = self.turns.review_at.is_some_and(|it| it <= context.now());
-        if is_review_due || !self.stands_as_before(context) {
+        if is_review_due || !self.is_still_steady(context) {
             return false;
         }
         reached("node: a copy takes a short turn");
@@ -94,7 +96,7 @@ impl WorldCopy {
             self.group.advance(context);
         }
         self.fence.review(&self.group);
-        if !self.stands_as_before(context) {
+        if !self.is_still_steady(context) {
             return false;
         }
         self.execute(context);
@@ -116,28 +118,9 @@ impl WorldCopy {
         self.turns.inputs_due_at = std::mem::replace(&mut context.alarm, alarm);
     }
 
-    fn stands_as_before(&self, context: &Context<'_>) -> bool {
-        self.turns.standing.is_some() && self.turns.standing == self.standing(context)
-    }
-
-    /// `None` if anything is out of the ordinary. Every turn is then a full one.
-    fn standing(&self, context: &Context<'_>) -> Option<Standing> {
-        let is_ordinary = context.world != WorldId::DIRECTORY
-            && self.is_serving()
-            && !self.sleep.is_resting()
-            && !self.sleep.is_drowsy()
-            && self.is_held()
-            && !self.is_split(context)
-            && !self.fence.is_up()
-            && !self.fence.has_ended()
-            && self.fence.hold().is_none()
-            && !self.finisher.is_asked()
-            && !self.state_manager.awaits_flush()
-            && !self.delivery.progress().checks.is_disputed;
-        Some(Standing {
-            epoch: self.group.epoch(),
-            primary: self.group.primary().filter(|_| is_ordinary)?,
-            configuration: self.group.configuration().at,
-        })
+    fn is_still_steady(&self, context: &Context<'_>) -> bool {
+        matches!(self.turns.phase, Some(Phase::Steady(_)))
+            && !self.turns.is_review_wanted
+            && self.turns.phase == Some(self.phase(context))
     }
 }

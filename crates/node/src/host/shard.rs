@@ -59,6 +59,10 @@ impl ShardState {
         self.local_messages.pop()
     }
 
+    pub(crate) fn has_local_messages(&self) -> bool {
+        !self.local_messages.is_empty()
+    }
+
     /// Drops what is kept here for a world whose copy has gone.
     pub(crate) fn forget(&mut self, world: WorldId) {
         self.jobs.remove(&world);

@@ -30,6 +30,10 @@ impl Writes {
         self.issued + 1
     }
 
+    pub(crate) fn has_unissued(&self) -> bool {
+        !self.records.is_empty()
+    }
+
     pub(crate) fn issue(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if self.records.is_empty() {
             return;

@@ -187,6 +187,7 @@ impl Actor for Replicator {
         self.review_exit(effects);
         self.review_retirement(effects);
         self.host.freezes.expect_poll(self.deadline(), now.steady);
+        self.check_invariants();
     }
 
     fn deadline(&self) -> Option<Moment> {
@@ -428,6 +429,10 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
+        assert!(
+            !self.copies.contains_key(&world),
+            "a node has one copy of a world"
+        );
         let (host, shard) = (&mut self.host, &mut self.shard);
         let mut context = Context::new(world, log.configuration, host, shard, now, effects);
         self.copies.insert(
@@ -445,6 +450,29 @@ impl Replicator {
     fn prune_requests(&mut self, now: Moment) {
         self.host.are_links_stale |= self.host.deletions.prune(now);
         self.host.are_links_stale |= self.creations.prune(now);
+    }
+
+    /// What holds at the end of each poll.
+    fn check_invariants(&self) {
+        debug_assert!(
+            !self.shard.writes.has_unissued(),
+            "a record has missed its poll's write"
+        );
+        debug_assert!(
+            !self.shard.has_local_messages(),
+            "a message between two copies has missed its poll"
+        );
+        debug_assert!(
+            self.woken
+                .iter()
+                .chain(&self.writing)
+                .all(|it| self.copies.contains_key(it)),
+            "a turn is owed to a copy that has gone"
+        );
+        debug_assert!(
+            self.dropped.keys().all(|it| !self.copies.contains_key(it)),
+            "a world has both a copy and a dropped copy's log"
+        );
     }
 
     fn directory_copy(&self) -> &WorldCopy {
