@@ -88,7 +88,7 @@ pub use to_gateway::{
     Watching,
 };
 pub use to_replicator::{
-    CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
+    CheckProgress, Effort, EndRequest, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };
 pub use to_views::{
     FirstRows, FromExecutor, Missed, Published, Ran, ToViews, Unloaded, ViewEvent, Watch,

@@ -96,28 +96,15 @@ pub enum ToReplicator {
     Loss(Ticket, Loss),
     /// Asks the world's voters whether it has started. Only a yes is answered, to the ticket's gateway.
     AwaitStart(Ticket),
-    /// Asks the world's primary, wherever that is, how near the world is to its end. Any answer goes to
-    /// the ticket's gateway.
+    /// A step in deleting the world, wherever its copies are. Any answer goes to the ticket's gateway.
     End {
         ticket: Ticket,
-        /// Whether to log the end, and not only to get ready.
-        is_order: bool,
-    },
-    /// The same as an order, which gives up whatever the world has yet to deliver.
-    ForceEnd(Ticket),
-    /// The same as an order, which holds only for a world that is at this position and runs no reducer.
-    EndIfIdle(Ticket, Position),
-    /// Asks the world's primary, wherever that is, to complete its archive and say how far that goes.
-    AwaitArchive(Ticket),
-    /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
-    Abandon {
-        ticket: Ticket,
-        /// Whether they are to do so, and not only to say that they would. Once enough have, the
-        /// directory is told to delete it.
-        is_order: bool,
-        /// How far it is known to have come.
+        request: EndRequest,
+        /// How far the world is known to have come. The directory is told this if the world is abandoned.
         reach: Position,
     },
+    /// Asks the world's primary, wherever that is, to complete its archive and say how far that goes.
+    AwaitArchive(Ticket),
     /// An operator is deleting a world, which must be logged even if the disks are full.
     Deleting,
     /// The directory has changed.
@@ -128,6 +115,25 @@ pub enum ToReplicator {
     AcceptClock(Ticket, Timestamp),
     /// The operator's order to found the cluster.
     Init { ticket: Ticket, replace: bool },
+}
+
+/// What a node that is deleting a world asks of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndRequest {
+    /// Asks the primary to get ready, and to say how near the world is to its end.
+    Prepare,
+    /// Orders the primary to log the end, unless the world has something to deliver.
+    Order,
+    /// Orders the primary to log the end, and to give up whatever the world has yet to deliver.
+    Force,
+    /// Orders the primary to log the end, only if the world is at this position and runs no reducer.
+    OrderIfIdle(Position),
+    /// Asks every copy of a world that cannot log its end to take no more part in it. It is answered at once.
+    Abandon {
+        /// Whether they are to do so, and not only to say that they would. Once enough have, the
+        /// directory is told to delete the world.
+        is_order: bool,
+    },
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.

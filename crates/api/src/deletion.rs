@@ -2,7 +2,7 @@
 //! complete is the directory told, which frees the name and has the copies dropped. If it is
 //! forced, the end need not be archived, and if there is none the copies are asked to abandon the world.
 
-use reprise_actor::{Ending, Remains, Ticket, ToReplicator};
+use reprise_actor::{EndRequest, Ending, Remains, Ticket, ToReplicator};
 use reprise_directory as directory;
 use reprise_types::input::Action;
 use reprise_types::probe::{planted, reached};
@@ -92,31 +92,32 @@ impl Api<'_> {
             reached("node: a world cannot be deleted without force");
             return Err(deletion.failure(&pending.name));
         }
+        let end = |request| ToReplicator::End {
+            ticket,
+            request,
+            reach,
+        };
         // Copies that abandon a world cannot tell whether it has been written to.
         if is_forcing && idle_at.is_none() {
             let is_order = matches!(deletion.abandoning, Some(Ending::Ready | Ending::Complete));
             deletion.is_ordered |= is_order;
-            let abandon = ToReplicator::Abandon {
-                ticket,
-                is_order,
-                reach,
-            };
-            self.tell_replicator(world, abandon);
+            self.tell_replicator(world, end(EndRequest::Abandon { is_order }));
         }
         deletion.is_ordered |= is_forced && deletion.heard.is_some() || deletion.is_ready();
         let is_order = deletion.is_ordered;
-        let end = match idle_at.filter(|_| is_order) {
-            Some(position) => ToReplicator::EndIfIdle(ticket, position),
+        let request = match idle_at.filter(|_| is_order) {
+            Some(position) => EndRequest::OrderIfIdle(position),
             // Before that revision, a world that has something to deliver is abandoned instead.
             None if is_order
                 && is_forced
                 && Features::at(self.directory.revision()).forced_ends =>
             {
-                ToReplicator::ForceEnd(ticket)
+                EndRequest::Force
             }
-            None => ToReplicator::End { ticket, is_order },
+            None if is_order => EndRequest::Order,
+            None => EndRequest::Prepare,
         };
-        self.tell_replicator(world, end);
+        self.tell_replicator(world, end(request));
         Ok(Step::Wait(Wait::Ending(deletion)))
     }
 

@@ -1,6 +1,6 @@
 //! What a copy's parts know of its world's [end](crate::copy::ending).
 
-use reprise_actor::Remains;
+use reprise_actor::{EndRequest, Remains};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::probe::planted;
@@ -23,7 +23,28 @@ impl WorldCopy {
         self.fence.abandoned.is_some()
     }
 
-    pub(super) fn on_abandon(&mut self, from: NodeId, is_order: bool, context: &mut Context<'_>) {
+    pub(super) fn on_end_request(
+        &mut self,
+        from: NodeId,
+        request: EndRequest,
+        context: &mut Context<'_>,
+    ) {
+        self.wake(context);
+        match request {
+            EndRequest::Abandon { is_order } => self.on_abandon(from, is_order, context),
+            _ if self.has_abandoned() => {}
+            EndRequest::Prepare => self.finisher.on_asked(from, false, &self.group, context),
+            EndRequest::Order => self.finisher.on_asked(from, true, &self.group, context),
+            EndRequest::Force => self.finisher.on_forced(from, &self.group, context),
+            EndRequest::OrderIfIdle(position) => {
+                let (progress, group) = (self.delivery.progress(), &mut self.group);
+                self.finisher
+                    .on_asked_if_idle(from, position, progress, group, context);
+            }
+        }
+    }
+
+    fn on_abandon(&mut self, from: NodeId, is_order: bool, context: &mut Context<'_>) {
         if context.world == WorldId::DIRECTORY
             || context.host.disk.is_stalled() && !self.has_abandoned()
         {

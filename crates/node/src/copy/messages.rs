@@ -21,22 +21,20 @@ fn needs_state(message: &Message) -> bool {
     matches!(
         message,
         Message::Forward { .. }
-            | Message::End { .. }
-            | Message::ForceEnd
             | Message::AwaitArchive
-            | Message::EndIfIdle(_)
-            | Message::Abandon { .. }
             | Message::Snapshot(SnapshotMessage::Want { .. })
     )
 }
 
 impl WorldCopy {
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
+        if let Some(request) = message.end_request() {
+            return self.on_end_request(from, request, context);
+        }
         if needs_state(&message) {
             self.wake(context);
         }
         match message {
-            Message::Abandon { is_order } => self.on_abandon(from, is_order, context),
             Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
                 context.send(
                     from,
@@ -62,16 +60,13 @@ impl WorldCopy {
             Message::Volunteer { order, serves } => {
                 self.moves.on_offer(from, order, serves, context)
             }
-            Message::End { is_order } => {
-                (self.finisher).on_asked(from, is_order, &self.group, context)
-            }
             Message::AwaitArchive => self.on_archive_awaited(from, context),
-            Message::ForceEnd => self.finisher.on_forced(from, &self.group, context),
-            Message::EndIfIdle(position) => {
-                let progress = self.delivery.progress();
-                (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
-            }
-            Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::End { .. }
+            | Message::ForceEnd
+            | Message::EndIfIdle(_)
+            | Message::Abandon { .. }
+            | Message::Ending(..)
+            | Message::Abandoning(_) => {}
             Message::Outside(mail) => self.on_mail(from, mail, context),
             Message::WantTemplate(by) => self.on_template_wanted(from, by, context),
             Message::Template(steps) => self.matches.on_template(from, steps, context),

@@ -218,10 +218,7 @@ impl WorldCopy {
             | ToReplicator::Loss(..)
             | ToReplicator::AwaitStart(_)
             | ToReplicator::End { .. }
-            | ToReplicator::ForceEnd(_)
-            | ToReplicator::EndIfIdle(..)
             | ToReplicator::AwaitArchive(_)
-            | ToReplicator::Abandon { .. }
             | ToReplicator::Deleting
             | ToReplicator::Survey(_)
             | ToReplicator::AcceptClock(..)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reprise_actor::EndRequest;
 use reprise_snapshot::Proof;
 use reprise_types::input::Check;
 use reprise_types::membership::{EntryId, Growth, Succession, VoterId};
@@ -251,7 +252,32 @@ pub(crate) enum Message {
     AwaitArchive,
 }
 
+/// The revisions brought these requests one at a time, so each has a message of its own.
+impl From<EndRequest> for Message {
+    fn from(request: EndRequest) -> Self {
+        match request {
+            EndRequest::Prepare => Self::End { is_order: false },
+            EndRequest::Order => Self::End { is_order: true },
+            EndRequest::Force => Self::ForceEnd,
+            EndRequest::OrderIfIdle(position) => Self::EndIfIdle(position),
+            EndRequest::Abandon { is_order } => Self::Abandon { is_order },
+        }
+    }
+}
+
 impl Message {
+    /// The request that this message carries, if it is a step in deleting its world.
+    pub(crate) fn end_request(&self) -> Option<EndRequest> {
+        match *self {
+            Self::End { is_order: false } => Some(EndRequest::Prepare),
+            Self::End { is_order: true } => Some(EndRequest::Order),
+            Self::ForceEnd => Some(EndRequest::Force),
+            Self::EndIfIdle(position) => Some(EndRequest::OrderIfIdle(position)),
+            Self::Abandon { is_order } => Some(EndRequest::Abandon { is_order }),
+            _ => None,
+        }
+    }
+
     /// Whether it is one of those that every action causes, after which a short turn is enough.
     pub(crate) fn is_routine(&self) -> bool {
         match self {
@@ -303,4 +329,25 @@ pub(crate) enum SnapshotMessage {
         /// The pieces that the sender's disk still owes.
         reading: Vec<u32>,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_request_for_an_end_is_read_as_it_was_sent() {
+        let requests = [
+            EndRequest::Prepare,
+            EndRequest::Order,
+            EndRequest::Force,
+            EndRequest::OrderIfIdle(Position(7)),
+            EndRequest::Abandon { is_order: false },
+            EndRequest::Abandon { is_order: true },
+        ];
+
+        let read = requests.map(|it| Message::from(it).end_request());
+
+        assert_eq!(read, requests.map(Some));
+    }
 }

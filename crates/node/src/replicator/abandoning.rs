@@ -8,13 +8,13 @@
 //! They are first asked only whether they would, so that a deletion that is bound to fail changes nothing. A
 //! copy that has abandoned its world goes on to ask the others, so one that is cut short is still finished.
 
-use reprise_actor::{Effect, Ending, Now};
+use reprise_actor::{Effect, EndRequest, Ending, Now};
 use reprise_directory::{self as directory, Placement, calls};
 use reprise_types::membership::VoterId;
 use reprise_types::{NodeId, Position, WorldId};
 
 use crate::host::abandonments::{Abandonments, Tally};
-use crate::peers::message::{Body, Message};
+use crate::peers::message::Body;
 use crate::replicator::Replicator;
 
 /// What copies have said is kept for this many of `Tuning::input_retry` after the last question.
@@ -39,7 +39,7 @@ impl Replicator {
         self.host.are_links_stale |= !tallies.contains_key(&world);
         tallies.entry(world).or_default().until = now.steady + retry * RETRIES_REMEMBERED;
         for node in self.host.possible_voters(world) {
-            let message = Message::Abandon { is_order };
+            let message = EndRequest::Abandon { is_order }.into();
             match node == own {
                 true => self.deliver(own, world, message, now, effects),
                 false => (self.host.peers).send(node, Body::World(world, message), effects),

@@ -27,7 +27,8 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
+    Actor, DirectorySnapshot, Done, Effect, EndRequest, Now, Process, ReplicatorEvent, Report,
+    ToReplicator,
 };
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
@@ -274,32 +275,23 @@ impl Replicator {
             ToReplicator::AwaitStart(ticket) => {
                 self.await_start(world, ticket, now, effects);
             }
-            ToReplicator::End { ticket, is_order } => {
-                self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
-            }
-            ToReplicator::AwaitArchive(ticket) => {
-                self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
-            }
-            ToReplicator::Deleting => self.tell_fleet(FleetEvent::DeletionAsked, now, effects),
-            ToReplicator::ForceEnd(ticket) => {
-                self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
-            }
-            ToReplicator::EndIfIdle(ticket, position) => {
-                self.ask_for_end(
-                    (world, ticket),
-                    || Message::EndIfIdle(position),
-                    now,
-                    effects,
-                );
-            }
-            ToReplicator::Abandon {
+            ToReplicator::End {
                 ticket,
-                is_order,
+                request: EndRequest::Abandon { is_order },
                 reach,
             } => {
                 let ending = self.ask_to_abandon(world, is_order, reach, now, effects);
                 effects.push(ticket.done(world, Done::Abandoning(ending)));
             }
+            ToReplicator::End {
+                ticket, request, ..
+            } => {
+                self.ask_for_end((world, ticket), || request.into(), now, effects);
+            }
+            ToReplicator::AwaitArchive(ticket) => {
+                self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
+            }
+            ToReplicator::Deleting => self.tell_fleet(FleetEvent::DeletionAsked, now, effects),
             ToReplicator::AcceptClock(ticket, time) => {
                 let done = Done::ClockAccepted(self.accept_calendar(time, now));
                 effects.push(ticket.done(world, done));
