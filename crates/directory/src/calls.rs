@@ -91,6 +91,13 @@ pub fn seat(world: WorldId, configuration: &Configuration) -> Invocation {
     Rule::Seat.call(&(world, Seating::from(configuration)))
 }
 
+/// Whether this is a [`seat`] or a [`clear_departure`]. No one awaits its answer, and a repeat changes nothing.
+pub fn is_report(call: &Invocation) -> bool {
+    [Rule::Seat, Rule::ClearDeparture]
+        .iter()
+        .any(|it| call.reducer == it.call(&()).reducer)
+}
+
 /// Notes what a copy of a world costs.
 pub fn weigh(world: WorldId, weight: Weight) -> Invocation {
     Rule::Weigh.call(&(world, weight))

@@ -147,6 +147,16 @@ pub(crate) const SNAPSHOT_FETCH_BYTES_PER_S: u64 = 50 << 20;
 pub(crate) const SMALL_LOG_DIVISOR: u64 = 32;
 /// ...once this many of `Tuning::snapshot_replay` have passed since it was last saved.
 pub(crate) const SMALL_LOG_REPLAYS: u32 = 2;
+/// The items of news that all nodes together have in flight to the directory, and so ahead of a new match.
+pub(crate) const FLEET_NEWS_IN_FLIGHT: usize = 384;
+/// One node's part of those, however large the fleet.
+pub(crate) const LEAST_NEWS_BATCH: usize = 8;
+/// A batch of news takes no more items once it has this many bytes.
+pub(crate) const NEWS_BATCH_BYTES: usize = 256 << 10;
+/// The least time from one of a node's batches to the next.
+pub(crate) const NEWS_BATCH_GAP: Duration = Duration::from_millis(10);
+/// One item of so many in a batch is a sleeping world's, even while played worlds have more.
+pub(crate) const SLEEPERS_NEWS_DIVISOR: usize = 4;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);

@@ -247,6 +247,8 @@ features! {
 
     // The directory.
 
+    /// A report of a world's voters, or of a cleared departure, leaves no receipt.
+    reports_leave_no_receipts: 8,
     /// The directory notes each copy that it takes from a world, until the primary has vouched for it.
     directory_notes_departures: 5,
     /// The directory joins the records of deleted worlds whose ids are adjacent.

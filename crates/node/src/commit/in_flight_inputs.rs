@@ -30,6 +30,8 @@ enum Whereabouts {
 pub(crate) struct InFlightInputs {
     epoch: Epoch,
     inputs: BTreeMap<Mark, Whereabouts>,
+    /// The same for the node's batch of news, in the directory's copy.
+    batch: Option<Whereabouts>,
     /// The number of the last question, and when the next is due.
     question: u64,
     ask_at: Moment,
@@ -61,13 +63,16 @@ impl InFlightInputs {
     pub(crate) fn review(&mut self, epoch: Epoch, executed: LogIndex, now: Moment) {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.inputs.clear();
+            self.batch = None;
             self.questions.clear();
         }
-        self.inputs.retain(|_, it| match *it {
+        let is_under_way = |it: &Whereabouts| match *it {
             Whereabouts::Forwarded(_) => true,
             Whereabouts::Scheduled(until) => now < until,
             Whereabouts::Within(last) => executed < last,
-        });
+        };
+        self.inputs.retain(|_, it| is_under_way(it));
+        self.batch = self.batch.filter(is_under_way);
     }
 
     /// A session's calls run only in order. So if the first that it repeats may be lost, all after it are kept.
@@ -105,9 +110,20 @@ impl InFlightInputs {
         self.inputs.insert(mark, Whereabouts::Within(last));
     }
 
+    /// A batch has been forwarded, or else this primary has logged it and its log ends at `last`.
+    pub(crate) fn on_batch(&mut self, last: Option<LogIndex>) {
+        let forwarded = Whereabouts::Forwarded(self.question + 1);
+        self.batch = Some(last.map_or(forwarded, Whereabouts::Within));
+    }
+
+    pub(crate) fn has_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
     pub(crate) fn ask(&mut self, primary: NodeId, context: &mut Context<'_>) {
         let is_unheard_of = |it: &Whereabouts| matches!(it, Whereabouts::Forwarded(_));
-        if self.inputs.values().any(is_unheard_of) && context.has_come(self.ask_at) {
+        let mut all = self.inputs.values().chain(&self.batch);
+        if all.any(is_unheard_of) && context.has_come(self.ask_at) {
             self.question += 1;
             let lag = context
                 .host
@@ -138,10 +154,11 @@ impl InFlightInputs {
     }
 
     pub(crate) fn on_answer(&mut self, trace: Trace) {
-        for (mark, whereabouts) in &mut self.inputs {
+        let inputs =
+            (self.inputs.iter_mut()).filter(|it| trace.scheduled.binary_search(it.0).is_err());
+        for whereabouts in inputs.map(|it| it.1).chain(&mut self.batch) {
             if matches!(*whereabouts, Whereabouts::Forwarded(first) if first <= trace.question)
                 && trace.epoch == self.epoch
-                && trace.scheduled.binary_search(mark).is_err()
             {
                 *whereabouts = Whereabouts::Within(trace.last);
             }

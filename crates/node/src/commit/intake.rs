@@ -37,6 +37,8 @@ pub(crate) struct Intake {
     unchecked: UncheckedInputs,
     deferred: DeferredInputs,
     pub(crate) in_flight: InFlightInputs,
+    /// Whether `inputs` has a batch that is to be followed.
+    has_batch: bool,
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
     pace: Pace,
@@ -51,7 +53,17 @@ impl Intake {
         self.checks.extend(checks);
     }
 
+    /// Follows the inputs that are here now, until this copy has run them or they are known to be lost.
+    pub(crate) fn follow_inputs(&mut self) {
+        self.has_batch = self.has_inputs();
+    }
+
+    pub(crate) fn is_following(&self) -> bool {
+        self.has_batch || self.in_flight.has_batch()
+    }
+
     pub(crate) fn clear(&mut self) {
+        self.has_batch = false;
         self.inputs.clear();
         self.checks.clear();
         self.unchecked.clear();
@@ -90,6 +102,12 @@ impl Intake {
             return self.clear();
         };
         self.pass_on(primary, group, delivery, context);
+        if self.has_batch && self.inputs.is_empty() {
+            self.has_batch = false;
+            (self.in_flight).on_batch(group.is_primary().then(|| group.last_index()));
+            // If the primary had no room for it, no event will follow.
+            context.again();
+        }
         if !group.is_primary() {
             self.in_flight.ask(primary, context);
         } else if self.inputs.is_empty() {

@@ -18,7 +18,6 @@
 use std::collections::BTreeMap;
 
 use reprise_actor::{Ending, Progress, Remains};
-use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
@@ -27,6 +26,7 @@ use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use crate::backup::Archiver;
 use crate::host::context::Context;
+use crate::host::directory_news::Subject;
 use crate::limits::FINAL_REPLAY_TIMEOUT;
 use crate::peers::message::Message;
 
@@ -106,7 +106,6 @@ pub(crate) struct Finisher {
     /// What the archive was owed when the first of them asked.
     owed: Option<LogIndex>,
     proposed_in: Option<Epoch>,
-    telling_directory: Retry,
     /// When a replica stops leaving that to the primary.
     step_in_at: Option<Moment>,
     /// Whether an order waits for the whole log to be run.
@@ -230,14 +229,9 @@ impl Finisher {
             self.owed = None;
             let is_complete =
                 last.is_some_and(|it| is_archived(it, true, archiver, context).is_ok());
-            if is_complete
-                && self.is_in_charge(group, context)
-                && self
-                    .telling_directory
-                    .fire(context.tuning().input_retry, context)
-            {
+            if is_complete && self.is_in_charge(group, context) {
                 reached("node: a world finishes its own deletion");
-                (context.host).call_directory(self.remains.deletion(context.world, reach));
+                context.tell_directory(Subject::End, self.remains.deletion(context.world, reach));
             }
             return;
         }

@@ -18,6 +18,7 @@ use super::WorldCopy;
 use crate::commit::intake::stamp;
 use crate::copy::ending::Debt;
 use crate::host::context::Context;
+use crate::host::directory_news::Subject;
 use crate::limits::MAX_TEMPLATE_LOANS;
 use crate::peers::message::Message;
 
@@ -39,7 +40,6 @@ pub(super) struct Matches {
     empty_since: Option<Moment>,
     /// When its time ran out, if it has, and has not been used since.
     due_at: Option<Moment>,
-    telling_directory: Retry,
     /// Whether this copy has had a request that the primary has not been told of.
     has_untold_request: bool,
     telling: Retry,
@@ -93,13 +93,8 @@ impl Matches {
         let directory = &context.host.directory;
         if Features::at(directory.revision()).overdue_matches_make_way
             && is_overdue(directory.tables(), context.world) != is_now
-            && self
-                .telling_directory
-                .fire(context.tuning().node_lost, context)
         {
-            context
-                .host
-                .call_directory(set_overdue(context.world, is_now));
+            context.tell_directory(Subject::Overdue, set_overdue(context.world, is_now));
         }
     }
 

@@ -13,6 +13,7 @@ mod making_room;
 mod matches;
 mod messages;
 pub(crate) mod moves;
+mod pacing;
 pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;

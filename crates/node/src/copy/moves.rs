@@ -12,12 +12,13 @@ use rand::seq::IteratorRandom;
 use reprise_directory::{self as directory, Duty, Placement, calls};
 use reprise_limits::Retry;
 use reprise_replication::Group;
-use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS};
+use reprise_types::membership::{Configuration, LEAST_SEATS};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 
 use crate::copy::seat::is_gone;
 use crate::host::context::Context;
+use crate::host::directory_news::Subject;
 use crate::peers::Peers;
 use crate::peers::message::Message;
 
@@ -33,8 +34,6 @@ pub(crate) struct Moves {
     offering: Retry,
     /// When a joiner that still has no primary asks for another.
     nominate_at: Option<Moment>,
-    /// The configuration that the directory was last told of, and when to tell it again.
-    reported: (EntryId, Retry),
 }
 
 impl Moves {
@@ -180,15 +179,9 @@ impl Moves {
         }
     }
 
-    fn report(&mut self, present: &Configuration, context: &mut Context<'_>) {
-        let is_news = (self.placement.as_ref()).is_some_and(|it| it.seating.at() < present.at);
-        if is_news && self.reported.0 != present.at {
-            self.reported = (present.at, Retry::default());
-        }
-        if is_news && self.reported.1.fire(context.tuning().input_retry, context) {
-            context
-                .host
-                .call_directory(calls::seat(context.world, present));
+    fn report(&self, present: &Configuration, context: &mut Context<'_>) {
+        if (self.placement.as_ref()).is_some_and(|it| it.seating.at() < present.at) {
+            context.tell_directory(Subject::Voters, calls::seat(context.world, present));
         }
     }
 

@@ -14,6 +14,7 @@ use reprise_types::{Epoch, Features, LogIndex, Moment, NodeId, Position, WorldId
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::stamp;
 use crate::host::context::Context;
+use crate::host::directory_news::Subject;
 use crate::peers::message::Message;
 
 #[derive(Default)]
@@ -88,24 +89,21 @@ impl RemovedCopies {
         let Some(departure) = self.uncleared.as_ref().filter(|_| group.is_primary()) else {
             return;
         };
+        if let Some((_, index)) = self.witness.filter(|it| it.0 == group.epoch()) {
+            if delivery.progress().index >= index {
+                context.tell_directory(Subject::Departure, calls::clear_departure(departure));
+            }
+            return;
+        }
         if !context.has_come(self.next_step_at) {
             return;
         }
-        match self.witness.filter(|it| it.0 == group.epoch()) {
-            Some((_, index)) if delivery.progress().index < index => return,
-            Some(_) => context
-                .host
-                .call_directory(calls::clear_departure(departure)),
-            // It also takes an entry for a quiet world to find that a copy has gone.
-            None => {
-                let holders = context.holders();
-                let is_stranger = |node| !holders.contains(&node) && context.host.peers.is_up(node);
-                let have_gone = !group.copies().any(is_stranger);
-                if group.propose(stamp(Vec::new(), Vec::new(), context)) && have_gone {
-                    self.witness = Some((group.epoch(), group.last_index()));
-                    return;
-                }
-            }
+        // It also takes an entry for a quiet world to find that a copy has gone.
+        let holders = context.holders();
+        let is_stranger = |node| !holders.contains(&node) && context.host.peers.is_up(node);
+        let have_gone = !group.copies().any(is_stranger);
+        if group.propose(stamp(Vec::new(), Vec::new(), context)) && have_gone {
+            return self.witness = Some((group.epoch(), group.last_index()));
         }
         self.next_step_at = context.wake_after(context.tuning().node_lost);
     }

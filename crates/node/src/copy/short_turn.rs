@@ -53,9 +53,11 @@ impl Turns {
 
 impl WorldCopy {
     /// `is_routine` says that nothing but routine events and alarms have happened since the last turn.
-    pub(crate) fn take_turn(&mut self, is_routine: bool, context: &mut Context<'_>) {
+    /// Returns whether the turn was a review.
+    pub(crate) fn take_turn(&mut self, is_routine: bool, context: &mut Context<'_>) -> bool {
         let commit = self.group.commit();
-        if !(is_routine && self.take_short_turn(context)) {
+        let is_review = !(is_routine && self.take_short_turn(context));
+        if is_review {
             // A copy that takes no part moves no inputs, and must not be woken to do so for ever.
             self.turns.inputs_due_at = None;
             self.advance(context);
@@ -74,6 +76,9 @@ impl WorldCopy {
         let entries = self.group.commit().0.saturating_sub(commit.0);
         let messages = self.delivery.progress().outside.news();
         (context.host.activity).count(entries, messages, &mut self.turns.last_count);
+        let is_played = self.is_played(context.world, context.host);
+        (context.host.news).end_turn(context.world, is_review, is_played);
+        is_review
     }
 
     /// Returns whether that is enough.

@@ -124,6 +124,11 @@ impl Sleep {
         matches!(self.phase, Phase::Asleep(_) | Phase::Waking(..))
     }
 
+    /// Whether it is asleep, or is preparing for that and has had no client since.
+    pub(super) fn is_idle(&self) -> bool {
+        self.is_asleep() || self.is_drowsy() && self.unused_from.is_some()
+    }
+
     pub(super) fn want_upkeep(&mut self) {
         self.wants_upkeep = self.is_asleep();
     }

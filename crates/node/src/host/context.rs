@@ -8,12 +8,14 @@ use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecu
 use reprise_directory as directory;
 use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
+use reprise_types::input::Invocation;
 use reprise_types::membership::{Configuration, EntryId, Succession, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_wal::{Folder, Owner, RecordBody};
 
 use crate::host::Host;
 use crate::host::clock::{Calendars, WorldClock};
+use crate::host::directory_news::Subject;
 use crate::limits::{MAX_FULL_DISK_BACKLOG_BYTES, MAX_REST, MAX_UNFLUSHED_BYTES};
 use crate::peers::InFlightKey;
 use crate::peers::calendar::Reading;
@@ -183,6 +185,11 @@ impl Context<'_> {
         self.host
             .peers
             .send(peer, Body::World(self.world, message), self.effects);
+    }
+
+    /// States [news](crate::host::directory_news) that the agreed directory lacks. Each review must do so again.
+    pub(crate) fn tell_directory(&mut self, subject: Subject, call: Invocation) {
+        self.host.news.state(self.world, subject, call);
     }
 
     /// Sends to a node's copy of another world. The node may be this one.

@@ -6,10 +6,12 @@ pub(crate) mod backlog;
 pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
+pub(crate) mod directory_news;
 pub(crate) mod directory_reads;
 pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
+pub(crate) mod round_robin;
 pub(crate) mod spools;
 pub(crate) mod stutter;
 pub(crate) mod writes;
@@ -61,8 +63,11 @@ pub(crate) struct Host {
     pub successions: Vec<Succession>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
-    /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
+    /// For the directory's log, from parts of which a node has only one. Whoever wants one repeats it until the
+    /// directory snapshot shows its effect.
     pub directory_calls: Vec<Input>,
+    /// The same from the copies of worlds.
+    pub news: directory_news::DirectoryNews,
     /// From one of this node's copies to another, which has it before the next turn.
     pub local_messages: Vec<(WorldId, Message)>,
     /// The worlds that had snapshots here when the process started, once that is known. A copy of any other has
@@ -136,6 +141,7 @@ impl Host {
             successions: Vec::new(),
             are_links_stale: true,
             directory_calls: Vec::new(),
+            news: Default::default(),
             local_messages: Vec::new(),
             worlds_with_files: None,
             next_trim_at: now.steady,

@@ -13,6 +13,7 @@ mod emptied_archive;
 mod fleet;
 mod heartbeat;
 mod links;
+mod news;
 mod notes;
 mod spool_sender;
 mod waking;
@@ -169,6 +170,7 @@ impl Actor for Replicator {
             self.review_abandonments(now, effects);
         }
         self.send_spools(now.steady, effects);
+        self.send_news(now, effects);
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
@@ -188,6 +190,7 @@ impl Actor for Replicator {
         [
             self.alarms.next(),
             self.turns_due_at,
+            self.news_due_at(),
             self.heartbeat.due_at,
             self.spool_sender.due_at,
             self.host.peers.deadline(),

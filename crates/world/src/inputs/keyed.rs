@@ -92,10 +92,15 @@ impl World {
         Ok(())
     }
 
-    /// Every node would hold one for each match that has expired in the last ten minutes.
+    /// Every node would hold one for each match that has expired in the last ten minutes, and for each world whose
+    /// voters have changed.
     fn needs_no_receipt(&self, action: &Action) -> bool {
+        let is_report = |call| {
+            Features::at(self.revision()).reports_leave_no_receipts
+                && reprise_directory::calls::is_report(call)
+        };
         self.is_directory()
-            && matches!(action, Action::Invoke(it) if reprise_directory::is_safe_to_repeat(it))
+            && matches!(action, Action::Invoke(it) if reprise_directory::is_safe_to_repeat(it) || is_report(it))
     }
 
     /// The receipt that answers a request, and its holder. That of one which did not fit is only for that same
