@@ -160,6 +160,8 @@ pub(crate) const SLEEPERS_NEWS_DIVISOR: usize = 4;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);
+/// A step that drops fewer has a shorter pause before another copy's, down to this.
+pub(crate) const LEAST_TRIM_PAUSE: Duration = Duration::from_micros(100);
 /// The pieces of a snapshot that one peer may have asked for and not had.
 pub(crate) const PIECES_IN_FLIGHT: usize = 8;
 /// The pieces that one job looks for on disk, when a transfer resumes.

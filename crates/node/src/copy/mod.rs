@@ -21,6 +21,7 @@ pub(crate) mod service;
 mod short_turn;
 mod sleep;
 pub(crate) mod spread;
+mod trimming;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
 use reprise_replication::Group;
@@ -52,7 +53,7 @@ use crate::copy::short_turn::Turns;
 use crate::copy::sleep::Sleep;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
-use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
+use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::outside::Courier;
 use crate::state::fence::Fence;
 use crate::state::poison::Poison;
@@ -79,6 +80,7 @@ pub(crate) struct WorldCopy {
     reads: Reads,
     standby: Standby,
     turns: Turns,
+    trimming: trimming::Trimming,
     service: Service,
     sleep: Sleep,
     spread: Spread,
@@ -135,6 +137,7 @@ impl WorldCopy {
             reads: Reads::default(),
             standby: Standby::default(),
             turns: Turns::default(),
+            trimming: Default::default(),
             service: Service::default(),
             sleep: Sleep::default(),
             spread: Spread::default(),
@@ -425,20 +428,6 @@ impl WorldCopy {
         {
             self.state_manager
                 .on_fetched_entries(None, after, write, context);
-        }
-    }
-
-    /// Drops entries a few at a time, since freeing them all would be a stall.
-    fn trim(&mut self, through: LogIndex, context: &mut Context<'_>) {
-        let base = self.group.log().base().index;
-        if through > base
-            && context.has_come(context.host.next_trim_at)
-            && self
-                .group
-                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), context)
-        {
-            reached("node: the log is trimmed");
-            context.host.next_trim_at = context.wake_after(TRIM_PAUSE);
         }
     }
 

@@ -16,6 +16,7 @@ mod links;
 mod news;
 mod notes;
 mod spool_sender;
+mod turn_queue;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,14 +89,13 @@ pub struct Replicator {
     settled_peers: Option<usize>,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
-    /// Copies that get a turn at the next poll.
+    /// Copies that join the queue at the next poll.
     woken: BTreeSet<WorldId>,
-    /// Those take turns from this one on, so that none is passed over for ever.
-    next_review: WorldId,
-    /// Set while some are left from the last poll.
-    turns_due_at: Option<Moment>,
     /// The same, after routine events. It may have repeats, and worlds whose copies have gone.
     routine: Vec<WorldId>,
+    queue: turn_queue::TurnQueue,
+    /// Set while some turns are left from the last poll.
+    turns_due_at: Option<Moment>,
     /// Copies that get a turn at the next flush.
     writing: BTreeSet<WorldId>,
     alarms: Alarms<WorldId>,
@@ -160,8 +160,7 @@ impl Actor for Replicator {
         self.host.review_activity(now.steady);
         self.prune_links(now.steady, effects);
 
-        let due = std::iter::from_fn(|| self.alarms.take_due(now.steady));
-        self.routine.extend(due);
+        self.ring_alarms(now, effects);
         self.announce_rival(effects);
         self.send_heartbeat(now, effects);
         self.take_turns(now, effects);
@@ -243,7 +242,7 @@ impl Replicator {
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
-            next_review: WorldId::DIRECTORY,
+            queue: Default::default(),
             turns_due_at: None,
             routine: Vec::new(),
             writing: BTreeSet::new(),

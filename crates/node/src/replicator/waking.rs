@@ -1,43 +1,19 @@
 //! Telling copies of events, and giving a turn to each that has been woken.
 
-use reprise_actor::{Effect, Now, ToReplicator, Tuning};
+use reprise_actor::{Effect, Now, ToReplicator};
 use reprise_types::WorldId;
+use reprise_types::probe::planted;
 
 use super::Replicator;
+use super::turn_queue::{Lane, Share};
 use crate::copy::WorldCopy;
 use crate::host::context::Context;
 
-/// What is left of the work that one round of turns may do.
-struct Share {
-    reviews: usize,
-    /// Catching a peer up costs time for each byte.
-    bytes: usize,
-    /// How many of the poll's effects have been counted.
-    counted: usize,
-}
-
-impl Share {
-    fn new(tuning: &Tuning, effects: &[Effect]) -> Self {
-        Self {
-            reviews: tuning.reviews_per_poll,
-            bytes: tuning.message_bytes * 2,
-            counted: effects.len(),
-        }
-    }
-
-    fn has_sent_enough(&mut self, effects: &[Effect]) -> bool {
-        for effect in &effects[std::mem::replace(&mut self.counted, effects.len())..] {
-            if let Effect::SendPeer(_, bytes) = effect {
-                self.bytes = self.bytes.saturating_sub(bytes.len());
-            }
-        }
-        self.bytes == 0
-    }
-}
-
 impl Replicator {
     pub(crate) fn wake_all(&mut self) {
-        self.woken.extend(self.copies.keys());
+        for world in Vec::from_iter(self.copies.keys().copied()) {
+            self.enqueue(world, Lane::Beginning, false);
+        }
     }
 
     /// Gives a copy a turn at the next poll, if there is one. After only routine events it may be short.
@@ -62,23 +38,35 @@ impl Replicator {
         }
     }
 
-    /// A peer that comes or goes wakes every copy. Those beyond the poll's share are left for the next, or the node
-    /// would fall silent for so long that its other peers took it for gone.
-    pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let mut share = Share::new(&self.host.process.config.tuning, effects);
-        self.routine.sort_unstable();
-        self.routine.dedup();
-        while let Some(world) = self.routine.pop() {
-            if !self.copies.contains_key(&world) {
-                continue;
-            }
-            if world == WorldId::DIRECTORY || share.has_sent_enough(effects) {
-                self.woken.insert(world);
-            } else {
-                let is_routine = !self.woken.remove(&world);
+    /// Has a copy wait for its turn, in `lane` unless its world is played. The directory's waits for no other.
+    fn enqueue(&mut self, world: WorldId, lane: Lane, is_routine: bool) {
+        if world == WorldId::DIRECTORY {
+            self.woken.insert(world);
+        } else if let Some(copy) = self.copies.get(&world) {
+            let is_played = copy.is_played(world, &self.host);
+            (self.queue).add(
+                world,
+                if is_played { Lane::Played } else { lane },
+                is_routine,
+            );
+        }
+    }
+
+    pub(super) fn ring_alarms(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        while let Some(world) = self.alarms.take_due(now.steady) {
+            self.enqueue(world, Lane::Beginning, true);
+        }
+        if planted("turns-escape-the-share") {
+            let fresh = |it: &Self| Share::new(&it.host.process.config.tuning, &[]);
+            while let Some((world, is_routine)) = self.queue.pop(&mut fresh(self)) {
                 self.give_turn(world, is_routine, now, effects);
             }
         }
+    }
+
+    /// One round of turns. Those that are beyond [its share](super::turn_queue) are left for the next.
+    pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let mut share = Share::new(&self.host.process.config.tuning, effects);
         loop {
             if !self.host.directory_calls.is_empty() {
                 let calls = self.host.directory_calls.drain(..).map(Into::into);
@@ -97,40 +85,52 @@ impl Replicator {
             while let Some((world, message)) = self.host.local_messages.pop() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
-            let world = if self.woken.remove(&WorldId::DIRECTORY) {
-                WorldId::DIRECTORY
-            } else if share.reviews > 0
-                && !share.has_sent_enough(effects)
-                && let Some(&next) = self
-                    .woken
-                    .range(self.next_review..)
-                    .chain(&self.woken)
-                    .next()
-            {
-                share.reviews -= 1;
-                self.woken.remove(&next);
-                self.next_review = WorldId(next.0.wrapping_add(1));
-                next
-            } else {
-                return self.turns_due_at = self.woken.first().map(|_| now.steady);
+            self.routine.dedup();
+            while let Some(world) = self.routine.pop() {
+                self.enqueue(world, Lane::Continuing, true);
+            }
+            if self.woken.remove(&WorldId::DIRECTORY) {
+                self.give_turn(WorldId::DIRECTORY, false, now, effects);
+                self.obey_directory(now, effects);
+                continue;
+            }
+            while let Some(world) = self.woken.pop_first() {
+                self.enqueue(world, Lane::Continuing, false);
+            }
+            let Some((world, is_routine)) = self.queue.pop(&mut share) else {
+                return self.turns_due_at = (!self.queue.is_empty()).then_some(now.steady);
             };
-            self.give_turn(world, false, now, effects);
-            self.obey_directory(now, effects);
+            // A copy may have gone while it waited.
+            if self.copies.contains_key(&world) {
+                let is_review = self.give_turn(world, is_routine, now, effects);
+                share.spend(is_review, effects);
+            }
+            if !is_routine {
+                self.obey_directory(now, effects);
+            }
         }
     }
 
-    fn give_turn(&mut self, world: WorldId, is_routine: bool, now: Now, effects: &mut Vec<Effect>) {
+    /// Returns whether it was a review.
+    fn give_turn(
+        &mut self,
+        world: WorldId,
+        is_routine: bool,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
         let advanced = self.lend_turn(world, now, effects, |copy, context| {
-            copy.take_turn(is_routine, context);
-            (context.alarm, copy.awaits_flush())
+            let is_review = copy.take_turn(is_routine, context);
+            (is_review, context.alarm, copy.awaits_flush())
         });
-        let (alarm, awaits_flush) = advanced.expect("only copies are woken");
+        let (is_review, alarm, awaits_flush) = advanced.expect("only copies are woken");
         self.alarms.set(world, alarm);
         if awaits_flush {
             self.writing.insert(world);
         }
         self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
+        is_review
     }
 
     pub(crate) fn lend_turn<T>(
