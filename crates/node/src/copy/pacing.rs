@@ -2,7 +2,7 @@
 
 use reprise_actor::{Proposal, ToReplicator};
 use reprise_directory as directory;
-use reprise_types::{Position, WorldId};
+use reprise_types::{NodeId, Position, WorldId};
 
 use super::WorldCopy;
 use crate::host::Host;
@@ -14,6 +14,14 @@ impl WorldCopy {
         !self.sleep.is_idle()
             || host.receivers.contains_key(&world)
             || directory::template(host.directory.tables(), world).is_some()
+    }
+
+    /// Whether a peer's coming or going can matter to it while it sleeps.
+    pub(crate) fn has_to_do_with(&self, peer: NodeId, world: WorldId, host: &Host) -> bool {
+        self.configuration().names(peer)
+            || self.last_primary == Some(peer)
+            || self.group.copies().any(|it| it == peer)
+            || directory::copy(host.directory.tables(), world, peer).is_some()
     }
 
     /// For the copy of the directory: proposes the node's news, and follows it until it has been run or lost.

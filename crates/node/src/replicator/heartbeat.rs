@@ -41,7 +41,8 @@ impl Replicator {
                 .on_beat(beat.finding, sender.said.is_some(), now.steady);
             if sender.watch.is_check_due(now.steady) {
                 self.copies.values_mut().for_each(|it| it.doubt_archive());
-                self.woken.extend(self.copies.keys());
+                self.sweep.on_event(None);
+                self.must_wake_active = true;
             }
             self.host.heartbeats = Default::default();
             let interval = archiving.interval.max(LEAST_HEARTBEAT_INTERVAL);

@@ -246,7 +246,7 @@ impl Replicator {
         }
         if arrival.is_news {
             self.review_links(now, effects);
-            self.wake_all();
+            self.wake_for_peer(from);
         }
         if arrival.follows_gap {
             for (&world, copy) in &mut self.copies {
@@ -350,7 +350,7 @@ impl Replicator {
 
     pub(crate) fn forget_peer(&mut self, peer: NodeId) {
         (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
-        self.wake_all();
+        self.wake_for_peer(peer);
     }
 
     pub(super) fn prune_links(&mut self, now: Moment, effects: &mut Vec<Effect>) {
@@ -374,7 +374,7 @@ impl Replicator {
         for (peer, up) in self.host.peers.review(now.steady) {
             self.report_link(peer, up, effects);
             self.controller.on_link_changed(now.steady);
-            self.wake_all();
+            self.wake_for_peer(peer);
         }
     }
 }

@@ -16,6 +16,7 @@ mod links;
 mod news;
 mod notes;
 mod spool_sender;
+mod sweep;
 mod turn_queue;
 mod waking;
 
@@ -94,6 +95,10 @@ pub struct Replicator {
     /// The same, after routine events. It may have repeats, and worlds whose copies have gone.
     routine: Vec<WorldId>,
     queue: turn_queue::TurnQueue,
+    /// Whether all that do not sleep soundly join it too, with these sleepers, whose worlds count as played.
+    must_wake_active: bool,
+    played_sleepers: BTreeSet<WorldId>,
+    sweep: sweep::Sweep,
     /// Set while some turns are left from the last poll.
     turns_due_at: Option<Moment>,
     /// Copies that get a turn at the next flush.
@@ -119,7 +124,7 @@ impl Actor for Replicator {
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
             ReplicatorEvent::Knocked { peer, is_answered } => {
                 if self.host.peers.on_knocked(peer, is_answered, now.steady) {
-                    self.wake_all();
+                    self.wake_for_peer(peer);
                 }
             }
             ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
@@ -243,6 +248,9 @@ impl Replicator {
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
             queue: Default::default(),
+            must_wake_active: false,
+            played_sleepers: BTreeSet::new(),
+            sweep: Default::default(),
             turns_due_at: None,
             routine: Vec::new(),
             writing: BTreeSet::new(),
@@ -472,7 +480,7 @@ impl Replicator {
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
         writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
         if writes.is_stalled() != was_stalled {
-            self.wake_all();
+            self.wake_active();
         }
     }
 
@@ -484,7 +492,7 @@ impl Replicator {
         }
         if stutter.is_outpaced() != was_outpaced {
             reached("node: a process that stutters gives way");
-            self.wake_all();
+            self.wake_active();
         }
     }
 

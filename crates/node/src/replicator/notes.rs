@@ -249,7 +249,7 @@ impl Replicator {
         if !known.contains(&succession) {
             known.retain(|it| it.ended.node != succession.ended.node);
             known.push(succession);
-            self.wake_all();
+            self.wake_for_peer(succession.ended.node);
         }
     }
 }

@@ -1,18 +1,65 @@
 //! Telling copies of events, and giving a turn to each that has been woken.
 
 use reprise_actor::{Effect, Now, ToReplicator};
-use reprise_types::WorldId;
 use reprise_types::probe::planted;
+use reprise_types::{NodeId, WorldId};
 
 use super::Replicator;
 use super::turn_queue::{Lane, Share};
 use crate::copy::WorldCopy;
 use crate::host::context::Context;
 
+/// A round looks at no more than this many copies for each that the sweep may wake.
+const LOOKS_PER_BEGINNING: usize = 16;
+
 impl Replicator {
+    /// Gives every copy a turn. One that sleeps has it when [the sweep](super::sweep) comes to it.
     pub(crate) fn wake_all(&mut self) {
-        for world in Vec::from_iter(self.copies.keys().copied()) {
-            self.enqueue(world, Lane::Beginning, false);
+        self.wake_active();
+        self.sweep.on_event(None);
+    }
+
+    /// The same, but sleeping copies that have nothing to do with the peer are left alone.
+    pub(crate) fn wake_for_peer(&mut self, peer: NodeId) {
+        self.wake_active();
+        self.sweep.on_event(Some(peer));
+    }
+
+    /// For what a sleeping copy need not hear of until something else gives it a turn.
+    pub(crate) fn wake_active(&mut self) {
+        self.must_wake_active = true;
+        self.woken.insert(WorldId::DIRECTORY);
+    }
+
+    fn enqueue_for_the_node(&mut self, share: &Share) {
+        if std::mem::take(&mut self.must_wake_active) {
+            let is_active =
+                |it: &&WorldId| self.copies.get(it).is_some_and(|it| !it.sleeps_soundly());
+            let worlds = self
+                .active
+                .iter()
+                .filter(is_active)
+                .chain(&self.played_sleepers);
+            for world in Vec::from_iter(worlds.copied()) {
+                self.enqueue(world, Lane::Beginning, false);
+            }
+        }
+        let mut wanted = share.beginnings();
+        for _ in 0..wanted * LOOKS_PER_BEGINNING {
+            let Some(world) = self.sweep.step(&self.copies) else {
+                return;
+            };
+            let copy = &self.copies[&world];
+            // One that has woken since the event has had a review, or waits for one.
+            if copy.sleeps_soundly()
+                && (self.sweep).concerns(|peer| copy.has_to_do_with(peer, world, &self.host))
+            {
+                self.enqueue(world, Lane::Beginning, false);
+                wanted -= 1;
+            }
+            if wanted == 0 {
+                return;
+            }
         }
     }
 
@@ -67,6 +114,7 @@ impl Replicator {
     /// One round of turns. Those that are beyond [its share](super::turn_queue) are left for the next.
     pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let mut share = Share::new(&self.host.process.config.tuning, effects);
+        self.enqueue_for_the_node(&share);
         loop {
             if !self.host.directory_calls.is_empty() {
                 let calls = self.host.directory_calls.drain(..).map(Into::into);
@@ -98,7 +146,9 @@ impl Replicator {
                 self.enqueue(world, Lane::Continuing, false);
             }
             let Some((world, is_routine)) = self.queue.pop(&mut share) else {
-                return self.turns_due_at = (!self.queue.is_empty()).then_some(now.steady);
+                let has_more =
+                    !self.queue.is_empty() || self.sweep.is_under_way() || self.must_wake_active;
+                return self.turns_due_at = has_more.then_some(now.steady);
             };
             // A copy may have gone while it waited.
             if self.copies.contains_key(&world) {
@@ -121,10 +171,21 @@ impl Replicator {
     ) -> bool {
         let advanced = self.lend_turn(world, now, effects, |copy, context| {
             let is_review = copy.take_turn(is_routine, context);
-            (is_review, context.alarm, copy.awaits_flush())
+            let is_played_sleeper = copy.sleeps_soundly() && copy.is_played(world, context.host);
+            (
+                is_review,
+                context.alarm,
+                copy.awaits_flush(),
+                is_played_sleeper,
+            )
         });
-        let (is_review, alarm, awaits_flush) = advanced.expect("only copies are woken");
+        let (is_review, alarm, awaits_flush, is_played_sleeper) =
+            advanced.expect("only copies are woken");
         self.alarms.set(world, alarm);
+        match is_played_sleeper {
+            true => self.played_sleepers.insert(world),
+            false => self.played_sleepers.remove(&world),
+        };
         if awaits_flush {
             self.writing.insert(world);
         }
