@@ -16,6 +16,8 @@ pub(crate) const CLUSTER: ClusterId = ClusterId(0x51);
 pub(crate) const ADMIN_TOKEN: &str = "the simulated admin";
 /// A machine's usual memory, which no run comes near.
 pub(crate) const MEMORY_BYTES: u64 = 1 << 30;
+/// What a review of a copy is taken to cost, unless a scenario says otherwise.
+const REVIEW_TIME: Duration = Duration::from_micros(10);
 /// Those of a cluster that three nodes found.
 pub(crate) const FOUNDERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -46,6 +48,8 @@ pub(crate) struct Settings {
     pub(crate) drift_ppm: i64,
     /// About how long it takes for one actor to hear from another, or to get a thread.
     pub(crate) hand_over: Duration,
+    /// How long a replicator's thread is busy for each review of a copy.
+    pub(crate) review_time: Duration,
     /// The longest that a job waits for a thread, and then takes.
     pub(crate) longest_job_us: u64,
     /// About how long a sync takes.
@@ -78,6 +82,7 @@ impl Settings {
             has_unkeyed_calls: dice.one_in(3),
             drift_ppm: *dice.pick(&[0, 100, 50_000]),
             hand_over: dice.micros(2..=500),
+            review_time: REVIEW_TIME,
             longest_job_us: dice.magnitude(500..=50_000),
             sync: dice.micros(100..=30_000),
             thought: match dice.one_in(6) {
@@ -109,6 +114,7 @@ impl Settings {
             has_unkeyed_calls: false,
             drift_ppm: 100,
             hand_over: Duration::from_micros(20),
+            review_time: REVIEW_TIME,
             longest_job_us: 1000,
             sync: Duration::from_millis(1),
             thought: Duration::from_secs(1),

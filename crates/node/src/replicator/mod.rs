@@ -99,6 +99,8 @@ pub struct Replicator {
     must_wake_active: bool,
     played_sleepers: BTreeSet<WorldId>,
     sweep: sweep::Sweep,
+    /// Since a simulator last asked.
+    review_count: u32,
     /// Set while some turns are left from the last poll.
     turns_due_at: Option<Moment>,
     /// Copies that get a turn at the next flush.
@@ -251,6 +253,7 @@ impl Replicator {
             must_wake_active: false,
             played_sleepers: BTreeSet::new(),
             sweep: Default::default(),
+            review_count: 0,
             turns_due_at: None,
             routine: Vec::new(),
             writing: BTreeSet::new(),

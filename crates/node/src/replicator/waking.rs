@@ -181,6 +181,7 @@ impl Replicator {
         });
         let (is_review, alarm, awaits_flush, is_played_sleeper) =
             advanced.expect("only copies are woken");
+        self.review_count = self.review_count.wrapping_add(is_review.into());
         self.alarms.set(world, alarm);
         match is_played_sleeper {
             true => self.played_sleepers.insert(world),
@@ -192,6 +193,11 @@ impl Replicator {
         self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
         is_review
+    }
+
+    /// For a simulator that charges time for them: how many reviews there have been since it last asked.
+    pub fn take_review_count(&mut self) -> u32 {
+        std::mem::take(&mut self.review_count)
     }
 
     pub(crate) fn lend_turn<T>(

@@ -60,6 +60,14 @@ const DIRECTED: &[(&str, &str)] = &[
         "sleep-waits-for-the-archive",
         "worlds_take_turns_while_the_archive_fails",
     ),
+    (
+        "repeat-news-on-a-timer",
+        "machine_dies_beside_many_sleepers",
+    ),
+    (
+        "turns-escape-the-share",
+        "machine_dies_beside_many_sleepers",
+    ),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),

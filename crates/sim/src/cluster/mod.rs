@@ -366,6 +366,8 @@ impl Simulation {
             }
         }
         self.review_harm(node);
+        let review_time = self.settings.review_time;
+        self.process(node).charge_for_reviews(review_time, time);
         self.process(node).count_in_pass(address, time);
         self.set_alarm(node, address);
         self.finish_step(node, Some(address), effects)

@@ -277,6 +277,17 @@ impl Process {
         with_seat!(self, address, |seat| seat.run(now, effects));
     }
 
+    /// The replicator has no other turn until the reviews of its last would have ended.
+    pub(super) fn charge_for_reviews(&mut self, each: Duration, time: Moment) {
+        let Seat {
+            actor, schedule, ..
+        } = &mut self.replicator;
+        let reviews = actor.take_review_count();
+        if reviews > 0 {
+            schedule.busy_until = schedule.busy_until.max(time + each * reviews);
+        }
+    }
+
     /// An actor that is on the shard has had its turn in this pass, and waits for the next.
     pub(super) fn count_in_pass(&mut self, address: Address, time: Moment) {
         if matches!(address, Address::Replicator | Address::Gateway(_)) {
