@@ -75,9 +75,9 @@ impl WorldCopy {
         );
         let entries = self.group.commit().0.saturating_sub(commit.0);
         let messages = self.delivery.progress().outside.news();
-        (context.host.activity).count(entries, messages, &mut self.turns.last_count);
-        let is_played = self.is_played(context.world, context.host);
-        (context.host.news).end_turn(context.world, is_review, is_played);
+        (context.shard.activity).count(entries, messages, &mut self.turns.last_count);
+        let is_played = self.is_played(context.world, &context.host);
+        (context.shard.news).end_turn(context.world, is_review, is_played);
         is_review
     }
 
@@ -105,7 +105,7 @@ impl WorldCopy {
         self.execute(context);
 
         let latest = context.now()
-            + match context.host.activity.is_batching() {
+            + match context.shard.activity.is_batching() {
                 true => BATCHING_REVIEW_DELAY,
                 false => REVIEW_DELAY,
             };

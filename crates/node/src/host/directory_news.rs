@@ -35,7 +35,7 @@ type Key = (WorldId, Subject);
 type Stamp = (u64, Position);
 
 #[derive(Default)]
-pub(crate) struct DirectoryNews {
+pub(crate) struct NewsQueue {
     /// What the copy that is having its turn has stated.
     stated: Vec<(Key, Invocation)>,
     played: RoundRobin<Key, Invocation>,
@@ -57,7 +57,7 @@ struct Batch {
     run_by: Option<Stamp>,
 }
 
-impl DirectoryNews {
+impl NewsQueue {
     pub(crate) fn state(&mut self, world: WorldId, subject: Subject, call: Invocation) {
         let key = (world, subject);
         if self.sent.get(&key).is_none_or(|it| it.0 != call) {
@@ -164,7 +164,7 @@ mod tests {
     const PLAYED: bool = true;
     const ASLEEP: bool = false;
 
-    fn review(news: &mut DirectoryNews, world: u64, name: &str, is_played: bool) {
+    fn review(news: &mut NewsQueue, world: u64, name: &str, is_played: bool) {
         let call = Invocation {
             reducer: name.to_owned(),
             arguments: Default::default(),
@@ -173,14 +173,14 @@ mod tests {
         news.end_turn(WorldId(world), true, is_played);
     }
 
-    fn send(news: &mut DirectoryNews, most: usize) -> Vec<String> {
+    fn send(news: &mut NewsQueue, most: usize) -> Vec<String> {
         let calls = news.take_batch(most, Moment(0), Moment(250));
         calls.into_iter().map(|it| it.reducer).collect()
     }
 
     #[test]
     fn only_the_latest_news_that_is_still_true_is_sent() {
-        let mut news = DirectoryNews::default();
+        let mut news = NewsQueue::default();
         review(&mut news, 1, "old", ASLEEP);
         review(&mut news, 1, "new", PLAYED);
         review(&mut news, 2, "untrue", ASLEEP);
@@ -191,7 +191,7 @@ mod tests {
 
     #[test]
     fn played_worlds_go_first_but_do_not_shut_out_the_others() {
-        let mut news = DirectoryNews::default();
+        let mut news = NewsQueue::default();
         (1..9).for_each(|world| review(&mut news, world, "asleep", ASLEEP));
         (9..19).for_each(|world| review(&mut news, world, "played", PLAYED));
 
@@ -201,7 +201,7 @@ mod tests {
     #[test]
     fn news_is_repeated_only_once_the_agreed_directory_shows_that_it_was_lost() {
         let at = |position| (0, Position(position));
-        let mut news = DirectoryNews::default();
+        let mut news = NewsQueue::default();
         review(&mut news, 1, "first", PLAYED);
         send(&mut news, 9);
 

@@ -4,18 +4,23 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
+mod abandoning;
 mod alarms;
-mod ballast;
 mod calendar;
 mod confinement;
 mod disk_room;
-mod emptied_archive;
-mod fleet;
-mod heartbeat;
+mod ending;
+mod fleet_control;
+mod fullness;
 mod links;
+mod losses;
 mod news;
+mod node_report;
 mod notes;
+mod partners;
+mod placement;
 mod spool_sender;
+mod starting;
 mod sweep;
 mod turn_queue;
 mod waking;
@@ -27,7 +32,6 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
-use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
@@ -35,30 +39,30 @@ use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 use crate::commit::revisions::fleet_revision;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
+use crate::fleet::founding::earlier_cluster;
+use crate::fleet::losses::exit_if_lost;
+use crate::fleet::{FleetControl, FleetEvent};
 use crate::host::Host;
 use crate::host::context::Context;
+use crate::host::shard::ShardState;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 pub use crate::peers::message::leadership_claimed;
 use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
-use crate::replicator::fleet::controller::FleetController;
-use crate::replicator::fleet::founding::Bootstrap;
-use crate::replicator::fleet::partners::Partners;
-use crate::replicator::fleet::placement::Placement;
-use crate::replicator::fleet::starting::Creations;
 use crate::replicator::links::{Calls, UnheardFounders};
 use crate::replicator::notes::Notes;
+use crate::replicator::partners::Partners;
+use crate::replicator::placement::Placement;
+use crate::replicator::starting::Creations;
 
 /// Replicates every world of one node.
 pub struct Replicator {
     host: Host,
+    shard: ShardState,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
-    founding: Bootstrap,
-    /// The last life of the first founder that was seen to have no founding.
-    unfounded_first: Option<VoterId>,
     copies: BTreeMap<WorldId, Box<WorldCopy>>,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
@@ -69,7 +73,8 @@ pub struct Replicator {
     placement: Placement,
     partners: Partners,
     creations: Creations,
-    controller: FleetController,
+    fleet: FleetControl,
+    reporter: node_report::Reporter,
     /// Where each peer that has a link may be.
     addresses: Vec<(NodeId, String)>,
     /// Those of them that the shell was last told to dial.
@@ -84,7 +89,6 @@ pub struct Replicator {
     unheard_founders: UnheardFounders,
     notes: Notes,
     disk_room: disk_room::DiskRoom,
-    heartbeat: heartbeat::HeartbeatSender,
     spool_sender: spool_sender::SpoolSender,
     /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
     settled_peers: Option<usize>,
@@ -107,7 +111,6 @@ pub struct Replicator {
     writing: BTreeSet<WorldId>,
     alarms: Alarms<WorldId>,
     is_drained: bool,
-    has_announced_rival: bool,
 }
 
 impl Actor for Replicator {
@@ -131,7 +134,7 @@ impl Actor for Replicator {
             }
             ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
             ReplicatorEvent::DiskFull => {
-                self.host.writes.on_full();
+                self.host.disk.on_full();
                 self.wake_all();
             }
             ReplicatorEvent::HandOver => {
@@ -160,19 +163,21 @@ impl Actor for Replicator {
         self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
-        self.review_founding(now.steady, effects);
         self.review_disk(now);
-        self.review_ballast(now.steady, effects);
+        let free_disk_bytes = self.disk_room.free_bytes();
+        self.with_fleet(now, effects, |fleet, context| {
+            fleet.review_log(free_disk_bytes, context)
+        });
         self.review_stutter(now.steady);
-        self.host.review_activity(now.steady);
+        self.shard.review_activity(&self.host.process, now.steady);
         self.prune_links(now.steady, effects);
 
         self.ring_alarms(now, effects);
-        self.announce_rival(effects);
-        self.send_heartbeat(now, effects);
+        self.with_fleet(now, effects, FleetControl::announce);
         self.take_turns(now, effects);
         if !self.host.has_rival {
-            self.keep_fleet(now, effects);
+            self.with_fleet(now, effects, FleetControl::report);
+            self.with_fleet(now, effects, FleetControl::control);
             self.review_abandonments(now, effects);
         }
         self.send_spools(now.steady, effects);
@@ -180,7 +185,7 @@ impl Actor for Replicator {
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
-        self.host.writes.issue(now.steady, effects);
+        self.shard.writes.issue(now.steady, effects);
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady, effects);
 
@@ -197,12 +202,9 @@ impl Actor for Replicator {
             self.alarms.next(),
             self.turns_due_at,
             self.news_due_at(),
-            self.heartbeat.due_at,
             self.spool_sender.due_at,
             self.host.peers.deadline(),
-            self.controller.deadline().filter(|_| !self.host.has_rival),
-            // A node that has peers is woken to ping them.
-            (self.founding.deadline()).filter(|_| self.host.process.config.is_lone_founder()),
+            self.fleet.deadline(&self.host),
         ]
         .into_iter()
         .flatten()
@@ -225,7 +227,8 @@ impl Replicator {
             placement: Placement::default(),
             partners: Partners::default(),
             creations: Creations::default(),
-            controller: FleetController::default(),
+            fleet: FleetControl::default(),
+            reporter: Default::default(),
             addresses: Vec::new(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),
@@ -236,15 +239,13 @@ impl Replicator {
             unheard_founders: UnheardFounders::default(),
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
-            heartbeat: Default::default(),
             spool_sender: Default::default(),
             settled_peers: None,
             readers: BTreeMap::new(),
-            host: Host::new(process, peers, random, now),
+            host: Host::new(process, peers, now),
+            shard: ShardState::new(random, now.steady),
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
-            founding: Bootstrap::Unknown(None),
-            unfounded_first: None,
             active: BTreeSet::new(),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
@@ -259,7 +260,6 @@ impl Replicator {
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
             is_drained: false,
-            has_announced_rival: false,
         }
     }
 
@@ -274,12 +274,14 @@ impl Replicator {
             ToReplicator::Listed(directory) => {
                 self.on_listed(directory, now, effects);
             }
-            ToReplicator::Loss(ticket, loss) => {
-                let done = Done::LossNoted(self.on_loss(loss, now, effects));
-                effects.push(ticket.done(world, done));
-            }
+            ToReplicator::Loss(ticket, loss) => self.on_loss(ticket, world, loss, now, effects),
             ToReplicator::Init { ticket, replace } => {
-                effects.push(ticket.done(world, Done::Founded(self.found(replace))));
+                let event = FleetEvent::Init {
+                    ticket,
+                    world,
+                    replace,
+                };
+                self.tell_fleet(event, now, effects);
             }
             ToReplicator::AwaitStart(ticket) => {
                 self.await_start(world, ticket, now, effects);
@@ -290,7 +292,7 @@ impl Replicator {
             ToReplicator::AwaitArchive(ticket) => {
                 self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
             }
-            ToReplicator::Deleting => self.disk_room.ballast.on_asked(now.steady),
+            ToReplicator::Deleting => self.tell_fleet(FleetEvent::DeletionAsked, now, effects),
             ToReplicator::ForceEnd(ticket) => {
                 self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
             }
@@ -358,18 +360,18 @@ impl Replicator {
             self.host.peers.knock(&self.addresses, now.steady, effects);
         }
         let health = Health {
-            flush_time: self.host.writes.flush_time(now.steady),
+            flush_time: self.shard.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady) && self.controller.has_caught_up(),
-            is_batching: self.host.activity.is_batching(),
+            is_steady: self.host.stutter.is_steady(now.steady) && self.reporter.has_caught_up,
+            is_batching: self.shard.activity.is_batching(),
             is_disk_full: self.host.is_disk_full(config.node),
             memory: self.host.fullness.memory,
-            is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
+            is_disk_failing: self.host.disk.is_full() || self.host.disk.is_stalled(),
             votes_in_directory,
             lacks_addresses: self.needs_addresses(),
             revision: config.machine.revision,
             fleet_revision: self.fleet_revision,
-            earlier_cluster: self.earlier_cluster(),
+            earlier_cluster: earlier_cluster(self.confined_reader(), config),
             archives: config.archiving.is_some(),
             directory: self.host.directory.stamp(),
             growth: self.directory_copy().growth(),
@@ -379,17 +381,18 @@ impl Replicator {
         };
         if is_ping_due || !self.host.calendar.is_settled() {
             self.share_calendars(now);
-            self.tell_of_closures(now.steady, effects);
+            self.tell_fleet(FleetEvent::Pinging, now, effects);
         }
         self.host.peers.send_parts(now.steady, effects);
         self.host.peers.ping(health, now, effects);
     }
 
     fn on_flushed(&mut self, write: u64, now: Now) {
-        if self.host.writes.is_full() {
+        if self.host.disk.is_full() {
             self.wake_all();
         }
-        self.host.writes.on_flushed(write, now.steady);
+        self.host.disk.on_flushed();
+        self.shard.writes.on_flushed(write, now.steady);
         self.routine.extend(std::mem::take(&mut self.writing));
     }
 
@@ -397,11 +400,19 @@ impl Replicator {
         let Some(mut recovered) = self.recovered.take() else {
             return;
         };
-        self.recover_founding(&recovered, effects);
+        if let Some(id) = recovered.founding {
+            let directory = recovered.worlds.get(&WorldId::DIRECTORY);
+            let is_witness = directory.is_some_and(|it| it.nonce == Some(id.0));
+            self.tell_fleet(
+                FleetEvent::FoundingRecovered { id, is_witness },
+                now,
+                effects,
+            );
+        }
         if let Some(recovery_reason) = recovered.recovery_reason {
             effects.push(Effect::Report(Report::Doubt(recovery_reason.to_string())));
         }
-        self.exit_if_lost(effects);
+        effects.extend(exit_if_lost(&self.host));
 
         let directory = recovered.worlds.remove(&WorldId::DIRECTORY);
         let mut lifecycle = match &directory {
@@ -422,11 +433,6 @@ impl Replicator {
         (self.address_file).load(self.host.process.folder.clone(), effects);
     }
 
-    #[cfg(test)]
-    pub(crate) fn host_mut(&mut self) -> &mut Host {
-        &mut self.host
-    }
-
     fn add_copy(
         &mut self,
         world: WorldId,
@@ -435,14 +441,8 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        let mut context = Context {
-            world,
-            configuration: log.configuration,
-            host: &mut self.host,
-            effects,
-            clocks: now,
-            alarm: None,
-        };
+        let (host, shard) = (&mut self.host, &mut self.shard);
+        let mut context = Context::new(world, log.configuration, host, shard, now, effects);
         self.copies.insert(
             world,
             Box::new(WorldCopy::new(log, lifecycle, &mut context)),
@@ -468,10 +468,10 @@ impl Replicator {
         let Host {
             process,
             peers,
-            writes,
+            disk,
             ..
         } = &mut self.host;
-        let was_stalled = writes.is_stalled();
+        let (writes, was_stalled) = (&self.shard.writes, disk.is_stalled());
         // A write may be for a world that has no voters within reach, or none any more.
         let yardsticks = writes
             .yardstick()
@@ -481,8 +481,9 @@ impl Replicator {
         let best_peer = copies.find_map(|copy| peers.best_flush_time(copy.configuration().nodes()));
         // A copy learns who votes only from entries that it has flushed, which a stall may prevent.
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
-        writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
-        if writes.is_stalled() != was_stalled {
+        let limit = process.config.tuning.disk_stall;
+        disk.compare(writes.wait(now.steady), best_peer, limit, now.steady);
+        if disk.is_stalled() != was_stalled {
             self.wake_active();
         }
     }

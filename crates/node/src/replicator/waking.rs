@@ -1,6 +1,7 @@
 //! Telling copies of events, and giving a turn to each that has been woken.
 
 use reprise_actor::{Effect, Now, ToReplicator};
+use reprise_types::input::{Action, Invocation};
 use reprise_types::probe::planted;
 use reprise_types::{NodeId, WorldId};
 
@@ -8,11 +9,18 @@ use super::Replicator;
 use super::turn_queue::{Lane, Share};
 use crate::copy::WorldCopy;
 use crate::host::context::Context;
+use crate::host::shard::own_input;
 
 /// A round looks at no more than this many copies for each that the sweep may wake.
 const LOOKS_PER_BEGINNING: usize = 16;
 
 impl Replicator {
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
+        let (node, action) = (self.host.process.config.node, Action::Invoke(invocation));
+        let call = own_input(node, action, &mut self.shard.random);
+        self.host.directory_calls.push(call);
+    }
+
     /// Gives every copy a turn. One that sleeps has it when [the sweep](super::sweep) comes to it.
     pub(crate) fn wake_all(&mut self) {
         self.wake_active();
@@ -130,7 +138,7 @@ impl Replicator {
                 (self.host.directory_reads).take_answered(|| self.host.directory.stamp());
             let is_held = |world: &WorldId| self.copies.contains_key(world);
             self.woken.extend(answered.into_iter().filter(is_held));
-            while let Some((world, message)) = self.host.local_messages.pop() {
+            while let Some((world, message)) = self.shard.take_local_message() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
             self.routine.dedup();
@@ -171,7 +179,7 @@ impl Replicator {
     ) -> bool {
         let advanced = self.lend_turn(world, now, effects, |copy, context| {
             let is_review = copy.take_turn(is_routine, context);
-            let is_played_sleeper = copy.sleeps_soundly() && copy.is_played(world, context.host);
+            let is_played_sleeper = copy.sleeps_soundly() && copy.is_played(world, &context.host);
             (
                 is_review,
                 context.alarm,
@@ -212,14 +220,8 @@ impl Replicator {
             self.active.insert(world);
         }
         let before = (copy.is_held(), copy.configuration().at);
-        let mut context = Context {
-            world,
-            configuration: *copy.configuration(),
-            host: &mut self.host,
-            effects,
-            clocks: now,
-            alarm: None,
-        };
+        let (host, shard) = (&mut self.host, &mut self.shard);
+        let mut context = Context::new(world, *copy.configuration(), host, shard, now, effects);
         let result = act(copy, &mut context);
         if (copy.is_held(), copy.configuration().at) != before {
             self.host.are_links_stale = true;
