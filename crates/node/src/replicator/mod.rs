@@ -172,7 +172,7 @@ impl Actor for Replicator {
         self.shard.review_activity(&self.host.process, now.steady);
         self.prune_links(now.steady, effects);
 
-        self.ring_alarms(now, effects);
+        self.ring_alarms(now);
         self.with_fleet(now, effects, FleetControl::announce);
         self.take_turns(now, effects);
         if !self.host.has_rival {

@@ -6,6 +6,7 @@
 
 use reprise_actor::{Effect, Tuning};
 use reprise_types::WorldId;
+use reprise_types::probe::planted;
 
 use crate::host::round_robin::RoundRobin;
 
@@ -72,7 +73,10 @@ pub(super) struct Share {
 impl Share {
     pub(super) fn new(tuning: &Tuning, effects: &[Effect]) -> Self {
         Self {
-            reviews: tuning.reviews_per_poll,
+            reviews: match planted("turns-escape-the-share") {
+                true => 1 << 20,
+                false => tuning.reviews_per_poll,
+            },
             spent: 0,
             turns: [0; 3],
             bytes: tuning.message_bytes * 2,

@@ -2,7 +2,6 @@
 
 use reprise_actor::{Effect, Now, ToReplicator};
 use reprise_types::input::{Action, Invocation};
-use reprise_types::probe::planted;
 use reprise_types::{NodeId, WorldId};
 
 use super::Replicator;
@@ -107,15 +106,9 @@ impl Replicator {
         }
     }
 
-    pub(super) fn ring_alarms(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    pub(super) fn ring_alarms(&mut self, now: Now) {
         while let Some(world) = self.alarms.take_due(now.steady) {
             self.enqueue(world, Lane::Beginning, true);
-        }
-        if planted("turns-escape-the-share") {
-            let fresh = |it: &Self| Share::new(&it.host.process.config.tuning, &[]);
-            while let Some((world, is_routine)) = self.queue.pop(&mut fresh(self)) {
-                self.give_turn(world, is_routine, now, effects);
-            }
         }
     }
 
