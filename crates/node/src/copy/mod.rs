@@ -14,6 +14,7 @@ mod matches;
 mod messages;
 pub(crate) mod moves;
 mod pacing;
+mod phase;
 pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
@@ -221,10 +222,7 @@ impl WorldCopy {
             | ToReplicator::Loss(..)
             | ToReplicator::AwaitStart(_)
             | ToReplicator::End { .. }
-            | ToReplicator::ForceEnd(_)
-            | ToReplicator::EndIfIdle(..)
             | ToReplicator::AwaitArchive(_)
-            | ToReplicator::Abandon { .. }
             | ToReplicator::Deleting
             | ToReplicator::Survey(_)
             | ToReplicator::AcceptClock(..)

@@ -30,7 +30,8 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
+    Actor, DirectorySnapshot, Done, Effect, EndRequest, Now, Process, ReplicatorEvent, Report,
+    ToReplicator,
 };
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
@@ -195,6 +196,7 @@ impl Actor for Replicator {
         self.review_exit(effects);
         self.review_retirement(effects);
         self.host.freezes.expect_poll(self.deadline(), now.steady);
+        self.check_invariants();
     }
 
     fn deadline(&self) -> Option<Moment> {
@@ -286,32 +288,23 @@ impl Replicator {
             ToReplicator::AwaitStart(ticket) => {
                 self.await_start(world, ticket, now, effects);
             }
-            ToReplicator::End { ticket, is_order } => {
-                self.ask_for_end((world, ticket), || Message::End { is_order }, now, effects);
-            }
-            ToReplicator::AwaitArchive(ticket) => {
-                self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
-            }
-            ToReplicator::Deleting => self.tell_fleet(FleetEvent::DeletionAsked, now, effects),
-            ToReplicator::ForceEnd(ticket) => {
-                self.ask_for_end((world, ticket), || Message::ForceEnd, now, effects);
-            }
-            ToReplicator::EndIfIdle(ticket, position) => {
-                self.ask_for_end(
-                    (world, ticket),
-                    || Message::EndIfIdle(position),
-                    now,
-                    effects,
-                );
-            }
-            ToReplicator::Abandon {
+            ToReplicator::End {
                 ticket,
-                is_order,
+                request: EndRequest::Abandon { is_order },
                 reach,
             } => {
                 let ending = self.ask_to_abandon(world, is_order, reach, now, effects);
                 effects.push(ticket.done(world, Done::Abandoning(ending)));
             }
+            ToReplicator::End {
+                ticket, request, ..
+            } => {
+                self.ask_for_end((world, ticket), || request.into(), now, effects);
+            }
+            ToReplicator::AwaitArchive(ticket) => {
+                self.ask_for_end((world, ticket), || Message::AwaitArchive, now, effects);
+            }
+            ToReplicator::Deleting => self.tell_fleet(FleetEvent::DeletionAsked, now, effects),
             ToReplicator::AcceptClock(ticket, time) => {
                 let done = Done::ClockAccepted(self.accept_calendar(time, now));
                 effects.push(ticket.done(world, done));
@@ -441,6 +434,10 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
+        assert!(
+            !self.copies.contains_key(&world),
+            "a node has one copy of a world"
+        );
         let (host, shard) = (&mut self.host, &mut self.shard);
         let mut context = Context::new(world, log.configuration, host, shard, now, effects);
         self.copies.insert(
@@ -458,6 +455,29 @@ impl Replicator {
     fn prune_requests(&mut self, now: Moment) {
         self.host.are_links_stale |= self.host.deletions.prune(now);
         self.host.are_links_stale |= self.creations.prune(now);
+    }
+
+    /// What holds at the end of each poll.
+    fn check_invariants(&self) {
+        debug_assert!(
+            !self.shard.writes.has_unissued(),
+            "a record has missed its poll's write"
+        );
+        debug_assert!(
+            !self.shard.has_local_messages(),
+            "a message between two copies has missed its poll"
+        );
+        debug_assert!(
+            self.woken
+                .iter()
+                .chain(&self.writing)
+                .all(|it| self.copies.contains_key(it)),
+            "a turn is owed to a copy that has gone"
+        );
+        debug_assert!(
+            self.dropped.keys().all(|it| !self.copies.contains_key(it)),
+            "a world has both a copy and a dropped copy's log"
+        );
     }
 
     fn directory_copy(&self) -> &WorldCopy {
