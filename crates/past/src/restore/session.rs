@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use reprise_types::{FoundingId, Position, Timestamp};
+use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
 use reprise_world::outside::{Dealings, END};
 
 use super::{Directory, Ending, Facts, Failure, Jobs, LifeId, Request, Rule, Standing, Work, jobs};
@@ -17,8 +17,11 @@ pub(super) struct Session<'a> {
     /// The request's [margin](Request::margin).
     pub margin: Duration,
     jobs: &'a dyn Jobs,
+    /// The last entry that each fenced world may run, by nonce.
+    fences: BTreeMap<u64, LogIndex>,
     directories: Memo<(FoundingId, Point), Option<Arc<Directory>>>,
     endings: Memo<u64, Ending>,
+    openings: Memo<u64, bool>,
     standings: Memo<(u64, Point), Arc<Standing>>,
     dealings: Memo<(u64, Position, Position), Arc<Dealings>>,
 }
@@ -67,8 +70,14 @@ impl<'a> Session<'a> {
             request,
             margin: request.margin(facts.archive_interval()?),
             jobs,
+            fences: (request
+                .replaced
+                .iter()
+                .filter_map(|it| Some((it.nonce, it.fence?.1))))
+            .collect(),
             directories: Memo::default(),
             endings: Memo::default(),
+            openings: Memo::default(),
             standings: Memo::default(),
             dealings: Memo::default(),
         })
@@ -136,6 +145,16 @@ impl<'a> Session<'a> {
         self.dealings.get((life.nonce, after, through), find)
     }
 
+    /// Whether a message that is bound to a successor can do without that, and follow the line from its source.
+    ///
+    /// It can if the successor never opened. Otherwise the successor may have run it, and may count again after the
+    /// sender has been told by an earlier life's final receipts that it never ran.
+    pub(super) fn is_stub(&self, successor: &LifeId) -> bool {
+        let has_opened = || self.facts.has_opened(successor);
+        self.lacks(Rule::BirthsCount)
+            || (self.openings.get(successor.nonce, has_opened)).is_ok_and(|it| !it)
+    }
+
     /// Whether to have heard this much from a life is more than is kept of it.
     pub(super) fn is_beyond(&self, life: &LifeId, heard: Position, kept: Position) -> bool {
         let is_all_kept = || {
@@ -157,8 +176,13 @@ impl<'a> Session<'a> {
         reaches.then_some(()).ok_or(Failure::Behind)
     }
 
-    /// Whether its deletion or its voters show that the recording lacks no input up to a time, by the nodes' clocks.
+    /// Whether its deletion, its fence or its voters show that the recording lacks no input up to a time, by the nodes' clocks.
     pub(super) fn is_vouched_for(&self, life: &LifeId, time: Timestamp) -> Result<bool> {
-        Ok(self.ending(life)?.is_complete || self.facts.was_idle(life, time)?)
+        let ending = self.ending(life)?;
+        let is_fenced = self
+            .fences
+            .get(&life.nonce)
+            .is_some_and(|it| ending.last >= *it);
+        Ok(ending.is_complete || is_fenced || self.facts.was_idle(life, time)?)
     }
 }
