@@ -104,8 +104,9 @@ impl Simulation {
 
     pub(super) fn leap(&mut self, span: Duration, is_frozen: bool, until: Moment) -> Option<Blow> {
         let nodes: Vec<_> = self.settings.node_ids().collect();
-        if !is_frozen {
-            self.black_out(until);
+        match is_frozen {
+            true => self.storm.frozen_for += span,
+            false => _ = self.black_out(until),
         }
         for &node in &nodes {
             self.machine(node).clock.leap(span);

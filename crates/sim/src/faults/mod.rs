@@ -125,6 +125,8 @@ pub(crate) struct Storm {
     last_world: Option<WorldId>,
     /// Whether some world could not go on until an operator declared a machine lost.
     pub(crate) has_needed_operator: bool,
+    /// The time that has gone by while every machine was frozen, and that the simulation has skipped.
+    pub(crate) frozen_for: Duration,
     /// The nodes that have refused the first founder as being of another founding, or been refused by it.
     strangers_to_first: BTreeSet<NodeId>,
     /// Whether two copies of some world have been harmed at once.
@@ -170,6 +172,7 @@ impl Storm {
             stranded: Vec::new(),
             last_world: None,
             has_needed_operator: false,
+            frozen_for: Duration::ZERO,
             strangers_to_first: BTreeSet::new(),
             has_overstepped: false,
             revival_lines: BTreeMap::new(),

@@ -39,7 +39,7 @@ impl Simulation {
     pub(crate) fn audit_steady_time(&self) -> crate::checks::Checked {
         let (steady, passed) = (
             directory::steady_time(self.directory()),
-            self.now().since(reprise_types::Moment(0)),
+            self.now().since(reprise_types::Moment(0)) + self.storm.frozen_for,
         );
         crate::checks::require!(
             crate::checks::Promise::RunOnce,
