@@ -90,6 +90,20 @@ fn a_new_name_is_not_taken_for_that_of_a_deleted_world() {
     assert!((0..20_000).all(|it| last(format!("new{it}")).is_none()));
 }
 
+#[test]
+fn a_report_of_voters_leaves_a_receipt_only_before_revision_8() {
+    let leaves_receipt = |world: World| {
+        let mut stage = Stage::over(world);
+        value(stage.ask(create("vale", 1)));
+        let before = stage.world.receipt_bytes();
+        value(stage.ask(Action::Invoke(calls::seat(WorldId(1), &Default::default()))));
+        stage.world.receipt_bytes() > before
+    };
+
+    assert!(leaves_receipt(founded().world));
+    assert!(!leaves_receipt(founded().world.at_newest_revision()));
+}
+
 fn newcomer(name: &str, duty: Duty) -> Newcomer {
     Newcomer {
         name: name.into(),

@@ -41,6 +41,7 @@ impl Simulation {
             let mut worlds = it.checker.worlds().map(|(world, _)| world);
             worlds.all(|world| !it.checker.ledger.votes_in(dead, world))
         })?;
+        self.run_for(ms(1000))?;
         self.release_hung_actors();
         self.play_until(world, "the directory to list their seats", |it| {
             directory::placements(it.directory()).all(|it| !it.seating.voters.contains(&dead))
