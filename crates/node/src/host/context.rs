@@ -15,6 +15,7 @@ use reprise_wal::{Folder, Owner, RecordBody};
 
 use crate::host::Host;
 use crate::host::clock::{Calendars, WorldClock};
+use crate::host::directory_news::Subject;
 use crate::host::requests::{HostRequest, HostView};
 use crate::host::shard::{ShardState, own_input};
 use crate::limits::{MAX_FULL_DISK_BACKLOG_BYTES, MAX_REST, MAX_UNFLUSHED_BYTES};
@@ -219,6 +220,11 @@ impl<'a> Context<'a> {
     pub(crate) fn send(&mut self, peer: NodeId, message: Message) {
         self.host
             .send(peer, Body::World(self.world, message), self.effects);
+    }
+
+    /// States [news](crate::host::directory_news) that the agreed directory lacks. Each review must do so again.
+    pub(crate) fn tell_directory(&mut self, subject: Subject, call: Invocation) {
+        self.shard.news.state(self.world, subject, call);
     }
 
     /// Sends to a node's copy of another world. The node may be this one.

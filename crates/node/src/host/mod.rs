@@ -9,12 +9,14 @@ pub(crate) mod backlog;
 pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
+pub(crate) mod directory_news;
 pub(crate) mod directory_reads;
 pub(crate) mod disk_health;
 pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
 pub(crate) mod requests;
+pub(crate) mod round_robin;
 pub(crate) mod shard;
 pub(crate) mod spools;
 pub(crate) mod stutter;
@@ -60,7 +62,8 @@ pub(crate) struct Host {
     pub successions: Vec<Succession>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
-    /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
+    /// For the directory's log, from parts of which a node has only one. Whoever wants one repeats it until the
+    /// directory snapshot shows its effect.
     pub directory_calls: Vec<Input>,
     /// The worlds that had snapshots here when the process started, once that is known. A copy of any other has
     /// none when it is made, since a copy that is dropped removes its files.

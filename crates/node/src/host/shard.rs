@@ -11,14 +11,16 @@ use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::activity::Activity;
 use crate::host::clock::WorldClock;
+use crate::host::directory_news::NewsQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
 
 pub(crate) struct ShardState {
     pub writes: Writes,
     pub activity: Activity,
+    pub news: NewsQueue,
     pub random: ChaCha12Rng,
-    /// When the next copy may trim its log.
+    /// The first moment that no copy has booked to trim its log.
     pub next_trim_at: Moment,
     /// When the next sleeping copy may wake for its upkeep.
     pub next_wake_at: Moment,
@@ -36,6 +38,7 @@ impl ShardState {
         Self {
             writes: Writes::default(),
             activity: Activity::default(),
+            news: NewsQueue::default(),
             random,
             next_trim_at: now,
             next_wake_at: now,

@@ -253,7 +253,7 @@ impl Replicator {
         }
         if arrival.is_news {
             self.review_links(now, effects);
-            self.wake_all();
+            self.wake_for_peer(from);
         }
         if arrival.follows_gap {
             for (&world, copy) in &mut self.copies {
@@ -356,7 +356,7 @@ impl Replicator {
 
     pub(crate) fn forget_peer(&mut self, peer: NodeId) {
         (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
-        self.wake_all();
+        self.wake_for_peer(peer);
     }
 
     pub(super) fn prune_links(&mut self, now: Moment, effects: &mut Vec<Effect>) {
@@ -380,7 +380,7 @@ impl Replicator {
         for (peer, up) in self.host.peers.review(now.steady) {
             self.report_link(peer, up, effects);
             self.tell_fleet(FleetEvent::LinkChanged, now, effects);
-            self.wake_all();
+            self.wake_for_peer(peer);
         }
     }
 }

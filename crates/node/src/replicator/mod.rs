@@ -14,12 +14,15 @@ mod fleet_control;
 mod fullness;
 mod links;
 mod losses;
+mod news;
 mod node_report;
 mod notes;
 mod partners;
 mod placement;
 mod spool_sender;
 mod starting;
+mod sweep;
+mod turn_queue;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,14 +95,19 @@ pub struct Replicator {
     settled_peers: Option<usize>,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
-    /// Copies that get a turn at the next poll.
+    /// Copies that join the queue at the next poll.
     woken: BTreeSet<WorldId>,
-    /// Those take turns from this one on, so that none is passed over for ever.
-    next_review: WorldId,
-    /// Set while some are left from the last poll.
-    turns_due_at: Option<Moment>,
     /// The same, after routine events. It may have repeats, and worlds whose copies have gone.
     routine: Vec<WorldId>,
+    queue: turn_queue::TurnQueue,
+    /// Whether all that do not sleep soundly join it too, with these sleepers, whose worlds count as played.
+    must_wake_active: bool,
+    played_sleepers: BTreeSet<WorldId>,
+    sweep: sweep::Sweep,
+    /// Since a simulator last asked.
+    review_count: u32,
+    /// Set while some turns are left from the last poll.
+    turns_due_at: Option<Moment>,
     /// Copies that get a turn at the next flush.
     writing: BTreeSet<WorldId>,
     alarms: Alarms<WorldId>,
@@ -122,7 +130,7 @@ impl Actor for Replicator {
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
             ReplicatorEvent::Knocked { peer, is_answered } => {
                 if self.host.peers.on_knocked(peer, is_answered, now.steady) {
-                    self.wake_all();
+                    self.wake_for_peer(peer);
                 }
             }
             ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
@@ -165,8 +173,7 @@ impl Actor for Replicator {
         self.shard.review_activity(&self.host.process, now.steady);
         self.prune_links(now.steady, effects);
 
-        let due = std::iter::from_fn(|| self.alarms.take_due(now.steady));
-        self.routine.extend(due);
+        self.ring_alarms(now);
         self.with_fleet(now, effects, FleetControl::announce);
         self.take_turns(now, effects);
         if !self.host.has_rival {
@@ -175,6 +182,7 @@ impl Actor for Replicator {
             self.review_abandonments(now, effects);
         }
         self.send_spools(now.steady, effects);
+        self.send_news(now, effects);
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
         self.review_wanted_links(now, effects);
@@ -195,6 +203,7 @@ impl Actor for Replicator {
         [
             self.alarms.next(),
             self.turns_due_at,
+            self.news_due_at(),
             self.spool_sender.due_at,
             self.host.peers.deadline(),
             self.fleet.deadline(&self.host),
@@ -243,7 +252,11 @@ impl Replicator {
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
-            next_review: WorldId::DIRECTORY,
+            queue: Default::default(),
+            must_wake_active: false,
+            played_sleepers: BTreeSet::new(),
+            sweep: Default::default(),
+            review_count: 0,
             turns_due_at: None,
             routine: Vec::new(),
             writing: BTreeSet::new(),
@@ -491,7 +504,7 @@ impl Replicator {
         let limit = process.config.tuning.disk_stall;
         disk.compare(writes.wait(now.steady), best_peer, limit, now.steady);
         if disk.is_stalled() != was_stalled {
-            self.wake_all();
+            self.wake_active();
         }
     }
 
@@ -503,7 +516,7 @@ impl Replicator {
         }
         if stutter.is_outpaced() != was_outpaced {
             reached("node: a process that stutters gives way");
-            self.wake_all();
+            self.wake_active();
         }
     }
 
