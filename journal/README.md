@@ -23,7 +23,9 @@ These describe the present design, unless they are listed as replaced.
 | Running it | [Security](decisions/security.md), [metrics](decisions/metrics.md), [the console](decisions/console.md), [the archive](decisions/archive.md), [copies and successors](decisions/copies-and-successors.md), [time travel](decisions/time-travel.md), [upgrading Reprise](decisions/rolling-upgrades.md), [PostgreSQL's protocol](decisions/postgres.md), [PostgreSQL's settings](decisions/postgres-settings.md), [HTTP options](decisions/http-options.md), [imports](decisions/imports.md), [the user's files](decisions/the-users-files.md), [what the console shows](decisions/what-the-console-shows.md), [listing a bucket](decisions/listing-a-bucket.md), [full disks and the archive](decisions/full-disks-and-the-archive.md), [the claim of worlds](decisions/claim-of-worlds.md), [closed worlds](decisions/closed-worlds.md), [metrics in an outage](decisions/metrics-in-an-outage.md), [the agreed revision](decisions/agreed-revision.md), [something to install](decisions/packages.md), [a developer's laptop](decisions/other-systems.md) |
 | A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md), [analysts' tools](decisions/analysts.md), [typed arguments](decisions/typed-arguments.md) |
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
-| Proof | [The simulator](decisions/simulator.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
+| Right answers | [Restores go by a record](decisions/restores-by-record.md), [what a world hears](decisions/what-a-world-hears.md), [the planner](decisions/restore-planner.md), [the command](decisions/restore-command.md), [unsent log](decisions/unsent-log-belongs-to-the-node.md), [time in doubt](decisions/time-in-doubt.md), [keys in doubt](decisions/keys-in-doubt.md), [steady time](decisions/steady-time.md), [retired names](decisions/retired-names.md), [exports](decisions/exports-say-so.md), [events in order](decisions/events-in-order.md), [minor version 3](decisions/protocol-minor-3.md) |
+| A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md) |
+| Proof | [The simulator](decisions/simulator.md), [the gate](decisions/a-gate-that-refuses-only-broken-work.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
 | The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md), [work that never landed](decisions/unlanded-work.md) |
 
 | Replaced | By |
@@ -46,6 +48,7 @@ Measurements and checks, each of its own day.
 | Checks at 38b04800 and after | [The core](runs/outside-check-of-the-core-at-38b04800.md), [clients and access](runs/outside-check-of-clients-and-access-at-38b04800.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-38b04800.md). Then the fixes to [spools, clocks and clients](runs/outside-check-of-spools-clocks-and-clients-at-8c3baee4.md), and [to restores](runs/outside-check-of-the-latest-fixes-at-aa8f46cd.md). [Fresh seeds](runs/seeds-from-930000000.md), [tests that failed by chance](runs/tests-that-failed-by-chance.md) |
 | Checks at b27bd50b and after | [The core](runs/outside-check-of-the-core-at-b27bd50b.md), [clients](runs/outside-check-of-clients-at-b27bd50b.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-b27bd50b.md) and [fresh seeds](runs/seeds-from-940000000.md). Then the fixes to [restores](runs/outside-check-of-restores-at-b08c5a47.md), [nodes](runs/outside-check-of-the-nodes-fixes-at-b08c5a47.md) and [clients and files](runs/outside-check-of-client-and-file-fixes-at-b08c5a47.md). Then [the core](runs/outside-check-of-the-core-at-dae2a5ad.md) and [sleep and restores](runs/outside-check-of-sleep-and-restores-at-dae2a5ad.md) |
 | Checks at dae2a5ad and after | [The core and matches](runs/outside-check-of-the-core-and-matches-at-dae2a5ad.md), [clients](runs/outside-check-of-clients-at-dae2a5ad.md), [restores and upgrades](runs/outside-check-of-restores-and-upgrades-at-dae2a5ad.md). Then the fixes to [SQL, files and clients](runs/outside-check-of-the-last-fixes-at-cee77f68.md) and to [the archive](runs/outside-check-of-the-archive-fixes-at-2f337d4a.md), and the later ones to [matches and clients](runs/outside-check-of-match-and-client-fixes-at-d514e858.md) and [restores](runs/outside-check-of-restore-fixes-at-d514e858.md), [the core and restores after the last fix](runs/outside-check-of-the-core-and-restores-at-293a6d30.md) |
+| Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), and [events and the gate](runs/second-reading-of-events-and-the-gate.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
 | Releases | [Every change up to efa92482](runs/changes-before-revision-6.md), [its known issues](runs/known-issues-at-efa92482.md), [its simulator](runs/simulator-at-efa92482.md), [its fault test](runs/fault-test-at-efa92482.md) |

@@ -81,6 +81,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3503](replication/B3503-waking-primary-stamps-an-old-time.md) | After a restart, a slow waking primary gave calls the world's old time |
 | [B1120](replication/B1120-two-seats-before-the-listing.md) | A new cluster never begins if its directory loses a seat and a disk before it lists its founders |
 | [B3903](replication/B3903-slow-clock-hurries-a-timer.md) | One slow clock and a rolling restart make a call run in the past, and its timer fire early |
+| [—](replication/recover-left-while-the-directory-caught-up.md) | `recover` left while the directory was still catching up |
 
 ## Storage and corruption
 
@@ -353,6 +354,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5406](backups/B5406-undone-world-returns-at-six.md) | At revision 6, a world that `--all --at` undid comes back with the next `--all` |
 | [B5601](backups/B5601-stub-of-a-deleted-world.md) | The stub of a restore that was cut short fails later restores to a time, once that name is deleted |
 | [B5602](backups/B5602-left-out-world-returns.md) | `restore --all` brought back a world that an earlier restore to a time had left out |
+| [B6301](backups/B6301-untouched-export-is-refused.md) | An untouched export was refused, or changed a value |
 
 ## The fleet
 
@@ -433,6 +435,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4101](fleet/B4101-outage-keeps-a-world-asleep.md) | While the archive was away, idle worlds kept their memory, and a sleeping one could not wake |
 | [PORT-1](fleet/PORT-1-no-build-for-other-systems.md) | The node did not compile for macOS or Windows |
 | [B4702](fleet/B4702-drain-fails-requests.md) | A drain still fails a few requests at the drained node |
+| [B5701](fleet/B5701-status-gives-a-deleted-namesakes-nonce.md) | A node that had been away gave the nonce of a deleted namesake |
 
 ## Messages and calls
 
@@ -512,6 +515,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5103](matches/B5103-driver-cannot-read-an-overdue-match.md) | An administrator's prepared query was still throttled at an overdue match |
 | [B5307](matches/B5307-refused-match-blocks-a-publish.md) | Each attempt to publish kept alive the unfilled match that stopped it |
 | [B5305](matches/B5305-unfilled-match-stops-a-restore.md) | A match that was refused as too large fails `restore --all` |
+| [B5801](matches/B5801-match-of-a-fork-sends.md) | A match that was made from a staging fork sent messages to live worlds |
 
 ## Modules and upgrades
 
@@ -571,6 +575,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4006](modules/B4006-added-period-of-zero.md) | Adding an `every` column made each waiting timer fire a thousand times a second |
 | [B4007](modules/B4007-disconnect-without-connect.md) | After an upgrade that adds both hooks, `disconnect` runs with no `connect` |
 | [B4009](modules/B4009-early-typed-error-has-two-types.md) | A typed error that is named while its module loads reads as another enum's too |
+| [RP1](modules/RP1-added-due-column.md) | Adding a `due` column emptied the table |
+| [RP2](modules/RP2-timer-saves-its-row.md) | A repeating timer that saved its own row fired without end |
 
 ## Queries
 
@@ -762,6 +768,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4809](clients/B4809-plain-variant-gains-a-field.md) | An old TypeScript client's calls were refused once a plain variant gained an optional field |
 | [B5303](clients/B5303-old-filter-misses-grown-rows.md) | An old TypeScript client's `filter` misses rows whose value has gained an optional field |
 | [B5304](clients/B5304-count-closes-an-old-client.md) | `COUNT(*)` closed an old client once a column named `count` was converted |
+| [B6001](clients/B6001-console-loses-track-of-a-write.md) | The console lost track of a write that waited, and could run it twice |
+| [B6002](clients/B6002-commands-hide-their-doubt.md) | Most commands did not say that a write may have run |
+| [RP3](clients/RP3-events-out-of-order.md) | Events of different queries came out of order, and some came twice |
 
 ## Abuse and overload
 
