@@ -52,13 +52,21 @@ The rare ones stay on in a release: a log has one founding, a node has one copy 
 
 The simulator's trace hash covers the bytes and time of every message between nodes, every frame to a player, and every job's name.
 
-RESULTS
+| Run, against the binary of 2af64c02 | After | Result |
+|---|---|---|
+| `sim --seeds 0..60` | Each of the four steps | The same hash, `4dc658d137ef4140` |
+| 16 scenarios of founding, deletion, archives and losses, with four seeds each | Each step | The same hashes |
+| `sim --fleet 8 60`, which prints figures and no hash | Each step | The same figures |
+| All 234 scenarios, with two seeds each | The last step | The same hashes. Three scenarios fail in both binaries |
+| `sim --seeds 71000..71500`, for the new assertions | The third step | None fired. Eight seeds failed the simulator's audit of steady time, and the one of those that was tried fails it in the old binary too |
+
+Two of those three scenarios fail that audit too. The other is `outage_with_a_slow_calendar`, at seed 10, which was not looked into.
 
 No speed was measured. An action's path gains no allocation. A poll gains four calls into fleet control, and each message from a peer gains one.
 
 ## What a replicator for each shard must still solve
 
-- **Requests with answers:** `send`, `send_keyed`, `reserve_memory` and `take_spool_losses`. Three one-way requests are also read back in the same turn: `ConfirmDirectorySince`, `DirectoryNews::Corrupted`, and a copy's own `Abandoning`.
+- **Requests with answers:** `send`, `send_keyed`, `reserve_memory` and `take_spool_losses`. A copy also reads back the results of `ConfirmDirectorySince` and `DirectoryNews::Corrupted` in the same turn, and the replicator that of `Abandoning` in the same call.
 - **Copies read the node's live state,** such as the peers, the spools and the queue for memory. Shards will need a frozen view of it.
 - **Fleet control borrows the shard's writes and randomness.** A stream of its own would change every seed's trace.
 - **A new world reads the directory's world clock,** which is in the `ShardState` of the directory's copy.
