@@ -60,7 +60,7 @@ The simulator's trace hash covers the bytes and time of every message between no
 | All 234 scenarios, with two seeds each | The last step | The same hashes. Three scenarios fail in both binaries |
 | `sim --seeds 71000..71500`, for the new assertions | The third step | None fired. Eight seeds failed the simulator's audit of steady time, and the one of those that was tried fails it in the old binary too |
 
-Two of those three scenarios fail that audit too. The other is `outage_with_a_slow_calendar`, at seed 10, which was not looked into.
+Two of those three scenarios fail that audit too. The other is `outage_with_a_slow_calendar`, at seed 10, which showed [a hole in B3903's fix](../bugs/replication/B3903-slow-clock-hurries-a-timer.md).
 
 No speed was measured. An action's path gains no allocation. A poll gains four calls into fleet control, and each message from a peer gains one.
 

@@ -25,6 +25,8 @@ The minute is the node's. It runs while any two calendars are over a minute apar
 The first version waited on every tie, and 8 of 300 seeds then missed their 20 s of liveness, most with a world of two voters or a voter that was lost. A world that hears all its voters now has no third to wait for.
 Some waits remain by design, such as for two clocks that boot 23 hours ahead. The node says so in its log, and the simulator allowed a run that minute from the moment at which it did. 900 fresh seeds then passed. [A second reader](../runs/second-reading-of-gaps-and-clocks.md) narrowed that to the wait itself.
 
+**Another.** A slow calendar that settled first hid the others, and so hid the step. A stale clock now waits while one calendar is left alone, within the same minute ([B3903](../bugs/replication/B3903-slow-clock-hurries-a-timer.md)).
+
 ## A long outage
 
 The design was that a *step* of over a day waits for an operator. But a world that has been idle for a week takes such a step after a power cut of a minute, and that must need no one. So it is the node's *outage* that counts.

@@ -11,6 +11,10 @@ In this story there is no wait: a calendar that reads less than the world's last
 
 **Tests.** The scenarios `outage_with_a_slow_calendar` and `outage_with_a_calendar_that_may_be_right`, which were both seen to fail with the planted bug `run-on-a-stale-clock`, and six tests in `host/clock.rs`.
 
+**A hole in that fix.** Seed 10 of `outage_with_a_slow_calendar` failed at 2af64c02, and the check was right. The slow machine booted 16 ms before the next, so its calendar settled first, and it was the primary.
+A settled calendar leaves out those far beyond it that have not settled. For those 16 ms the stale clock saw no step to wait for, and logged an entry ten minutes in the past. A real machine may boot many seconds before the others.
+Now a calendar that is left alone in that way neither brings a stale clock level nor lets it run on. The wait ends when another settles, or with the node's minute. That seed and a seventh test in `host/clock.rs` were seen to fail first.
+
 **What is left.** A restarted world that hears only two calendars, which differ, goes by the earlier: at once if it has only two voters, or they are under a minute apart, and otherwise after the minute.
 If that one is the slow one, the time steps later, when a third is heard or the clock is put right.
 

@@ -166,7 +166,8 @@ impl WorldClock {
     pub(crate) fn compare(&mut self, calendars: Calendars, now: Moment) {
         let (time, goal) = (self.unsteered(now), calendars.upper_median);
         // Calendars that have not settled may be behind for only a moment.
-        let is_borne_out = calendars.is_settled || time.since(goal) <= LEAST_STEP;
+        let is_borne_out =
+            calendars.is_settled || !calendars.is_alone && time.since(goal) <= LEAST_STEP;
         self.has_caught_up |=
             calendars.is_majority && is_borne_out && goal.since(time) <= LEAST_STEP;
     }
@@ -176,11 +177,11 @@ impl WorldClock {
     }
 
     /// Whether a clock that has just been read is stale, and may yet have to step past a slow calendar.
+    /// A calendar that is left alone may be such a one, which has only been the first to settle.
     pub(crate) fn awaits_step(&self, calendars: Calendars, now: Moment) -> bool {
-        self.is_stale()
-            && !calendars.has_waited
-            && calendars.upper_median.since(calendars.earliest) > MAX_STEP
-            && calendars.upper_median.since(self.unsteered(now)) > LEAST_STEP
+        let is_held_back = calendars.upper_median.since(calendars.earliest) > MAX_STEP
+            && calendars.upper_median.since(self.unsteered(now)) > LEAST_STEP;
+        self.is_stale() && !calendars.has_waited && (is_held_back || calendars.is_alone)
     }
 
     /// Whether this process has learned the world's time. Until then the clock counts from zero.
@@ -465,5 +466,25 @@ mod tests {
         let mut primary = Primary::new();
         primary.clock.follow(START + SECOND * 100, primary.now);
         assert_eq!(primary.run(1, &[0, 0]), 99_950);
+    }
+
+    #[test]
+    fn a_stale_clock_waits_while_a_slow_calendar_is_the_only_one_that_has_settled() {
+        let (now, outage) = (Moment(0), SECOND * 600);
+        for slow in [START - SECOND * 3000, START, START + SECOND * 30] {
+            let mut clock = WorldClock::default();
+            clock.raise(START, now);
+            let reading = |time, is_settled| Reading { time, is_settled };
+            let others = [reading(START + outage, false); 2];
+            let calendars = Calendars::of(reading(slow, true), others.into_iter());
+
+            assert_eq!(clock.read(calendars, now), START);
+            assert!(clock.awaits_step(calendars, now), "{slow:?}");
+            let later = Calendars {
+                has_waited: true,
+                ..calendars
+            };
+            assert!(!clock.awaits_step(later, now), "{slow:?}");
+        }
     }
 }
