@@ -130,6 +130,7 @@ impl Api<'_> {
             Restoration::Ancestors(_) => features.knows_ancestors,
             Restoration::Conversions(_) => features.restores_conversions,
             Restoration::RetiredNames(_) => features.retires_names,
+            Restoration::Unannounced(_) => features.new_connect_sees_everyone,
             _ => true,
         };
         if !is_readable(self.features_of(world))

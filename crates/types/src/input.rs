@@ -544,6 +544,8 @@ pub enum Restoration {
     Provenance(crate::outside::Provenance),
     /// Carries over the names that the old world's columns have had. From revision 8.
     RetiredNames(crate::upgrade::RetiredNames),
+    /// Says which of the sessions that the opening will name have yet to be seen by `connect`. From revision 8.
+    Unannounced(Vec<SessionId>),
 }
 
 /// A world from which another was made, by a restore or a rewind.

@@ -30,6 +30,8 @@ pub struct World {
     pub(crate) is_carrying: bool,
     /// The accounts that such a restore has brought.
     pub(crate) carried_accounts: Arc<crate::inputs::CarriedAccounts>,
+    /// The sessions of such a restore that `connect` has yet to see.
+    pub(crate) carried_unannounced: Arc<std::collections::BTreeSet<reprise_types::SessionId>>,
     /// The worlds whose place this one has taken, the latest last. No input depends on them.
     pub(crate) ancestors: Vec<reprise_types::input::Ancestor>,
 }
@@ -77,6 +79,7 @@ impl World {
             service: Service::default(),
             is_carrying: false,
             carried_accounts: Arc::default(),
+            carried_unannounced: Arc::default(),
             ancestors: Vec::new(),
         }
     }

@@ -24,7 +24,9 @@ Dropping such a session in silence would have left the rows that the old `discon
 
 The same goes for a session that a restore or `end_sessions` has ended, and that is still to be seen out.
 
-**What stays.** A world that is restored or forked from a moment within those five seconds, or a match made then, runs only `disconnect` for the sessions that were still unannounced.
+**A world made in those five seconds,** by a restore, a fork or a match, at first ran only `disconnect` for the sessions that were still unannounced, since its opening lists only who was present.
+The step `Unannounced` now names them, and they come back as ended and unannounced. The opening could not say it, since its encoding is in old logs. What `connect` sends for a template's player is dropped in the match, as for `disconnect`.
+The step is sent only if there are such sessions. Its test was seen to fail with the step left out. The simulator's model does not follow sessions through a restore, so it does not check this.
 
 **Tests.** `world/tests/scenarios/new_hooks.rs`, seen to fail with the feature off, and the command in `cluster/conversions.rs`. A third of the simulator's random games get `connect` with their first upgrade, with the planted bug `new-connect-misses-players`.
 

@@ -137,6 +137,7 @@ impl World {
                 receipt_limit_bytes: self.receipt_limit_bytes(),
                 is_carrying: self.is_carrying,
                 carried_accounts: self.carried_accounts.clone(),
+                carried_unannounced: self.carried_unannounced.clone(),
                 ancestors: self.ancestors.clone(),
                 session_offset: self.clock.session_offset,
                 accounts: Default::default(),
@@ -184,6 +185,7 @@ impl World {
             service: header.sections.service,
             is_carrying: header.sections.is_carrying,
             carried_accounts: header.sections.carried_accounts.clone(),
+            carried_unannounced: header.sections.carried_unannounced.clone(),
             ancestors: header.sections.ancestors,
         };
         world.game.relapses = header.sections.relapses;

@@ -62,6 +62,8 @@ sections! {
     "carrying" => is_carrying: bool,
     /// The accounts that it has brought.
     "carried-accounts" => carried_accounts: Arc<crate::inputs::CarriedAccounts>,
+    /// Which of its sessions `connect` has yet to see.
+    "carried-unannounced" => carried_unannounced: Arc<std::collections::BTreeSet<SessionId>>,
     /// The worlds that this one comes from.
     "ancestors" => ancestors: Vec<reprise_types::input::Ancestor>,
 

@@ -28,7 +28,7 @@ const TOO_MANY_PLAYERS: &str = "the world's quota has no room for so many player
 pub(crate) type CarriedAccounts = BTreeMap<SessionId, Bytes>;
 
 /// The presence of a session that was the template's, and never the match's.
-pub(super) const INHERITED: Presence = Presence::Ended { at: Timestamp(0) };
+const INHERITED: Presence = Presence::Ended { at: Timestamp(0) };
 
 impl World {
     /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
@@ -71,7 +71,7 @@ impl World {
                 .chain(self.game.conversions_step())
                 .chain(self.game.retired_names_step())
                 .chain(outside)
-                .chain(self.account_steps(step_bytes))
+                .chain(self.session_steps(step_bytes))
                 .chain(carried)
                 .chain([if self.is_paused() { paused(open) } else { open }]),
         )
@@ -112,8 +112,8 @@ impl World {
     /// The steps for a match, which has none of this world's players, receipts, secrets, webhooks or outbox.
     /// It has the rows that their `connect` wrote, so it must see those players leave.
     pub fn template(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
-        let (present, accounts) = match Features::at(self.revision()).template_players_leave {
-            true => (self.sessions.present(), self.account_steps(step_bytes)),
+        let (present, sessions) = match Features::at(self.revision()).template_players_leave {
+            true => (self.sessions.present(), self.session_steps(step_bytes)),
             false => Default::default(),
         };
         let counters = self.game.counters();
@@ -144,16 +144,41 @@ impl World {
                 .chain(self.game.conversions_step().filter(|_| is_readable))
                 .chain(self.game.retired_names_step())
                 .chain(outside)
-                .chain(accounts)
+                .chain(sessions)
                 .chain([carry, open]),
         )
     }
 
-    fn account_steps(&self, step_bytes: usize) -> Vec<Restoration> {
-        let account = |(_, id)| Some((id, self.sessions.get(id)?.account()?));
-        let accounts = Vec::from_iter(self.sessions.present().into_iter().filter_map(account));
+    /// What the game needs in order to see out the sessions that the opening names.
+    fn session_steps(&self, step_bytes: usize) -> Vec<Restoration> {
+        let ids = self.sessions.present();
+        let present = ids.iter().filter_map(|it| self.sessions.get(it.1));
+        let accounts = Vec::from_iter(
+            present
+                .clone()
+                .filter_map(|it| Some((it.id, it.account()?))),
+        );
+        let unannounced = present.filter(|it| it.presence.is_unannounced());
+        let unannounced = Vec::from_iter(unannounced.map(|it| it.id));
         let steps = accounts.chunks(step_bytes.div_ceil(MAX_ACCOUNT_BYTES).max(1));
-        steps.map(|it| Restoration::Accounts(it.to_vec())).collect()
+        (steps.map(|it| Restoration::Accounts(it.to_vec())))
+            .chain((!unannounced.is_empty()).then_some(Restoration::Unannounced(unannounced)))
+            .collect()
+    }
+
+    /// Runs a hook of a session that is leaving. What it sends for a template's player is sent by the template, and not
+    /// again by each match.
+    pub(super) fn run_leavers_hook<T>(
+        &mut self,
+        presence: Presence,
+        hook: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let outside = (presence == INHERITED).then(|| self.game.outside.clone());
+        let ran = hook(self);
+        if let Some(outside) = outside {
+            self.game.outside = outside;
+        }
+        ran
     }
 
     /// As `restoration`, but the new world runs no reducer until its next publish.
@@ -226,13 +251,11 @@ impl World {
                 (self.game.check_restoring()).map(|()| self.game.outside_mut().take_provenance(it))
             }
             Restoration::Accounts(accounts) => self.carry_accounts(accounts),
+            Restoration::Unannounced(ids) => self.carry_unannounced(ids),
             Restoration::Ancestors(all) => self.carry_ancestors(all),
             Restoration::Conversions(forms) => self.game.put_back_conversions(forms),
             Restoration::RetiredNames(names) => self.game.put_back_retired_names(names),
-            Restoration::Outside(pieces) => {
-                self.game
-                    .put_back_outside(pieces, caller, self.clock.revision)
-            }
+            Restoration::Outside(pieces) => self.game.put_back_outside(pieces, caller, revision),
             Restoration::Carry {
                 counters,
                 state,
@@ -315,10 +338,20 @@ impl World {
         Ok(())
     }
 
+    fn carry_unannounced(&mut self, ids: &[SessionId]) -> Result<(), String> {
+        self.game.check_restoring()?;
+        if ids.len() > MAX_SESSIONS || !self.has_room_for_sessions(ids.len()) {
+            return Err(TOO_MANY_PLAYERS.into());
+        }
+        self.carried_unannounced = Arc::new(ids.iter().copied().collect());
+        Ok(())
+    }
+
     /// The tables of a restore that never opened have been dropped. Its receipts would claim that calls
     /// have run which are in none of this world's rows.
     pub(super) fn forget_carried_receipts(&mut self) {
         self.carried_accounts = Arc::default();
+        self.carried_unannounced = Arc::default();
         if std::mem::take(&mut self.is_carrying) {
             self.keys = Keys::new();
         }
@@ -347,6 +380,7 @@ impl World {
             .map(|&(who, id)| (id, who));
         let sessions: BTreeMap<_, _> = sessions.collect();
         let accounts = std::mem::take(&mut self.carried_accounts);
+        let unannounced = std::mem::take(&mut self.carried_unannounced);
         // Only a match comes to its opening with an outbox that is not held.
         let is_match =
             Features::at(self.revision()).template_players_leave && !self.game.outside.is_held;
@@ -368,7 +402,10 @@ impl World {
                 identity,
                 nonce: id.0,
                 attachment: u32::MAX.into(),
-                presence,
+                presence: match unannounced.contains(&id) {
+                    true => presence.unannounced(),
+                    false => presence,
+                },
                 receipts: Receipts::default(),
                 account: accounts.get(&id).map(|it| KeptAccount::new(it)),
             });

@@ -143,22 +143,16 @@ impl World {
         }
 
         let (caller, until) = ((session.identity, id), self.clock.receipt_expiry());
-        let account = session.account();
-        // What a template's player sends as they leave is sent by the template, and not again by each match.
-        let outside =
-            (session.presence == super::restore::INHERITED).then(|| self.game.outside.clone());
+        let (account, presence) = (session.account(), session.presence);
         if session.presence.is_revoked() {
             self.sessions.insert(session.revoked(until));
         } else if !session.presence.has_ended() {
             session.presence = Presence::Absent { until };
             self.sessions.insert(session);
         }
-        let ran = self
-            .game
-            .disconnect(caller, account, &mut self.clock, out)?;
-        if let Some(outside) = outside {
-            self.game.outside = outside;
-        }
+        let ran = self.run_leavers_hook(presence, |world| {
+            (world.game).disconnect(caller, account, &mut world.clock, out)
+        })?;
         Ok(ran.work_us)
     }
 }

@@ -66,9 +66,11 @@ impl World {
         }
         probe::reached("world: a player arrived only to leave");
         let mut session = self.sessions.take(id);
-        let caller = (session.identity, id);
-        session.presence = session.presence.announced();
+        let (caller, presence) = ((session.identity, id), session.presence.announced());
+        session.presence = presence;
         self.sessions.insert(session);
-        (self.game.connect_leaver(caller, &mut self.clock, out)).map(Some)
+        self.run_leavers_hook(presence, |world| {
+            (world.game.connect_leaver(caller, &mut world.clock, out)).map(Some)
+        })
     }
 }

@@ -111,3 +111,28 @@ fn the_players_of_a_paused_restore_arrive_before_they_leave_if_its_publish_adds_
 
     assert_eq!(stage.ran(), ["connect(1)", "disconnect(1)"]);
 }
+
+#[test]
+fn a_restore_or_a_match_from_just_after_the_switch_sees_arrive_those_who_had_not_returned() {
+    let (mut original, [first, _]) = after_adding(&[Trigger::Connect], Revision::NEWEST);
+    original.attached(resume(1, first, 2));
+    let restore = Vec::from_iter(original.world.restoration(1000).unwrap());
+    let template = Vec::from_iter(original.world.template(1000).unwrap());
+
+    for mut steps in [restore, template] {
+        let opening = steps.pop().unwrap();
+        let mut stage = Stage::over(World::new(runtime()).at_newest_revision());
+        for step in steps {
+            value(stage.ask(reprise_types::input::Action::Restore(step)));
+        }
+        let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+        value(stage.ask(reprise_types::input::Action::Restore(opening)));
+        stage.ran();
+        stage.wait(PRESENCE_GRACE);
+
+        assert_eq!(
+            stage.ran(),
+            ["disconnect(1)", "connect(2)", "disconnect(2)"]
+        );
+    }
+}
