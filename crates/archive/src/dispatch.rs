@@ -1,13 +1,14 @@
 //! Giving an archive what a node has kept for it, when no copy may be left to vouch that the history is the same.
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::probe::reached;
 use reprise_types::{Bytes, LogIndex};
 
 use crate::names::PieceName;
-use crate::{Archive, Bucket, Result, SnapshotName, Stretch, Timeline};
+use crate::{Archive, Bucket, NameSearch, Result, SnapshotName, Stretch, Timeline};
 
 /// The life that something unsent belongs to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +27,8 @@ pub struct Dispatch {
     pub listed: Option<(String, Timeline)>,
     /// Whether the world has been deleted. Its archive then ends where it does, since a restore may have read that.
     pub is_deleted: bool,
+    /// Finds a deleted world's name, if its copy never knew that.
+    pub search: NameSearch,
 }
 
 pub(crate) enum Content {
@@ -49,14 +52,14 @@ impl Dispatch {
         content: &Content,
         is_last: bool,
     ) -> Result<bool> {
-        let listed = self
-            .listed
-            .as_ref()
-            .filter(|it| it.1.nonce == to.life.nonce);
-        let Some(world) = to.world.as_ref().or(listed.map(|it| &it.0)) else {
-            return Ok(false);
+        let world = loop {
+            match self.name(to)? {
+                Poll::Ready(Some(world)) => break world,
+                Poll::Ready(None) => return Ok(false),
+                Poll::Pending => {}
+            }
         };
-        let archive = Archive::new(self.bucket.clone(), world, to.life);
+        let archive = Archive::new(self.bucket.clone(), &world, to.life);
         match content {
             // This is the usual case after a deletion, and takes one listing.
             Content::Log(it) if is_last && archive.coverage(it.after)?.through >= it.last() => {}
@@ -77,6 +80,15 @@ impl Dispatch {
             Content::Piece(..) | Content::Manifest(..) => {}
         }
         Ok(true)
+    }
+
+    /// The name that the life is archived under. While that is pending, each call searches a little further.
+    pub(crate) fn name(&self, to: &Destination) -> Result<Poll<Option<String>>> {
+        let listed = (self.listed.as_ref()).filter(|it| it.1.nonce == to.life.nonce);
+        match to.world.as_ref().or(listed.map(|it| &it.0)) {
+            None if self.is_deleted => self.search.step(&self.bucket, to.life.nonce),
+            known => Ok(Poll::Ready(known.cloned())),
+        }
     }
 
     fn append(&self, archive: &Archive, stretch: &Stretch) -> Result<bool> {

@@ -17,3 +17,6 @@ pub(crate) const MAX_NAMESAKES: usize = 64;
 
 /// The earlier lulls of one world that a heartbeat repeats.
 pub(crate) const MAX_REPEATED_LULLS: usize = 8;
+
+/// A search for a deleted world's name lists the lives of this many names, and then lets other spools be sent.
+pub(crate) const NAMES_PER_SEARCH_STEP: usize = 8;

@@ -203,6 +203,7 @@ impl Spool {
                 .count();
             let is_last = of_its_life == 1 || items[place + 1].is_snapshot;
             let done = match self.read(item)? {
+                Some((to, _)) if dispatch.name(&to)?.is_pending() => break,
                 Some((to, content)) if dispatch.deliver(&to, &content, is_last)? => 1,
                 // The rest follow from this one, though the archive may have nothing to compare them with.
                 Some(_) => of_its_life,

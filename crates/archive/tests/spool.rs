@@ -57,6 +57,7 @@ impl Scene {
                 bucket,
                 listed: None,
                 is_deleted: false,
+                search: Default::default(),
             },
             folder,
             spool,
@@ -94,6 +95,35 @@ fn one_without_a_name_goes_only_to_the_listed_world_that_has_its_nonce() {
         scene.sent()
     };
     assert_eq!([sent(7), sent(8)], [vec![2, 4, 6], vec![]]);
+}
+
+#[test]
+fn one_without_a_name_fills_a_deleted_worlds_gap_and_goes_no_further() {
+    let mut scene = Scene::addressed_to(None);
+    scene.dispatch.is_deleted = true;
+    scene.archive.append(&two_entries(2, b"own")).unwrap();
+    let others = Vec::from_iter((100..150).map(|nonce| {
+        let bucket = scene.dispatch.bucket.clone();
+        Archive::new(bucket, &format!("other-{nonce}"), Timeline::first(nonce))
+    }));
+    for other in &others {
+        other.append(&two_entries(2, b"own")).unwrap();
+    }
+
+    // A search among so many does not hold up the node's other spools.
+    assert!(!scene.spool.send(&scene.dispatch, 10).unwrap().is_empty);
+    assert_eq!(scene.sent(), [2, 4]);
+    for other in &others {
+        assert_eq!(other.segments(LogIndex(0)).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn one_without_a_name_is_dropped_if_its_deleted_world_has_no_archive() {
+    let mut scene = Scene::addressed_to(None);
+    scene.dispatch.is_deleted = true;
+
+    assert_eq!(scene.sent(), [0; 0]);
 }
 
 #[test]

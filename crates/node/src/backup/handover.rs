@@ -117,7 +117,7 @@ impl Archiver {
             || context.votes() && (context.world != WorldId::DIRECTORY || self.known.is_some())
     }
 
-    /// If the world's name is not known yet, the sender asks the directory for it.
+    /// If the world's name is not known yet, the sender asks the directory for it, or searches the archive.
     fn destination(
         &self,
         era: u64,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use reprise_actor::{ArchiveNews, Archiving, Effect, Pending, Report};
-use reprise_archive::{ArchiveError, Dispatch, Sent, Spool};
+use reprise_archive::{ArchiveError, Dispatch, NameSearch, Sent, Spool};
 use reprise_directory as directory;
 use reprise_limits::MAX_RETRY_WAIT;
 use reprise_types::probe::{planted, reached};
@@ -32,6 +32,8 @@ pub(super) struct SpoolSender {
     clearing: Option<Pending<Outcome<BTreeMap<WorldId, LogIndex>>>>,
     /// The count of additions at the last clearing, and whether that took every file.
     cleared: (u64, bool),
+    /// It is kept only while a spool waits, since the archive gains names.
+    search: NameSearch,
     /// When to look again at what is waiting or overdue.
     pub due_at: Option<Moment>,
 }
@@ -115,6 +117,9 @@ impl Replicator {
                         && unsent.last_addition == job.last_addition
                     {
                         waiting.remove(&world);
+                        if waiting.is_empty() {
+                            sender.search = NameSearch::default();
+                        }
                     }
                     damaged
                         .into_iter()
@@ -225,6 +230,7 @@ impl Replicator {
             bucket: settings.bucket.clone(),
             listed,
             is_deleted,
+            search: self.spool_sender.search.clone(),
         })
     }
 }

@@ -65,6 +65,20 @@ impl Simulation {
         self.delete_in_debt(1 << 10)
     }
 
+    /// They hear of the deletion as they start, perhaps before they have learned the world's name.
+    pub(super) fn deleted_while_drained_voters_in_debt_are_down(&mut self) -> Checked {
+        let (world, leavers) = self.drain_in_debt(1 << 30)?;
+        for node in leavers {
+            self.inflict(Fault::Stop(Ending::Crash), node, NEVER);
+        }
+        self.until_deleted(world)?;
+        self.run_for(ms(1000))?;
+        leavers.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.run_for(ms(15_000))?;
+
+        self.until_paid(world, leavers)
+    }
+
     fn restart_in_debt(&mut self, backlog_bytes: u64) -> Checked {
         let (world, leavers) = self.drain_in_debt(backlog_bytes)?;
         // That is long enough for the world to have trimmed its log past theirs.
