@@ -2,7 +2,7 @@
 
 **The problem.** `reprise restore` inferred which worlds had existed and what earlier restores had done, in 4,406 lines that no simulator ran.
 **The choice.** The command chooses lives, asks [the planner](restore-planner.md), writes [one record](restores-by-record.md), and fills pending names.
-**The figure.** `cli/src/backup` lost nine files and about 950 lines, although it gained `--replace`, `--cluster` and a dry run that checks everything. Speed was not measured.
+**The figure.** `cli/src/backup` lost nine files and about 900 lines, although it gained `--replace`, `--cluster` and a dry run that checks everything. Speed was not measured.
 
 ## How we knew
 
