@@ -127,6 +127,10 @@ pub fn check_match(
         return Err(ErrorCode::Unavailable.because("that match is about to be restored"));
     }
     let Some(namesake) = super::find(tables, &name) else {
+        // It could not be filled, and would be in the way of a record that replaces every world.
+        if super::fence_of(tables, source).is_some() {
+            return Err(ErrorCode::Unavailable.because("its template is being restored"));
+        }
         return check_room(tables, &terms, creator, OVERDUE_MATCH_FACTOR).map(|()| None);
     };
     match match_of(tables, namesake.id).is_some_and(|it| it.template == source) {

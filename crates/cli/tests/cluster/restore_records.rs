@@ -127,6 +127,22 @@ fn a_replacement_is_of_the_live_world_although_only_its_namesake_had_been_archiv
 }
 
 #[test]
+fn a_template_makes_no_match_while_it_is_fenced() {
+    let (stage, _folder, archive) = traders();
+    stage.order("world template west --expire-after 3600");
+    let mut restore = stage.command();
+    restore.args(["restore", "--world=west", "--replace", &archive]);
+    let ask = || {
+        let answer = stage.http(0, "PUT", "worlds/west/matches/one", &stage.token, b"");
+        assert_says(answer.unwrap().body, "its template is being restored");
+    };
+
+    delayed_request(&mut restore, &stage.urls[0], "?parts=", ask).unwrap();
+
+    stage.order("world match west one");
+}
+
+#[test]
 fn a_running_cluster_goes_back_whole_with_the_worlds_that_it_had_although_others_come_and_go() {
     let (mut stage, _folder, archive) = traders();
     let time = now();
