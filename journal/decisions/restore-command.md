@@ -51,7 +51,7 @@ break the bound that `--jobs` puts on memory. `broadcast` cannot be stolen, but 
 |---|---|
 | `--replace` of a closed world failed, since its second plan asked the fenced world a question | Only a copy asks it |
 | A failing archive kept a world fenced for a minute. A young world was planned from an earlier namesake. A dry run passed before the last message was archived | One missing rule: the command waits until the archive has each live world as it is now, before any plan |
-| `--all --replace` failed if a match ended before its fence | A world that has gone is passed over, and those that are made meanwhile are fenced in further rounds |
+| `--all --replace` failed if a match ended before its fence | A world that has gone is passed over, and those that are made meanwhile are fenced in further rounds. A fenced template makes no match |
 | The list of what had crossed left out the later lives that a restore undoes | It reads those too |
 | From an archive with no directory, a sender kept its side of a message to a world too young to be archived | The planner takes the sender back |
 

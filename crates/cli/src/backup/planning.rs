@@ -143,23 +143,24 @@ impl<'a> Planner<'a> {
         }
         let record = (decision.plan.record.as_mut()).context("another restore has come between")?;
         let in_the_way = Vec::from_iter(site.empty.iter().filter(|it| is_in_the_way(it, record)));
-        record
-            .removals
-            .extend(side_by_side(in_the_way, REQUESTS, |life| {
-                let fence = fences.put_up(&self.world_of(life))?;
-                ensure!(
-                    !fence.has_module,
-                    "`{}` has just been given a module, and is never overwritten",
-                    life.name
-                );
-                let (world, last, heard) = (life.id, Position(0), Vec::new());
-                Ok(Removal {
-                    world,
-                    fence: fence.number,
-                    last,
-                    heard,
-                })
-            })?);
+        let removals = side_by_side(in_the_way, REQUESTS, |life| {
+            let Some(fence) = unless_gone(fences.put_up(&self.world_of(life)))? else {
+                return Ok(None);
+            };
+            ensure!(
+                !fence.has_module,
+                "`{}` has just been given a module, and is never overwritten",
+                life.name
+            );
+            let (world, last, heard) = (life.id, Position(0), Vec::new());
+            Ok(Some(Removal {
+                world,
+                fence: fence.number,
+                last,
+                heard,
+            }))
+        })?;
+        record.removals.extend(removals.into_iter().flatten());
         directory::write(fences.cluster, record)?;
         Ok(decision)
     }
@@ -285,12 +286,14 @@ impl<'a> Planner<'a> {
     fn without(&self, mut ledger: Ledger, empty: &[Life]) -> Result<Ledger> {
         for life in empty {
             ledger.worlds.remove(&life.nonce);
+            // A match that has expired since the ledger was read has no module either.
+            let settings = settings::of(&self.world_of(life)).map_err(Into::into);
+            let Some(settings) = unless_gone(settings)? else {
+                continue;
+            };
             if let Some((source, tip)) = life.parent.zip(ledger.lines.get_mut(&life.line)) {
                 (tip.life, tip.extent) = (source.life, Extent::Through(source.position));
-                let (name, terms) = (
-                    life.name.clone(),
-                    settings::of(&self.world_of(life))?.into(),
-                );
+                let (name, terms) = (life.name.clone(), settings.into());
                 ledger.pending.insert(
                     name.clone(),
                     PendingName {
