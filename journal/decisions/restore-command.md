@@ -2,7 +2,7 @@
 
 **The problem.** `reprise restore` inferred which worlds had existed and what earlier restores had done, in 4,406 lines that no simulator ran.
 **The choice.** The command chooses lives, asks [the planner](restore-planner.md), writes [one record](restores-by-record.md), and fills pending names.
-**The figure.** `cli/src/backup` lost nine files and about 950 lines, although it gained `--replace`, `--cluster` and a dry run that checks everything. Speed was not measured.
+**The figure.** `cli/src/backup` lost nine files and about 900 lines, although it gained `--replace`, `--cluster` and a dry run that checks everything. Speed was not measured.
 
 ## How we knew
 
@@ -51,7 +51,7 @@ break the bound that `--jobs` puts on memory. `broadcast` cannot be stolen, but 
 |---|---|
 | `--replace` of a closed world failed, since its second plan asked the fenced world a question | Only a copy asks it |
 | A failing archive kept a world fenced for a minute. A young world was planned from an earlier namesake. A dry run passed before the last message was archived | One missing rule: the command waits until the archive has each live world as it is now, before any plan |
-| `--all --replace` failed if a match ended before its fence | A world that has gone is passed over, and those that are made meanwhile are fenced in further rounds |
+| `--all --replace` failed if a match ended before its fence | A world that has gone is passed over, and those that are made meanwhile are fenced in further rounds. A fenced template makes no match |
 | The list of what had crossed left out the later lives that a restore undoes | It reads those too |
 | From an archive with no directory, a sender kept its side of a message to a world too young to be archived | The planner takes the sender back |
 
