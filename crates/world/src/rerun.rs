@@ -27,8 +27,8 @@ impl World {
     /// Readies the world to be restored as the next life of its line. Without this, the new world is a fork.
     /// `has_accepted_loss` says whether any restore of the line has left a peer with its side of an undone message.
     pub fn prepare_successor(&mut self, has_accepted_loss: bool) {
-        let is_fork = self.is_fork();
-        (self.game.outside_mut()).prepare_successor(is_fork, has_accepted_loss);
+        let may_be_fork = self.may_be_fork();
+        (self.game.outside_mut()).prepare_successor(may_be_fork, has_accepted_loss);
     }
 
     /// Has it note which histories its inputs deal with from now on.

@@ -82,16 +82,17 @@ impl World {
         &self.ancestors
     }
 
-    /// As [`Outside::is_fork`](crate::outside::Outside::is_fork). Before revision 8 no world was told, so any whose
-    /// outbox is held is taken for one, unless it has taken another's place or is a match.
-    pub(crate) fn is_fork(&self) -> bool {
+    /// Whether nothing says if it is a fork. Before revision 8 no world was told, so any whose outbox is held may be
+    /// one, unless it has taken another's place or is a match.
+    pub(crate) fn may_be_fork(&self) -> bool {
         if Features::at(self.revision()).knows_provenance {
-            return self.game.outside.is_fork();
+            return self.game.outside.lineage.may_be_fork;
         }
-        let has_succeeded = |it: &Ancestor| it.succession != Succession::Copy;
-        self.game.outside.is_held
-            && !self.ancestors.last().is_some_and(has_succeeded)
-            && self.keys.match_opening().is_none()
+        self.game.outside.is_held && !self.is_successor() && self.keys.match_opening().is_none()
+    }
+
+    fn is_successor(&self) -> bool {
+        (self.ancestors.last()).is_some_and(|it| it.succession != Succession::Copy)
     }
 
     /// Prepares a replayed state for a world that is restored from the one with this name and nonce. With `None` it
@@ -135,8 +136,7 @@ impl World {
             true => self.game.failed_timer_steps(step_bytes),
             false => Vec::new(),
         };
-        let is_fork = self.is_fork() && !probe::planted("matches-of-forks-send");
-        let outside = (self.game.outside).template(step_bytes, is_fork, self.revision());
+        let outside = (self.game.outside).template(step_bytes, self.may_be_fork(), self.revision());
         let rows = self.game.filling(step_bytes)?;
         let is_readable = Features::at(self.revision()).restores_conversions;
         Some(
@@ -240,9 +240,7 @@ impl World {
                 time,
                 receipts,
             } => self.game.complete(counters, *state).and_then(|()| {
-                if !probe::planted("successor-without-a-leap") {
-                    self.clock.leap_beyond(*position, *time, caller);
-                }
+                self.go_on_from(*position, *time, caller);
                 out.has_leapt = true;
                 self.carry_receipts(receipts, caller)
             }),
@@ -265,6 +263,15 @@ impl World {
         }
         let (position, result) = (self.clock.position, Ok(Bytes::new()));
         Ok(Answer::Ran(Outcome { position, result }))
+    }
+
+    /// Takes up where the old world stood. A template gives its matches no position.
+    fn go_on_from(&mut self, position: Position, time: Timestamp, caller: Identity) {
+        if !probe::planted("successor-without-a-leap") {
+            self.clock.leap_beyond(position, time, caller);
+        }
+        let (is_match, is_successor) = (position == Position(0), self.is_successor());
+        (self.game.outside_mut()).settle_provenance(is_match, is_successor);
     }
 
     /// A tenant may bring as many as the old world's players and its own token could have had.
@@ -350,7 +357,7 @@ impl World {
         // Only a match comes to its opening with an outbox that is not held.
         let is_match =
             Features::at(self.revision()).template_players_leave && !self.game.outside.is_held;
-        if self.game.outside.is_fork() {
+        if self.game.outside.is_fork() || self.game.outside.lineage.may_be_fork {
             self.game.outside_mut().is_held = true;
         }
         if is_match && Features::at(self.revision()).matches_refuse_earlier_sessions {

@@ -25,10 +25,10 @@ impl World {
             reached("world: a node has joined since the pledges were gathered");
             return Ok(());
         }
-        let (before, is_fork) = (self.revision(), self.is_fork());
+        let (before, may_be_fork) = (self.revision(), self.may_be_fork());
         self.clock.revision = Revision::common_to(pledges).max(before);
-        if is_fork && Features::at(self.revision()).knows_provenance {
-            self.game.outside_mut().lineage.is_fork = true;
+        if may_be_fork && Features::at(self.revision()).knows_provenance {
+            self.game.outside_mut().lineage.may_be_fork = true;
         }
         self.game.allow_for_indexes(before, self.clock.revision);
         self.game.begin_recording_forms(before, self.clock.revision);

@@ -65,6 +65,9 @@ pub(crate) struct Lineage {
     pub(crate) newest_heard: WorldId,
     /// See [`Outside::is_fork`].
     pub(crate) is_fork: bool,
+    /// Whether its outbox is held and nothing has said if it is a fork, as before revision 8. Its matches are held too,
+    /// but none of them expires with its messages. A restore begins with both of these set.
+    pub(crate) may_be_fork: bool,
     /// As in [`Provenance`].
     pub(crate) unsent_after: Option<u64>,
 }
@@ -218,6 +221,7 @@ impl Outside {
             Order::Hold(is_held) => {
                 next.is_held = is_held;
                 next.lineage.is_fork &= is_held;
+                next.lineage.may_be_fork &= is_held;
             }
             Order::RetryFailed(_)
             | Order::DropFailed(_)

@@ -25,6 +25,7 @@ enum Piece {
     Forgotten(Timestamp),
     Delivery(Timestamp, DeliveryId),
     Predecessor(u64),
+    MayBeFork,
 }
 
 fn steps(pieces: impl Iterator<Item = Piece>, step_bytes: usize) -> Vec<Restoration> {
@@ -86,18 +87,20 @@ impl Outside {
     }
 
     /// The steps that give a match only those. It has sent nothing that it could repeat, so its outbox is not held,
-    /// unless this world is a fork. A match of one is told so if it can be, and is otherwise just never released.
+    /// unless this world is a fork or may be one. The match is told so if it can be, and is otherwise just never released.
     pub(crate) fn template(
         &self,
         step_bytes: usize,
-        is_fork: bool,
+        may_be_fork: bool,
         revision: Revision,
     ) -> Vec<Restoration> {
-        let is_told = is_fork && Features::at(revision).knows_provenance;
-        let release = (is_told || !is_fork).then_some(Order::Hold(false));
-        let orders = self.plain_orders().chain(release);
-        let mut steps = steps(orders.map(Piece::Order), step_bytes);
-        steps.extend(is_told.then_some(Restoration::Provenance(Provenance {
+        let is_fork = self.is_fork() && !planted("matches-of-forks-send");
+        let is_told = may_be_fork && Features::at(revision).knows_provenance;
+        let release = (is_told || !may_be_fork).then_some(Order::Hold(false));
+        let orders = self.plain_orders().chain(release).map(Piece::Order);
+        let pieces = orders.chain(is_told.then_some(Piece::MayBeFork));
+        let mut steps = steps(pieces, step_bytes);
+        steps.extend(is_fork.then_some(Restoration::Provenance(Provenance {
             is_fork,
             unsent_after: None,
         })));
@@ -143,9 +146,12 @@ impl Outside {
                 .iter()
                 .map(|(it, ())| Piece::Delivery(it.0, it.1)),
         );
-        let mut steps = steps(pieces, step_bytes);
-        steps.extend(self.bequest.map(Restoration::Provenance));
-        steps
+        let provenance = self.bequest.map(Restoration::Provenance);
+        let doubt = (provenance.is_some() && self.lineage.may_be_fork).then_some(Piece::MayBeFork);
+        let mut all = steps(pieces, step_bytes);
+        all.extend(provenance);
+        all.extend(steps(doubt.into_iter(), step_bytes));
+        all
     }
 
     /// Takes one of those steps. It is its sender's word, so it is held to the usual bounds.
@@ -179,6 +185,10 @@ impl Outside {
                     self.inboxes.put(stream, inbox);
                 }
                 Piece::Predecessor(nonce) => self.predecessor = Some(nonce),
+                Piece::MayBeFork if Features::at(revision).knows_provenance => {
+                    self.lineage.may_be_fork = true;
+                }
+                Piece::MayBeFork => return Err("that step needs revision 8".into()),
                 Piece::Forgotten(time) => self.inboxes.forgotten_through = Some(time),
                 Piece::Delivery(time, id) => self.deliveries.add(time, id, revision),
             }
@@ -203,8 +213,9 @@ impl Outside {
     }
 
     /// Readies a replayed state for the next life of its line.
-    pub(crate) fn prepare_successor(&mut self, is_fork: bool, has_accepted_loss: bool) {
+    pub(crate) fn prepare_successor(&mut self, may_be_fork: bool, has_accepted_loss: bool) {
         self.forget_restore_mark();
+        self.lineage.may_be_fork = may_be_fork;
         // Its messages to itself then follow the line, whatever name that gets.
         self.outbox
             .bind(&self.address.name, u64::MAX, &self.address);
@@ -214,15 +225,27 @@ impl Outside {
         let doubtful = unbound.filter(|it| !self.has_never_left(it));
         let last_doubtful = doubtful.map(|it| it.number).max().unwrap_or(0);
         self.bequest = Some(Provenance {
-            is_fork,
+            is_fork: self.is_fork(),
             unsent_after: (!has_accepted_loss).then_some(last_doubtful),
         });
     }
 
     pub(crate) fn take_provenance(&mut self, provenance: Provenance) {
-        self.lineage.is_fork = provenance.is_fork;
+        (self.lineage.is_fork, self.lineage.may_be_fork) = (provenance.is_fork, false);
         if !planted("restores-leave-messages-in-doubt") {
             self.lineage.unsent_after = provenance.unsent_after;
+        }
+    }
+
+    /// For a restore that has brought no provenance. A copy or a fork needs none, but a template that is still at
+    /// revision 7 and the command of an earlier release cannot give one.
+    pub(crate) fn settle_provenance(&mut self, is_match: bool, is_successor: bool) {
+        let lineage = &mut self.lineage;
+        if lineage.is_fork && lineage.may_be_fork {
+            lineage.may_be_fork = is_match || is_successor;
+            lineage.is_fork = !lineage.may_be_fork;
+            // It opens as a match, and is then held again.
+            self.is_held &= !is_match;
         }
     }
 
@@ -255,6 +278,7 @@ impl Outside {
             is_held: features.reaches_outside,
             lineage: Lineage {
                 is_fork: features.knows_provenance,
+                may_be_fork: features.knows_provenance,
                 ..Lineage::default()
             },
             ..self.cleared()

@@ -202,19 +202,42 @@ fn a_match_is_held_if_its_template_is_a_fork_that_has_not_been_released() {
 }
 
 #[test]
-fn so_is_a_match_of_a_fork_that_was_made_before_revision_8() {
+fn so_is_a_match_of_a_successor_that_an_earlier_command_has_filled_but_it_keeps_its_messages() {
+    let (mut state, mut new) = (pair().0.world, empty("west", 3));
+    state.bequeath(Some(("west", 1)), Succession::Latest);
+    (state.restoration(50).unwrap()).for_each(|step| _ = value(take_step(&mut new, step)));
+
+    let new = match_of(&new);
+
+    assert!(new.world.outside().is_held && !new.world.outside().is_fork());
+}
+
+#[test]
+fn so_is_a_match_of_what_may_be_a_fork_from_before_revision_8_but_it_keeps_its_messages() {
     let revise = |stage: &mut Stage, number| {
         let (node, revision) = (NodeId(1), Revision(number));
         stage.apply([Input::Revise(vec![Pledge { node, revision }])]);
     };
-    for (succession, is_fork) in [(Succession::Copy, true), (Succession::Latest, false)] {
+    let assert_matches = |template: &Stage, are_held| {
+        let new = match_of(template);
+        assert_eq!(new.world.outside().is_held, are_held);
+        assert!(!new.world.outside().is_fork());
+    };
+    for (succession, may_be_fork) in [(Succession::Copy, true), (Succession::Latest, false)] {
         let (mut state, mut old) = (pair().0.world, Stage::over(World::new(runtime())));
         revise(&mut old, 7);
         state.bequeath(Some(("west", 1)), succession);
         (state.restoration(50).unwrap()).for_each(|step| _ = value(take_step(&mut old, step)));
 
-        assert_eq!(match_of(&old).world.outside().is_held, is_fork);
+        assert_matches(&old, may_be_fork);
+        assert_matches(&successor(&mut old, "west", 3, false), may_be_fork);
         revise(&mut old, 8);
-        assert_eq!(match_of(&old).world.outside().is_held, is_fork);
+        assert_matches(&reloaded(&mut old), may_be_fork);
+        assert_matches(&successor(&mut old, "west", 4, false), may_be_fork);
+
+        for is_held in [false, true] {
+            value(old.ask(Action::Outside(Order::Hold(is_held))));
+            assert_matches(&old, false);
+        }
     }
 }
