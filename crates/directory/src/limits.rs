@@ -19,6 +19,9 @@ pub(crate) const MAX_PREDECESSORS: u64 = 65_536;
 /// A position beyond this always has a row of its own, so that no tenant's claim can make
 /// another's world begin anywhere near the highest position to which a world may leap.
 pub(crate) const MAX_SHARED_POSITION: u64 = 3 << 50;
+/// The highest position that a token's record may give a world. No token's world comes so far, and the owner can still
+/// restore one that has.
+pub(crate) const MAX_TOKENS_POSITION: u64 = 5 << 50;
 
 /// A restore's record comes in parts of this size.
 pub const RECORD_PART_BYTES: usize = 256 << 10;

@@ -16,7 +16,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use reprise_directory::{Extent, Heard, Ledger, Life, Line, PendingName, Place, Record, Removal};
+use reprise_directory::{Extent, Ledger, Life, Line, PendingName, Place, Record, Removal};
 use reprise_os::fs::{OpenOptionsExt, sync_folder};
 use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
@@ -82,9 +82,9 @@ struct Saved {
     /// It comes last, and is for what the fields above leave out.
     #[serde(skip)]
     settings: WorldSettings,
-    /// How far the state has heard from each life, by nonce. It is only for the deletion, and is not in the file.
+    /// How far the state has heard from each life, by name and nonce. It is only for the deletion, and is not in the file.
     #[serde(skip)]
-    heard: Vec<(u64, Position)>,
+    heard: Vec<(String, u64, Position)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -252,7 +252,7 @@ impl Rewind {
             access: Access::with(settings.testers.as_deref()),
             settings,
             heard: (world.outside().correspondents())
-                .map(|(nonce, it)| (*nonce, it.position))
+                .map(|(&nonce, it)| (it.name.clone(), nonce, it.position))
                 .collect(),
             outside: (world.can_reach_outside() || world.outside().bytes() > 0).then(|| {
                 SavedOutside {
@@ -355,15 +355,12 @@ impl Rewind {
             };
             let ledger = directory::ledger(cluster)?;
             let mut record = saved.record(&self.target.world, &ledger, false)?;
-            let heard = saved.heard.iter().filter_map(|&(nonce, position)| {
-                let world = ledger.worlds.get(&nonce)?.id;
-                Some(Heard { world, position })
-            });
+            let heard = (saved.heard.iter()).filter(|it| ledger.may_be_live(&it.0, it.1));
             record.removals.push(Removal {
                 world: record.lives[0].id,
                 fence,
                 last: Position(saved.position.0 + 1),
-                heard: heard.collect(),
+                heard: heard.cloned().collect(),
             });
             Ok(directory::write(cluster, &record)?)
         })

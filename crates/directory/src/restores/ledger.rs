@@ -95,6 +95,11 @@ impl Ledger {
         self.covered.as_ref().is_none_or(|it| covers(it, name))
     }
 
+    /// Whether a life of this name is live, or is one of which it does not speak.
+    pub fn may_be_live(&self, name: &str, nonce: u64) -> bool {
+        self.worlds.contains_key(&nonce) || !self.covers(name)
+    }
+
     /// A life that is live, or that a restore has touched.
     pub fn life(&self, nonce: u64) -> Option<&Life> {
         self.lives.get(&nonce).or_else(|| self.worlds.get(&nonce))

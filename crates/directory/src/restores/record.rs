@@ -11,13 +11,13 @@ use reprise_types::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    Heard, KeptReceipts, Life, Line, NOT_COVERED, PendingName, ReplacedCluster, Span, StagedPart,
-    expiry, fence_of, hear, life, line, listed, pending_name_of, put_life, receipts, summary,
+    KeptReceipts, Life, Line, NOT_COVERED, PendingName, ReplacedCluster, Span, StagedPart, expiry,
+    fence_of, hear, heard_of, life, line, listed, pending_name_of, put_life, receipts, summary,
     superseded, unpack_life, update_summary,
 };
 use crate::limits::{
-    MAX_LIVES, MAX_RECORD_PARTS, MAX_STAGED_PARTS, MAX_TESTERS, MAX_TOKENS_RECORD_PARTS,
-    RECENT_RECORDS, RECORD_PART_BYTES,
+    MAX_LIVES, MAX_RECORD_PARTS, MAX_STAGED_PARTS, MAX_TESTERS, MAX_TOKENS_POSITION,
+    MAX_TOKENS_RECORD_PARTS, RECENT_RECORDS, RECORD_PART_BYTES,
 };
 use crate::rows::records;
 use crate::rules::{Refusal, Ruled, check_name, delete_at, raise_floor, raise_floor_row};
@@ -67,8 +67,9 @@ records! {
         fence: u64,
         /// How far it has come.
         last: Position,
-        /// What it had heard by then.
-        heard: Vec<Heard>,
+        /// The name, the nonce and the position of each peer that it had heard from by then, if that may be live. A
+        /// token's ledger has no ids for the worlds of others.
+        heard: Vec<(String, u64, Position)>,
     }
 }
 
@@ -187,7 +188,8 @@ fn apply(store: &mut Store, record: Record, revision: Revision) -> Ruled {
         if fence_of(store.tables(), removal.world).is_none_or(|it| it.number != removal.fence) {
             return Err(superseded("a world's fence has been lifted"));
         }
-        hear(store, &removal.heard)?;
+        let peers = removal.heard.iter().map(|it| (&*it.0, it.1, it.2));
+        hear(store, &heard_of(store.tables(), peers))?;
         delete_at(store, (removal.world, removal.last.0), revision)?;
     }
     if let Some(cut) = record.cut {
@@ -306,8 +308,16 @@ fn reserve(store: &mut Store, pending: &PendingName, placed: &BTreeSet<u64>) -> 
 /// Holds a token's record to the worlds that the token is for, and takes out what only the owner may give a world.
 fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
     let is_covered = |name: &str| covers(&grant.worlds, name);
-    if !covers(&grant.worlds, "") && (record.cut.is_some() || !record.floors.is_empty()) {
+    let has_floors = !record.floors.is_empty() || !record.named_floors.is_empty();
+    if !covers(&grant.worlds, "") && (record.cut.is_some() || has_floors) {
         return Err(Refusal(NOT_COVERED.into()));
+    }
+    let mut positions = (record.floors.iter().map(|it| it.position))
+        .chain(record.named_floors.iter().map(|it| it.1.0))
+        .chain(record.removals.iter().map(|it| it.last.0));
+    if positions.any(|it| it > MAX_TOKENS_POSITION) {
+        let problem = "a position is too high for this token; use the cluster's admin token";
+        return Err(Refusal(problem.into()));
     }
     // A row that is there already needs no second telling, and may have had its name hidden.
     let is_whole = record.cut.as_ref().is_some_and(|it| !it.keeps);
@@ -342,8 +352,7 @@ fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
                 .filter_map(|it| Some(crate::world(tables, it.world)?.name)),
         )
         .chain(record.lives.iter().map(|it| it.name.clone()))
-        .chain(record.pending.iter().map(|it| it.name.clone()))
-        .chain(record.named_floors.iter().map(|it| it.0.clone()));
+        .chain(record.pending.iter().map(|it| it.name.clone()));
     if !grant.may_write || names.any(|it| !is_covered(&it)) {
         return Err(Refusal(NOT_COVERED.into()));
     }

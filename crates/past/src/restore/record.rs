@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use reprise_directory::{Heard, KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal};
+use reprise_directory::{KeptReceipts, Ledger, Life, Line, PendingName, Record, Removal};
 use reprise_types::Blob;
 use reprise_world::limits::UNKNOWN_POSITIONS;
 
@@ -182,11 +182,10 @@ pub(super) fn remove_replaced(session: &Session, catalog: &Catalog, record: &mut
     let moved = BTreeSet::from_iter(moved.map(|it| it.line));
     let drops_all = record.cut.as_ref().is_some_and(|it| !it.keeps);
     for ((life, fence), state) in fenced.into_iter().zip(states) {
-        let heard = state.standing.heard.iter().filter_map(|(nonce, peer)| {
-            let listed = (catalog.ledger.worlds.get(nonce)).or(catalog.replaced.get(nonce))?;
-            let (world, position) = (listed.id, peer.position);
-            Some(Heard { world, position })
+        let heard = state.standing.heard.iter().filter(|&(nonce, peer)| {
+            catalog.ledger.may_be_live(&peer.name, *nonce) || catalog.replaced.contains_key(nonce)
         });
+        let heard = heard.map(|(&nonce, peer)| (peer.name.clone(), nonce, peer.position));
         record.removals.push(Removal {
             world: life.id,
             fence,

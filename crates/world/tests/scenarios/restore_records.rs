@@ -399,12 +399,16 @@ fn the_directory_keeps_what_deleted_worlds_had_heard_and_when_one_could_not_say(
     assert!(directory::heard_by_deleted(cluster.tables()).eq([heard(&hub, 9)]));
     assert_eq!(directory::last_forced_deletion(cluster.tables()), None);
 
-    cluster.call(calls::delete_world(c.id, AT)).unwrap();
-    let time = cluster.stage.world.time();
-    assert_eq!(
-        directory::last_forced_deletion(cluster.tables()),
-        Some(time)
-    );
+    for (life, receipts) in [(c, None), (hub, Some(&b"receipts"[..]))] {
+        cluster.stage.now = cluster.stage.now + Duration::from_secs(1);
+        let call = directory::delete_world_with(life.id, AT, receipts);
+        cluster.call(call).unwrap();
+        let time = cluster.stage.world.time();
+        assert_eq!(
+            directory::last_forced_deletion(cluster.tables()),
+            Some(time)
+        );
+    }
 }
 
 #[test]
@@ -552,4 +556,35 @@ fn a_token_sees_and_moves_only_its_own_lines_and_gains_no_terms() {
         (seen.pending.len(), seen.lives.len(), seen.worlds.len()),
         (1, 1, 0)
     );
+}
+
+#[test]
+fn a_token_gives_no_name_a_position_that_its_next_world_could_not_count_on_from() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let lives = [cluster.create("eu-a").unwrap()];
+    let world = lives[0].id;
+    cluster.call(directory::fence(world, 7)).unwrap();
+    let fence = directory::fence_of(cluster.tables(), world).unwrap().number;
+    let plan = cluster.plan(&lives);
+    let ending_at = |last| Record {
+        removals: vec![Removal {
+            world,
+            fence,
+            last: Position(last),
+            heard: Vec::new(),
+        }],
+        ..plan.clone()
+    };
+    let with_floor = Record {
+        named_floors: vec![("eu-b".into(), Position(u64::MAX))],
+        ..ending_at(90)
+    };
+
+    assert_refused(
+        cluster.write_as(TENANT, &with_floor),
+        directory::NOT_COVERED,
+    );
+    assert_refused(cluster.write_as(TENANT, &ending_at(u64::MAX)), "too high");
+    cluster.write_as(TENANT, &ending_at(1 << 52)).unwrap();
 }

@@ -145,6 +145,23 @@ fn so_does_the_life_before_a_restore_whose_last_message_an_archive_lacks() {
 }
 
 #[test]
+fn so_does_a_life_that_a_tenant_has_replaced_although_its_peer_is_another_tenants() {
+    needs(&[Rule::DirectoryHears], |fleet| {
+        fleet.stall("east");
+        fleet.ship("west", "east");
+        let ledger = Some(fleet.ledger().narrowed_to(vec!["we*".into()]));
+        fleet.restore(Request {
+            ledger,
+            ..fleet.replacing(&["west"], End)
+        });
+        fleet.lose();
+
+        assert_eq!(names(&fleet.restore(all(End))), ["east", "west"]);
+        fleet.assert_each_crate_is_in_one_place();
+    });
+}
+
+#[test]
 fn a_copy_is_a_world_of_its_own_and_holds_up_nothing() {
     needs(&[Rule::DirectoryHears], |fleet| {
         fleet.copy(&fleet.life("west"), "beside", End);
