@@ -166,3 +166,25 @@ pub const CLOSED_ELSEWHERE: &str =
     "the world has been closed to players, and this node is out of touch with the directory";
 /// Why a world takes no writes while too few of its disks have room.
 pub const OUT_OF_ROOM: &str = "the world's disks are full; writes resume when two have room";
+
+#[cfg(test)]
+mod tests {
+    use reprise_world::limits::MAX_FINAL_RECEIPTS_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn a_deletion_with_no_room_for_what_was_heard_keeps_the_receipts_and_claims_to_tell_nothing() {
+        let (world, position) = (WorldId(3), Position(9));
+        let receipts = vec![1; MAX_FINAL_RECEIPTS_BYTES];
+        let heard = |peers| vec![Heard { world, position }; peers];
+        let deletion = |peers| {
+            let (receipts, heard) = (Some(receipts.clone().into()), Some(heard(peers)));
+            Remains { receipts, heard }.deletion(world, position)
+        };
+
+        assert!(deletion(1) == delete_world_leaving(world, position, Some(&receipts), heard(1)));
+        assert!(deletion(100) == delete_world_with(world, position, Some(&receipts)));
+        assert!(deletion(100).arguments.len() <= MAX_ARGUMENT_BYTES);
+    }
+}

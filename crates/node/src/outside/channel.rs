@@ -327,13 +327,11 @@ impl Channel {
             context.host.agreed_directory.tables(),
             context.host.peers.founding(),
         );
-        let is_listed = directory::world(tables, context.world).is_some();
-        let settlement = match whereabouts(tables, cluster, to, head.stream) {
+        let settlement = match whereabouts(tables, cluster, context.world, to, head.stream) {
             Whereabouts::Listed => {
                 self.unlisted_since = None;
                 return true;
             }
-            _ if !is_listed => return true,
             Whereabouts::Pending => {
                 reached("node: a bound message waits for its receiver's line");
                 return false;

@@ -14,7 +14,7 @@ use crate::commit::beginning::address_of;
 /// Where the messages that are bound to a history must go.
 #[derive(Debug, PartialEq)]
 pub(super) enum Whereabouts {
-    /// To that history, which is listed.
+    /// To that history, which is listed, or may be for all that these tables can say.
     Listed,
     /// To this later life of its line.
     Succeeded(Address),
@@ -36,15 +36,16 @@ pub(super) fn goes_on(tables: &Tables, history: &Address) -> bool {
     is_listed(tables, history) || matches!(receiver(), Some(Receiver::Live(_) | Receiver::Pending))
 }
 
-/// The tables must list the sender. Older ones may lack the restore that made it, and have the final receipts of a
+/// Tables that do not list the sender settle nothing. They may lack the restore that made it, and have the final receipts of a
 /// life which that restore has undone.
 pub(super) fn whereabouts(
     tables: &Tables,
     cluster: Option<FoundingId>,
+    sender: WorldId,
     to: &Address,
     stream: StreamId,
 ) -> Whereabouts {
-    if is_listed(tables, to) {
+    if is_listed(tables, to) || directory::world(tables, sender).is_none() {
         return Whereabouts::Listed;
     }
     let by_receipts = |receipts: Option<Vec<u8>>| final_receipt(&receipts?, to, stream);
@@ -77,4 +78,49 @@ pub(super) fn whereabouts(
 pub(super) fn follow(name: &str, from: &Address, to: Address) -> OutsideInput {
     let (name, from) = (name.to_owned(), from.nonce);
     OutsideInput::Follow { name, from, to }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_directory::{Context, Duty, Newcomer, calls};
+    use reprise_store::Store;
+    use reprise_types::input::Invocation;
+    use reprise_types::{Identity, Position, Revision, Timestamp};
+
+    use super::*;
+
+    fn run(store: &mut Store, call: Invocation) {
+        let (revision, time) = (Revision::NEWEST, Timestamp(0));
+        let rule = directory::schema().reducer_id(&call.reducer).unwrap();
+        directory::run(store, rule, &call.arguments, Context { revision, time }).unwrap();
+        store.commit(&mut Vec::new());
+    }
+
+    #[test]
+    fn a_view_from_before_the_senders_birth_settles_none_of_its_messages() {
+        let mut store = Store::new(directory::schema());
+        let founder = Newcomer {
+            name: "a".into(),
+            url: "http://a:1".into(),
+            peer: "a:2".into(),
+            duty: Duty::Votes,
+        };
+        run(
+            &mut store,
+            calls::found(vec![(founder, Default::default())]),
+        );
+        run(&mut store, calls::create_world("east", 7, Identity::OWNER));
+        let to = address_of(directory::find(store.tables(), "east").unwrap());
+        run(&mut store, calls::delete_world(to.id, Position(9)));
+        let (sender, stream) = (WorldId(to.id.0 + 1), StreamId(Default::default()));
+        let ask = |store: &Store| whereabouts(store.tables(), None, sender, &to, stream);
+
+        assert_eq!(ask(&store), Whereabouts::Listed);
+
+        run(&mut store, calls::create_world("west", 8, Identity::OWNER));
+        assert_eq!(
+            ask(&store),
+            Whereabouts::Ended(Settlement::Gone(to.clone()))
+        );
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reprise_archive::Archive;
+use reprise_archive::{Archive, Timeline};
 use reprise_past::Point::End;
 use reprise_past::restore::{LeftOut, LifeId, Listing, Refusal, Request, Rule};
 use reprise_types::input::Input;
@@ -188,6 +188,28 @@ fn nor_if_the_later_ones_has_expired() {
         };
 
         assert_eq!(fleet.plan(request).unwrap_err(), Refusal::NoDirectory);
+    });
+}
+
+#[test]
+fn nor_if_the_later_ones_is_damaged() {
+    passes(|fleet| {
+        fleet.lose();
+        fleet.restore(all(End));
+        fleet.ship("west", "east");
+        fleet.heartbeat();
+        let later = LifeId::directory(fleet.cluster);
+        let log = format!("{}/{}/log", later.name, Timeline::first(later.nonce));
+        fleet.lose();
+        for (path, bytes) in fleet.bucket.contents().iter_mut() {
+            if path.starts_with(&log) {
+                *bytes = vec![0xff; bytes.len()].into();
+            }
+        }
+
+        let refusal = fleet.plan(all(End)).unwrap_err().to_string();
+
+        assert!(refusal.contains("cannot read the directory"), "{refusal}");
     });
 }
 
