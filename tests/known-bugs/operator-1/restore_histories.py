@@ -483,14 +483,14 @@ class History:
         self.check_restored({one.name: self.to_its_end(one.life)}, earlier, None, False)
 
     def revive(self) -> None:
-        if self.deleted and (one := self.seen[self.dice.choice(self.deleted[-4:])]).line and one.name not in self.live:
-            if one.line not in [it.line for it in self.traders()]:
-                self.restore([one.name], {one.name: self.to_its_end(one.life)}, None)
+        one = self.seen[self.dice.choice(self.deleted[-4:])] if self.deleted else None
+        if one and one.line and one.name not in self.live and one.line not in [it.line for it in self.traders()]:
+            self.restore([one.name], {one.name: self.to_its_end(one.life)}, None)
 
     def restore(self, names: list[str], wanted: dict[str, Wanted], moment: Moment | None, new_name: str | None = None) -> bool:
         """Follows the refusals' advice, and says whether the worlds came back."""
         replaces = self.dice.random() < 0.7 and not new_name and self.can_replace()
-        is_quiet, flags, is_advised = not self.has("busy", 0.5), [], False
+        is_quiet, flags, is_advised, is_guess = not self.has("busy", 0.5), [], False, False
         with self.lull() if is_quiet else contextlib.nullcontext():
             if self.has("sleepy", 0.7):
                 time.sleep(2.5)
@@ -505,11 +505,13 @@ class History:
                 earlier = self.live
                 refusal = self.attempt(words, names, is_quiet)
                 if not refusal:
+                    if is_guess and not flags:
+                        fault("unnamed remedy", "every world of the moment could be restored, which the refusal had not said")
                     self.check_restored({it: wanted.get(it) for it in names}, earlier, new_name, "--accept-loss" in flags)
                     return True
                 if is_advised and is_quiet and not self.excused:
                     fault("remedy", "the advice was followed, and the restore is still refused")
-                needed = re.findall(r"--with (\S+)\.", refusal)
+                needed = re.findall(r"same time: --with (\S+)\.", refusal)
                 in_the_way = re.findall(r"`(\S+)` stands in the place", refusal)
                 too_new = [name for it in re.findall(r"so delete them: ([^.]*)\.", refusal) for name in it.split(", ")]
                 if is_quiet and moment and "lost or doubled" in refusal:
@@ -517,12 +519,16 @@ class History:
                 if "--accept-loss" in refusal and not flags and self.has("accept", 0.5):
                     flags, is_advised = ["--accept-loss"], True
                 elif (needed or in_the_way or too_new) and not new_name:
-                    self.delete(*[it for it in in_the_way + too_new if it in self.live]) if in_the_way or too_new else None
+                    for name in sorted(self.live.keys() & {*in_the_way, *too_new}):
+                        self.delete(name)
                     names = list(dict.fromkeys(names + [name for it in needed for name in it.split(",")]))
                     is_advised = not in_the_way
                     COUNTS["remedies followed"] += 1
+                elif moment and not wanted.keys() <= set(names) and not is_guess:
+                    COUNTS["refusals that named no lossless remedy"] += 1
+                    names, is_advised, is_guess = list(dict.fromkeys([*names, *wanted])), False, True
                 else:
-                    COUNTS["refusals with no lossless remedy"] += 1
+                    COUNTS["restores given up"] += 1
                     break
         return False
 
@@ -550,14 +556,13 @@ class History:
         return text if code else None
 
     def judge_refusal(self, names: list[str], moment: Moment) -> None:
-        """Counts a refusal as needless if the coins would have been right, with none on its way."""
+        """A refusal is needless if the coins would have been right, with none on its way."""
         if not self.excused and all(it in moment.before and moment.before[it] == moment.after[it] for it in names):
             views = {**self.look(), **{it: moment.before[it] for it in names}}.values()
             if all(outcome == "Delivered" for it in views if it.line for outcome in it.sent.values()):
                 COUNTS["refusals judged"] += 1
                 if not self.miscount_of(views, slice(-1, None)):
-                    note("NEEDLESS: the coins would have been right")
-                    COUNTS["needless refusals"] += 1
+                    fault("needless refusal", "the coins would have been right")
 
     def check_restored(self, wanted: dict[str, Wanted | None], earlier: dict[str, View], new_name: str | None, is_lossy: bool) -> None:
         COUNTS["restores by name"] += 1

@@ -52,7 +52,8 @@ def trade(cluster, worlds, stop):
 
 
 def check(cluster):
-    worlds = cluster.worlds()
+    # A copy that had just been deleted may come back.
+    worlds = [it for it in cluster.worlds() if not it.startswith("copy")]
     [cluster.must("outbox", "release", "--world", it) for it in worlds]
     cluster.settled(*worlds, seconds=60)
     sent = {n: outcome for it in worlds for n, outcome in cluster.sent(it).items()}

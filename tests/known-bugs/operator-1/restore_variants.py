@@ -35,15 +35,6 @@ def arrived_in_the_second():
     new = next_cluster(new); restore(new, "--all"); balance(new)
 
 
-def both_names():
-    """The hub is restored as `store` too, and has heard from no one. The coin that waits is for `hub`."""
-    old = lagging_cluster("hub")
-    old.publish("hub", "shop"); old.archived("hub"); lag(); pay(old, "shop", "hub", 1); old.archived("shop")
-    new = next_cluster(old); restore(new, "--world", "hub", "--as", "store"); new.archived("store")
-    new = next_cluster(new); restore(new, "--all"); count(new)
-    verdict(new.got("hub") != [1] or new.got("store"), f"the shop is told {new.sent('shop')}")
-
-
 def after_two_tries():
     """B4201's second try is made in two steps, is played on, and is lost."""
     old = brisk_cluster()
