@@ -1,8 +1,8 @@
-# B6501. `restore --all --replace` often fails while matches are being made
+# B6501. `restore --all --replace` often failed while matches were being made
 
-**Open.** **Found by** [the outside check of restores by record](../../runs/outside-check-of-restores-by-record.md), at ba42639a. It is what remains of a fault that d6c13e2b fixed in part.
+**Fixed** in d09534ce and adfed684. **Found by** [the outside check of restores by record](../../runs/outside-check-of-restores-by-record.md), at ba42639a. It was what remained of a fault that d6c13e2b fixed in part.
 
-**How it shows.** Players make two to five matches a second, and each expires after three seconds. The machine was heavily loaded, and the build was a debug one. The command failed in 6 runs of 10, in three ways:
+**How it showed.** Players make two to five matches a second, and each expires after three seconds. The machine was heavily loaded, and the build was a debug one. The command failed in 6 runs of 10, in three ways:
 
 | Runs | Error |
 |---|---|
@@ -12,10 +12,8 @@
 
 The first two come after the worlds have been fenced, so players wait for nothing. The first took 13 or 14 s each time. Coins were counted after those three, and none was lost or doubled.
 
-**Cause.** A fence stops a world, and nothing stops the making of others. The first error fits a match that is made between the last round of fences and the record. The request behind the third was not found.
+**Cause.** A fence stopped a template's play, but matches could still be made from it. And a restored match could expire while the command asked about it.
 
-**Meanwhile,** turn the templates off with `reprise world template NAME --off`, and let the matches end. Give `--at` a time from before that, or the templates come back turned off. This remedy was not tried.
+**Fix.** A fenced template makes no match, and the command passes over a match that has gone. At 885637fa the same load gave 12 passes in 12 runs, of which six counted the coins.
 
-**No fix was tried.** A fence on the directory, which refuses new worlds and expires none while it stands, would remove the rounds too.
-
-**Test.** `operator-1/b6501_replace_all_amid_new_matches.py`.
+**Test.** `crates/cli/tests/cluster/restore_records.rs` tests the fenced template. `operator-1/b6501_replace_all_amid_new_matches.py`, which failed before the fix, tries both.
