@@ -68,6 +68,19 @@ A burst of new worlds, 96 at a time for 45 s, was run once with each binary.
 
 The old binary slowed, but did not reach the stall of 6 s in that time. The target of 0.5 s is not shown.
 
+After the host's split was merged, one more run with 4,000 had 4,001 reports and a wait of 0.9 s, at a load of 340.
+With 1,500 sleepers and one survivor on revision 7, there were 3,501 reports and a wait of 3.3 s, and every sleeper took its write. Which node repeated was not counted.
+
+## Checks
+
+Every directed scenario passed four seeds, and the new one 32. It failed both seeds that were tried with repeats on a timer, and both with no bound on a round, where no world elected a primary after the reboot.
+Those two bugs were switched on by hand, before the directory's hang was made a second longer. `./x planted` has yet to hunt them.
+
+Two kinds of failure came up in 1,000 storms, and neither has to do with pacing.
+
+- Seven storms of the first 500, and two scenarios, failed the audit of steady time, as storms did without these changes. The audit left out the time for which every machine is frozen. It now counts that, and the next 500 had no such failure.
+- In [seed 920447](../bugs/checks/founding-that-no-one-witnessed.md) the cluster never began, so it had no world to pace.
+
 ## Other options, and wrong guesses
 
 - **Booking a moment for each report,** at 1,000 a second, was [tried before](many-worlds.md). A fixed rate is too slow for a fast directory and too fast for a slow one, and it still repeated on a timer.
