@@ -355,6 +355,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5601](backups/B5601-stub-of-a-deleted-world.md) | The stub of a restore that was cut short fails later restores to a time, once that name is deleted |
 | [B5602](backups/B5602-left-out-world-returns.md) | `restore --all` brought back a world that an earlier restore to a time had left out |
 | [B6301](backups/B6301-untouched-export-is-refused.md) | An untouched export was refused, or changed a value |
+| [B6501](backups/B6501-replace-all-amid-new-matches.md) | `restore --all --replace` often failed while matches were being made |
+| [B6502](backups/B6502-advice-denies-a-remedy.md) | A refusal says that some worlds would not agree, although they do |
+| [B6503](backups/B6503-match-restored-twice.md) | A match stops being one if `restore --replace --life` is run again |
 
 ## The fleet
 
@@ -874,3 +877,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1116](checks/B1116-copy-owed-without-the-directory.md) | The simulator wanted a new copy from a node that could not know of it |
 | [B1119](checks/B1119-first-publish-is-called-an-upgrade.md) | A refusal that calls a first publish an upgrade failed a seed |
 | [FUZZ-1](checks/FUZZ-1-rig-never-began.md) | `./x fuzz` could not start |
+| [—](checks/founding-that-no-one-witnessed.md) | A founding that no one is left to have witnessed never begins |

@@ -92,9 +92,18 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
     let crowd = Crowd::gather(&stage);
     wait_until("the beginning to expire", || {
         crowd.make_progress();
-        backups(&operator)
-            .first()
-            .is_some_and(|it| it["from"] != "the beginning")
+        let Ok(listed) = operator.reads(&["backups", "--json"]) else {
+            // With so little room, a slow store leaves a gap before any snapshot has arrived to bridge it.
+            let has_dropped_log =
+                |&node: &usize| stage.log(node).unwrap().contains("no room to wait");
+            assert!(
+                NODES.iter().any(has_dropped_log),
+                "the archive cannot be read"
+            );
+            return false;
+        };
+        let listed: Json = serde_json::from_str(&listed).unwrap();
+        (listed["backups"].get(0)).is_some_and(|it| it["from"] != "the beginning")
     });
 
     s3.go_down();
