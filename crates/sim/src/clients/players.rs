@@ -188,12 +188,12 @@ impl Simulation {
         self.players[id].quit();
     }
 
-    /// A client that has never been welcomed reports no disconnection, so the refusal itself shows a full world.
-    pub(crate) fn mind_first_refusal(&mut self, id: usize, error: &reprise_types::Error) {
+    /// A client reports only the loss of a connection that it had, and none of the attempts that fail before or
+    /// after. So for one that is outside, the refusal itself shows a full world.
+    pub(crate) fn mind_refusal(&mut self, id: usize, error: &reprise_types::Error) {
         let player = &self.players[id];
         let history = &self.checker.histories[player.realm];
-        let is_shut_out =
-            |it: &Client| it.core.identity().is_none() && it.is_crowded_out(error, history);
+        let is_shut_out = |it: &Client| !it.core.is_live() && it.is_crowded_out(error, history);
         if self.is_calm() && player.client.as_ref().is_some_and(is_shut_out) {
             self.give_up_on_a_full_world(id);
         }

@@ -213,7 +213,7 @@ impl Simulation {
         self.pass_to_player(connection, |socket| PlayerEvent::Frame(socket, frame));
         if let Some(error) = refusal {
             self.watch_blame(self.players[player].realm, &error)?;
-            self.mind_first_refusal(player, &error);
+            self.mind_refusal(player, &error);
         }
         Ok(())
     }
