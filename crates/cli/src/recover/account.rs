@@ -40,6 +40,10 @@ impl Backups {
         self.0.as_ref()?.as_ref().ok()
     }
 
+    pub(super) fn into_bucket(self) -> Result<Option<Arc<dyn Bucket>>, String> {
+        self.0.transpose()
+    }
+
     /// After one failure it is asked nothing more, since worlds are waiting.
     fn look_up(&mut self, name: &str, nonce: u64) -> Option<Result<Option<Backup>, String>> {
         let found = match self.0.as_ref()? {

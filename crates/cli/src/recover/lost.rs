@@ -10,6 +10,8 @@ use reprise_node::survey::Survey;
 use reprise_types::NodeId;
 use serde_json::{Value, json};
 
+use super::account::Backups;
+use super::stale_logs::{ArchiveEnds, waiting_worlds};
 use super::{ask_each, joined, survey};
 use crate::api::{Cluster, Request, path_step};
 use crate::output::{Output, list};
@@ -24,6 +26,13 @@ pub(crate) struct Lost {
     /// Declare every node of this zone lost. This trusts that no other node has been put back to an old disk
     #[arg(long, conflicts_with = "name")]
     zone: Option<String>,
+    /// The archive to compare the other nodes' logs with: a folder, or s3://BUCKET/PREFIX [default: the nodes'
+    /// folder, if this machine has it]
+    #[arg(long, value_name = "PLACE", env = "REPRISE_ARCHIVE")]
+    archive: Option<String>,
+    /// Go on even if the archive has writes that the other nodes lack
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -47,7 +56,7 @@ impl Readmit {
 
 impl Lost {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let name = self.name.unwrap_or_default();
+        let name = self.name.clone().unwrap_or_default();
         let give_up_at = Instant::now() + FADING_TIME;
         let (survey, mut urls, lost) = loop {
             let is_last = Instant::now() >= give_up_at;
@@ -65,6 +74,15 @@ impl Lost {
                 Some(_) => thread::sleep(FADING_TIME / 10),
             }
         };
+        let compare = || self.compare_with_archive(&survey, &lost);
+        let (losses, not_compared) = output.during("comparing with the archive", compare)?;
+        let given_up = String::from_iter(losses.iter().map(|it| format!("\n{it}")));
+        ensure!(
+            losses.is_empty() || self.accept_loss,
+            "nothing was changed, since another node has come back with an old disk:{given_up}\n\
+             bring back a newer disk of any voter, or add --accept-loss to go on without those writes"
+        );
+
         urls.retain(|node, _| !lost.contains_key(node));
         let others = survey.nodes().iter().map(|it| it.id);
         let mut silent = BTreeSet::from_iter(
@@ -91,7 +109,7 @@ impl Lost {
             None => (name.clone(), json!(name)),
         };
         output.show(
-            &json!({"lost": lost, "worlds": worlds, "not_told": silent}),
+            &json!({"lost": lost, "worlds": worlds, "not_told": silent, "losses": losses, "not_compared": not_compared}),
             || {
                 let mut text = format!(
                     "{subject} is lost; it had a seat in {} worlds",
@@ -101,9 +119,34 @@ impl Lost {
                     let silent = joined(&silent);
                     text += &format!("\nnot told: {silent}; repeat this if a world still waits");
                 }
-                text
+                if let Some(problem) = &not_compared {
+                    text += &format!("\nthe archive was not compared, and may have more: {problem}");
+                }
+                text + &given_up
             },
         )
+    }
+
+    /// What the archive proves that worlds would lose, and why it could not be asked about some. An archive that
+    /// is out of reach stops nothing, since worlds are waiting.
+    fn compare_with_archive(
+        &self,
+        first: &Survey,
+        lost: &BTreeMap<NodeId, String>,
+    ) -> Result<(Vec<String>, Option<String>)> {
+        let worlds = waiting_worlds(first, lost);
+        if worlds.is_empty() {
+            return Ok((Vec::new(), None));
+        }
+        let ends = match Backups::open(self.archive.as_deref(), first).into_bucket() {
+            Ok(Some(bucket)) => ArchiveEnds::read(bucket, worlds),
+            other => return Ok((Vec::new(), other.err())),
+        };
+        if ends.losses(&waiting_worlds(first, lost)).is_empty() {
+            return Ok((Vec::new(), ends.problem));
+        }
+        let (second, _) = survey(&self.cluster, self.name.as_deref().unwrap_or_default())?;
+        Ok((ends.losses(&waiting_worlds(&second, lost)), ends.problem))
     }
 }
 

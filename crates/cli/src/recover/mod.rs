@@ -5,6 +5,7 @@
 mod account;
 mod directory;
 mod lost;
+mod stale_logs;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,13 +1,15 @@
 //! `reprise recover` says what each world keeps and gives up, and gives up everything only if told to.
+//! `reprise node lost` gives up nothing that the archive has unless told to.
 
 use std::fs;
 
 use reprise_builder::bundled_module;
 use serde_json::{Value as Json, json};
+use tempfile::TempDir;
 
 use crate::backups::with_folder;
 use crate::rig::files::{edit, files};
-use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
+use crate::rig::{NODES, Operator, Stage, assert_says, find, json_lines, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -108,4 +110,94 @@ fn a_world_of_which_nothing_is_left_goes_on_only_if_that_is_allowed() {
         let answer = stage.sql(C, "bank", "SELECT * FROM account");
         answer.is_ok_and(|it| it.status == 404)
     });
+}
+
+/// Archives a write that only a and b have. Then a is gone, and the world waits for it, since the others have rebooted.
+fn lose_a_after_a_write(stage: &mut Stage, is_b_put_back: bool) {
+    open_account(stage, 1);
+    stage.settle();
+    stage.terminate(B).unwrap();
+    let image = stage.back_up(B).unwrap();
+    stage.restart(B).unwrap();
+    stage.settle();
+    stage.terminate(C).unwrap();
+    open_account(stage, 2);
+    stage.wait_for_archive();
+    stage.kill_together(&[A, B]);
+    if is_b_put_back {
+        stage.restore(B, &image).unwrap();
+    }
+    for node in [B, C] {
+        stage.erase_mark(node).unwrap();
+    }
+    stage.restart_all(&[B, C]);
+    for node in [B, C] {
+        wait_until("the copy to say that it waits", || {
+            let status = stage.status(node, "bank");
+            status.is_ok_and(|it| it["refusal"].to_string().contains("without node a"))
+        });
+    }
+}
+
+/// The third voter keeps its seat while it is away.
+fn archived_bank() -> (TempDir, Operator, Stage) {
+    let folder = TempDir::new().unwrap();
+    let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
+    let flags = ["--drop-absent-after-ms=600000"];
+    let (operator, stage) = Operator::with_cluster("bank", &[place], &flags);
+    (folder, operator, stage)
+}
+
+fn accounts(stage: &Stage, world: &str) -> Json {
+    stage.rows_from([B, C], world, "SELECT id FROM account ORDER BY id")
+}
+
+#[test]
+fn node_lost_is_refused_if_the_archive_shows_that_a_survivor_has_an_old_disk() {
+    let (_archive, operator, mut stage) = archived_bank();
+    lose_a_after_a_write(&mut stage, true);
+
+    // It is not told where the archive is, and finds the nodes' folder.
+    let lost = ["node", "lost", "a", "--url", &stage.urls[B]];
+    let refusal = output(stage.command().args(lost)).unwrap_err();
+    assert_says(&refusal, "bank: the archive has later writes");
+    assert_says(&refusal, "--accept-loss");
+    let survey = stage.http(B, "GET", "survey", &stage.token, &[]).unwrap();
+    assert_eq!(survey.body["lost"], json!([]));
+
+    stage.order("node lost a --accept-loss");
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}]));
+
+    stage.wipe(A).unwrap();
+    stage.restart(A).unwrap();
+    let advice = refusal
+        .split('`')
+        .find_map(|it| it.strip_prefix("reprise "));
+    let advice = advice.unwrap().replace("NAME", "whole");
+    operator.reads(&Vec::from_iter(advice.split(' '))).unwrap();
+    assert_eq!(accounts(&stage, "whole"), json!([{"id": 1}, {"id": 2}]));
+}
+
+#[test]
+fn node_lost_needs_no_flag_if_one_survivor_has_all_that_the_archive_has() {
+    let (_archive, _, mut stage) = archived_bank();
+    lose_a_after_a_write(&mut stage, false);
+
+    let said = stage.order("node lost a");
+
+    assert_eq!(said["not_compared"], Json::Null);
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}, {"id": 2}]));
+}
+
+#[test]
+fn node_lost_goes_on_and_says_so_if_the_archive_cannot_be_read() {
+    let (archive, _, mut stage) = archived_bank();
+    lose_a_after_a_write(&mut stage, false);
+    let file = archive.path().join("not-a-folder");
+    fs::write(&file, "").unwrap();
+
+    let said = stage.order(&format!("node lost a --archive {}", file.display()));
+
+    assert!(said["not_compared"].is_string(), "{said}");
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}, {"id": 2}]));
 }
