@@ -184,6 +184,11 @@ fn a_passing_mistake_of_the_one_copy_that_can_run_an_input_does_not_spread() {
     assert_does_not_spread("split:0");
 }
 
+#[test]
+fn a_mistake_in_the_replay_of_the_one_copy_that_can_run_an_input_does_not_spread() {
+    assert_does_not_spread("second:0");
+}
+
 /// WEAK-7.
 #[test]
 #[should_panic(expected = "the wrong row has spread")]

@@ -516,6 +516,7 @@ impl WorldCopy {
         let through =
             (self.poison).advance(commit, &mut self.state_manager, &mut self.delivery, context);
         if !may_wait {
+            let through = self.state_manager.limit(through);
             self.delivery.deliver(log, through, context);
         }
 

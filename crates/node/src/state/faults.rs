@@ -78,36 +78,6 @@ impl StateManager {
         self.on_fault(fault, delivery, context);
     }
 
-    /// A copy that alone has got past an input may have done so by going wrong. So it runs its log again from its
-    /// last proven snapshot before it lends its state.
-    pub(super) fn replay_if_unwitnessed(
-        &mut self,
-        delivery: &mut Delivery,
-        context: &mut Context<'_>,
-    ) {
-        let progress = delivery.progress();
-        let is_due = |(entry, at): &mut (LogIndex, _)| {
-            delivery.is_running() && progress.index >= *entry && context.has_come(*at)
-        };
-        let Some((entry, _)) = self.unwitnessed.take_if(is_due) else {
-            return;
-        };
-        self.witnessed = entry;
-        if progress.checks.agreed_round < entry && !self.snapshot_store.cannot_lend() {
-            reached("node: the only copy to get past an input runs it again");
-            let need = Need::astray_after(progress.checks.agreed.unwrap_or(Position(0)));
-            let doubt = Fault {
-                reason: "no other copy has run the input".to_owned(),
-                through: delivery.delivered(),
-                place: None,
-                divergence: None,
-                unknown_revision: None,
-            };
-            self.retraction.begin(&doubt, delivery, context);
-            self.rebuild(need, delivery, context);
-        }
-    }
-
     /// The state has come up to an input that would take the process down.
     pub(crate) fn quarantine(
         &mut self,

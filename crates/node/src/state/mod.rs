@@ -23,6 +23,7 @@ mod leases;
 mod need;
 pub(crate) mod poison;
 mod replay_time;
+mod replays;
 mod restore;
 mod retraction;
 mod save;
@@ -48,6 +49,7 @@ use self::archive_fetch::ArchiveFetch;
 use self::audit::Auditor;
 use self::giving_way::GivingWay;
 use self::need::Need;
+use self::replays::Replays;
 pub(crate) use self::restore::Rebuild;
 use self::restore::{Restore, Restored};
 use self::retraction::Retraction;
@@ -83,8 +85,9 @@ pub(crate) struct StateManager {
     suspicion: Option<Divergence>,
     /// An entry that a peer has stopped at, and when this copy must have found a second that can run it.
     unwitnessed: Option<(LogIndex, Moment)>,
-    /// The last such entry that two copies have run, or this one twice.
+    /// Two copies have run the log through this entry, or this one twice with the same result.
     witnessed: LogIndex,
+    replays: Option<Replays>,
     /// The entry of the last snapshot that came from a peer.
     fetched: Option<LogIndex>,
     /// The write of the latest entries to be put back in the log, until it is durable.
@@ -161,6 +164,7 @@ impl StateManager {
             suspicion: None,
             unwitnessed: None,
             witnessed: LogIndex(0),
+            replays: None,
             fetched: None,
             fetched_entries: None,
             asking_for_entries: Retry::default(),
@@ -369,7 +373,7 @@ impl StateManager {
     ) -> Option<Label> {
         self.fetched_entries
             .take_if(|write| context.is_flushed(*write));
-        self.replay_if_unwitnessed(delivery, context);
+        self.replay_if_unwitnessed(sources.log, delivery, context);
         self.lend(sources, delivery, context);
         if self.restore.is_none() {
             self.snapshot_store.scrub(context);

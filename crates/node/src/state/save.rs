@@ -87,6 +87,12 @@ impl Saver {
         self.wanted_unproven = Some(self.wanted_unproven.map_or(first, |it| it.min(first)));
     }
 
+    /// Whether it has taken the state at this entry for someone who cannot wait, or has no need to.
+    pub(super) fn has_frozen(&self, entry: LogIndex) -> bool {
+        let is_saved = (self.previous.as_ref()).is_some_and(|it| it.label().index >= entry);
+        is_saved || !self.is_confirmed && self.is_busy() && !self.is_tidying()
+    }
+
     fn is_urgent(&self, delivery: &Delivery) -> bool {
         (self.wanted_unproven).is_some_and(|first| first <= delivery.progress().index)
     }
