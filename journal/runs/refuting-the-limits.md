@@ -41,7 +41,7 @@ A second reader took the eleven ids that the triage gives no fix, and what remai
 | WEAK-1 | Ask the archive, or the clients, who know later positions | Neither need have seen the write | `old_disk_after_node_lost.py` |
 | WEAK-2 | The same, or a steady clock that has stood still | A paused machine shows that too, and is owed its vote | `known_bugs::a_machine_that_is_restored_…` |
 | WEAK-3 | Have the new machine fence the old one | The old one is out of reach, and the only node that knew is wiped | `known_bugs::a_replaced_machine_and_…` |
-| WEAK-4 | A lease. For its second half, demand a nonce of every request | A lease breaks FLT-4. A first publish has no nonce to give | `known_bugs::two_machines_that_…`. The second half has none |
+| WEAK-4 | A lease. For its second half, demand a nonce of every request | A lease breaks FLT-4. A first publish has no nonce to give | `known_bugs::two_machines_that_…`. `foundings::a_request_from_before_…` |
 | N96 | The archived directory knows of the growth | Only if there is an archive. The operator has already denied the growth, by a flag | `known_bugs::a_harmed_founder_and_…` |
 | WEAK-5 | Skip only the poison input, and run the rest | Later inputs would have other outcomes than were acknowledged | `poison::a_rewind_that_accepts_a_loss_…` |
 | WEAK-6 | A checksum on each reply | The bit may flip before it is computed | `divergence::a_row_with_a_flipped_bit_…` |
@@ -50,11 +50,11 @@ A second reader took the eleven ids that the triage gives no fix, and what remai
 | KN-6, under a day | Ask the archive's store for the time | There need be none, and it may share the wrong clock | `clocks_ahead.py` |
 | KN-17, beyond the free quota | Write the overflow to disk or to the archive | Disks are finite too, and TIME-13 allows the loss with its alarm | `failed_timers_discarded.py` |
 
-**These parts could be fixed.** None was built.
+**These parts could be fixed.** Those of [WEAK-1](../bugs/replication/WEAK-1-old-disk-after-node-lost.md) and [WEAK-7](../bugs/storage/WEAK-7-lone-state-is-trusted.md) have been since.
 
 | Id | The part | The fix |
 |---|---|---|
-| WEAK-1 | The cluster has an archive, and the old disk is older than the archive's lag, as any real backup is. The archive then proves the loss. Today the world serves first, and the alarm rings when it leaves that life | `node lost` could compare the surviving logs with the archive, as `recover` does, and ask for `--accept-loss`. That is an operator's command, so play would not wait. The two old disks of WEAK-2 involve no command, so there only the alarm is possible |
+| WEAK-1 | The cluster has an archive, and the old disk is older than the archive's lag, as any real backup is. The archive then proves the loss. The world served first, and the alarm rang when it left that life | `node lost` could compare the surviving logs with the archive, as `recover` does, and ask for `--accept-loss`. That is an operator's command, so play would not wait. The two old disks of WEAK-2 involve no command, so there only the alarm is possible |
 | WEAK-7 | The first run is right, and a passing fault strikes the second, which is lent without being compared with the first | Lend only a state that two runs have reached, and run again if they differ |
 | KN-17 | The quota has more than 256 MiB free, or room for more than 500,000 timers | Keep them in a table, as its page says. That is much work, which is no argument here. The alarm rings, so TIME-13 holds |
 

@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 
 use crate::forgetting::{WORLDS, assert_no_service};
 use crate::rig::files::files;
-use crate::rig::{Crowd, NODES, Player, Stage, assert_says, output, wait_until};
+use crate::rig::{
+    Crowd, NODES, Player, Stage, assert_says, find, output, read_status, send_raw, wait_until,
+};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -78,6 +80,49 @@ fn a_client_from_before_a_cluster_was_founded_again_gets_a_new_session_and_the_n
     assert_eq!(
         stage.rows("SELECT COUNT(*) AS all_told FROM account"),
         json!([{"all_told": 3}])
+    );
+}
+
+/// WEAK-4.
+#[test]
+#[should_panic(expected = "the first cluster's request has reached the second")]
+fn a_request_from_before_a_cluster_was_founded_again_does_nothing() {
+    let mut stage = Stage::with("bank");
+    let request = |first: u32, header: &str| {
+        let (token, body) = (
+            &stage.token,
+            json!({"first": first, "count": 1, "balance": 7}),
+        );
+        format!(
+            "POST /v1/worlds/bank/call/open HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\
+             {header}Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+            body.to_string().len()
+        )
+    };
+    let nonce = find("the world's nonce", || {
+        stage.copy(A, "bank")["nonce"].as_str().map(str::to_owned)
+    });
+    let with_nonce = request(1, &format!("Reprise-Nonce: {nonce}\r\n"));
+    let without_nonce = request(2, "");
+
+    stage.kill_together(&NODES);
+    NODES.iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.found_again();
+    let module = reprise_builder::bundled_module("bank").unwrap();
+    stage.publish("bank", &module).unwrap();
+    stage.settle();
+    let deliver = |request: &str| {
+        let status = || read_status(&send_raw(&stage.urls[A], request.as_bytes())).ok();
+        find("an answer", || status().filter(|&it| it != 307 && it < 500))
+    };
+    let accounts = || stage.rows("SELECT id FROM account");
+
+    assert_eq!((deliver(&with_nonce), accounts()), (404, json!([])));
+    deliver(&without_nonce);
+    assert_eq!(
+        accounts(),
+        json!([]),
+        "the first cluster's request has reached the second"
     );
 }
 
