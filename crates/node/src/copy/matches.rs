@@ -18,6 +18,8 @@ use super::WorldCopy;
 use crate::commit::intake::stamp;
 use crate::copy::ending::Debt;
 use crate::host::context::Context;
+use crate::host::directory_news::Subject;
+use crate::host::requests::HostRequest;
 use crate::limits::MAX_TEMPLATE_LOANS;
 use crate::peers::message::Message;
 
@@ -39,7 +41,6 @@ pub(super) struct Matches {
     empty_since: Option<Moment>,
     /// When its time ran out, if it has, and has not been used since.
     due_at: Option<Moment>,
-    telling_directory: Retry,
     /// Whether this copy has had a request that the primary has not been told of.
     has_untold_request: bool,
     telling: Retry,
@@ -93,13 +94,8 @@ impl Matches {
         let directory = &context.host.directory;
         if Features::at(directory.revision()).overdue_matches_make_way
             && is_overdue(directory.tables(), context.world) != is_now
-            && self
-                .telling_directory
-                .fire(context.tuning().node_lost, context)
         {
-            context
-                .host
-                .call_directory(set_overdue(context.world, is_now));
+            context.tell_directory(Subject::Overdue, set_overdue(context.world, is_now));
         }
     }
 
@@ -111,7 +107,7 @@ impl Matches {
         match (&self.filling.1, steps) {
             (&Filling::Asked(lender, _), Ok(steps)) if lender == from => {
                 let steps = with_own_quota(steps, context);
-                let inputs = steps.into_iter().map(|it| context.host.own_action(it));
+                let inputs = steps.into_iter().map(|it| context.own_input(it));
                 self.filling.1 = Filling::Logging(inputs.collect());
             }
             (&Filling::Asked(lender, _), Err(problem)) if lender == from => {
@@ -123,7 +119,7 @@ impl Matches {
 
     fn ask(&mut self, template: WorldId, context: &mut Context<'_>) {
         let own = context.config().node;
-        context.host.link_to_voters(template, context.now());
+        context.request(HostRequest::LinkToVoters(template));
         let mut voters = context.host.likely_voters(template);
         voters.retain(|&it| context.host.peers.is_up(it));
         let first = voters

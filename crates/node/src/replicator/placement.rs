@@ -16,7 +16,8 @@ use reprise_wal::{DeletedRun, RecordBody, WorldLog};
 
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
-use crate::peers::message::{Body, Message};
+use crate::fleet::FleetEvent;
+use crate::peers::message::{Body, Closure, Message};
 use crate::replicator::Replicator;
 
 #[derive(Default)]
@@ -51,7 +52,7 @@ impl Replicator {
             let newest = directory::newest_world(self.host.directory.tables());
             let is_current = self.directory_copy().is_serving();
             (self.host.process.metrics).on_newest_world(newest, is_current, now.steady);
-            self.controller.on_listed(now.steady, &self.host);
+            self.tell_fleet(FleetEvent::Listed, now, effects);
             if self.placement.fresh_from.is_some() {
                 let changed = directory::changed_worlds(old.tables(), self.host.directory.tables());
                 self.add_copies(&changed, now, effects);
@@ -125,10 +126,33 @@ impl Replicator {
         self.placement.nominate_at = Some(next);
         let peers = &mut self.host.peers;
         let voters = peers.directory_voters().filter(|&it| peers.is_up(it));
-        if let Some(voter) = voters.choose(&mut self.host.random) {
+        if let Some(voter) = voters.choose(&mut self.shard.random) {
             reached("node: a node asks for a primary of the directory that it can reach");
             let nomination = Body::World(WorldId::DIRECTORY, Message::Nominate);
             peers.send(voter, nomination, effects);
+        }
+    }
+
+    /// A peer says that a world has been closed, which this node's directory may not show yet.
+    pub(crate) fn on_closure(
+        &mut self,
+        Closure {
+            world,
+            testers,
+            as_of,
+        }: Closure,
+    ) {
+        let known = directory::testers(self.host.directory.tables(), world);
+        let admits_more =
+            known.is_none_or(|all| all.iter().any(|it| testers.binary_search(it).is_err()));
+        if admits_more
+            && !planted("keep-a-closure-quiet")
+            && self.host.directory.stamp() < as_of
+            && let Some(copy) = self.copies.get_mut(&world)
+        {
+            reached("node: a peer tells of a world's closure");
+            copy.on_closed_elsewhere(as_of);
+            self.woken.insert(world);
         }
     }
 
@@ -169,7 +193,7 @@ impl Replicator {
         let incarnation = self.deleted.incarnation_of(world);
         let incarnation = incarnation.filter(|_| !planted("forget-a-deletion"))?;
         reached("node: a forgotten world has a copy again");
-        self.host
+        self.shard
             .writes
             .push(world, RecordBody::Relist(incarnation));
         Some(WorldLog {
@@ -180,7 +204,7 @@ impl Replicator {
 
     /// Has the log let go of every dropped copy whose world has been deleted.
     fn forget_deleted(&mut self) {
-        let (tables, writes) = (self.host.agreed_directory.tables(), &mut self.host.writes);
+        let (tables, writes) = (self.host.agreed_directory.tables(), &mut self.shard.writes);
         let is_deleted = |&world: &_, _: &mut _| directory::is_deleted(tables, world);
         let gone = Vec::from_iter(self.dropped.extract_if(.., is_deleted));
         // A dropped copy's incarnation has yet to be used. Founders are 0.
@@ -217,8 +241,7 @@ impl Replicator {
         self.woken.remove(&world);
         self.writing.remove(&world);
         self.alarms.set(world, None);
-        self.host.jobs.remove(&world);
-        self.host.world_clocks.remove(&world);
+        self.shard.forget(world);
         effects.push(Effect::ForgetWorld(world));
     }
 
