@@ -200,6 +200,10 @@ impl Core {
     /// A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
     /// are overdue to be replaced.
     fn mind_refusal(&mut self, error: Error, now: Moment) {
+        // A query that is refused for good says nothing of the node's room.
+        if !self.view.is_live() && !error.code.is_transient() {
+            return;
+        }
         let does_harm = self.calls.are_held() || self.view.refresh.is_hopeless();
         let must_go = does_harm && !self.view.is_set_aside;
         if self.view.is_live() && self.view.refresh.is_hopeless() {

@@ -213,6 +213,8 @@ namespace Reprise
         private void Subscribed(long request, Result<Swap> result)
         {
             View.Subscribed(request, result, Now);
+            // A query that is refused for good says nothing of the node's room.
+            if (!View.IsLive && result.Error?.IsTransient == false) return;
             var mustGo = (Calls.AreHeld || View.NeedsReload) && !View.IsSetAside;
             // A node gets as long as all before it had, since a row may spoil a view on every one.
             var stay = Math.Max(View.RefusedHereSince - View.RefusedSince ?? 0, Limits.RefusedBeforeMoving);

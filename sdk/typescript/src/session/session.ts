@@ -254,7 +254,8 @@ export class Session {
   #mindRefusal(error: RepriseError, now: number): void {
     const { refusedSince, refusedHereSince, isSetAside } = this.view;
     if (this.view.isLive && this.view.needsReload) return this.#leave(error);
-    if (refusedHereSince === Infinity) return;
+    // A query that is refused for good says nothing of the node's room.
+    if (refusedHereSince === Infinity || !error.isTransient) return;
     // A node gets as long as all before it had, since a row may spoil a view on every one.
     const stay = Math.max(refusedHereSince - refusedSince, REFUSED_BEFORE_MOVING_MS);
     const doesHarm = this.calls.areHeld || this.view.needsReload;
