@@ -774,6 +774,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B6001](clients/B6001-console-loses-track-of-a-write.md) | The console lost track of a write that waited, and could run it twice |
 | [B6002](clients/B6002-commands-hide-their-doubt.md) | Most commands did not say that a write may have run |
 | [RP3](clients/RP3-events-out-of-order.md) | Events of different queries came out of order, and some came twice |
+| [B6003](clients/B6003-bad-change-sends-a-client-away.md) | A client left its node, and blamed a query that the game had got wrong |
 
 ## Abuse and overload
 
@@ -878,3 +879,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1119](checks/B1119-first-publish-is-called-an-upgrade.md) | A refusal that calls a first publish an upgrade failed a seed |
 | [FUZZ-1](checks/FUZZ-1-rig-never-began.md) | `./x fuzz` could not start |
 | [—](checks/founding-that-no-one-witnessed.md) | A founding that no one is left to have witnessed never begins |
+| [—](checks/upgrade-of-a-full-world.md) | A player whom an upgrade put out of a full world was owed a view |
