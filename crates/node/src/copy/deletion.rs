@@ -1,6 +1,6 @@
 //! What a copy's parts know of its world's [end](crate::copy::ending).
 
-use reprise_actor::Remains;
+use reprise_actor::{EndRequest, Remains};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::probe::planted;
@@ -10,6 +10,7 @@ use reprise_wal::{Entry, RecordBody};
 use super::WorldCopy;
 use crate::copy::ending::{self, Debt};
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 use crate::peers::message::Message;
 use crate::peers::reports::Answer;
 use crate::state::poison;
@@ -22,16 +23,37 @@ impl WorldCopy {
         self.fence.abandoned.is_some()
     }
 
-    pub(super) fn on_abandon(&mut self, from: NodeId, is_order: bool, context: &mut Context<'_>) {
+    pub(super) fn on_end_request(
+        &mut self,
+        from: NodeId,
+        request: EndRequest,
+        context: &mut Context<'_>,
+    ) {
+        self.wake(context);
+        match request {
+            EndRequest::Abandon { is_order } => self.on_abandon(from, is_order, context),
+            _ if self.has_abandoned() => {}
+            EndRequest::Prepare => self.finisher.on_asked(from, false, &self.group, context),
+            EndRequest::Order => self.finisher.on_asked(from, true, &self.group, context),
+            EndRequest::Force => self.finisher.on_forced(from, &self.group, context),
+            EndRequest::OrderIfIdle(position) => {
+                let (progress, group) = (self.delivery.progress(), &mut self.group);
+                self.finisher
+                    .on_asked_if_idle(from, position, progress, group, context);
+            }
+        }
+    }
+
+    fn on_abandon(&mut self, from: NodeId, is_order: bool, context: &mut Context<'_>) {
         if context.world == WorldId::DIRECTORY
-            || context.host.writes.is_stalled() && !self.has_abandoned()
+            || context.host.disk.is_stalled() && !self.has_abandoned()
         {
             return;
         }
         if is_order && !self.has_abandoned() {
             self.fence.abandoned = Some(context.write(RecordBody::Abandon));
             let later = context.now() + context.tuning().node_lost;
-            context.host.abandonments.finish_at(context.world, later);
+            context.request(HostRequest::FinishAbandoningAt(later));
         }
         let answer = Answer {
             is_done: self
@@ -43,7 +65,7 @@ impl WorldCopy {
             seats: self.group.configuration().lives().collect(),
         };
         match from == context.config().node {
-            true => (context.host.abandonments).hear(context.world, from, answer),
+            true => context.request(HostRequest::Abandoning(answer)),
             false => context.send(from, Message::Abandoning(answer)),
         }
     }
