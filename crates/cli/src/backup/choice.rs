@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use reprise_archive::{Archive, Timeline};
+use reprise_directory::Ledger;
 use reprise_past::restore::{Facts, LifeId};
 use reprise_past::{Past, Point, last_time};
 use reprise_types::settings::WorldSettings;
@@ -25,11 +26,13 @@ pub(super) struct Origin {
 
 impl Origin {
     /// Without --life, it fails if several worlds have had the name, unless `facts` are given to choose among them.
+    /// The ledger is that of the cluster in which the new world takes the old one's place.
     pub(super) fn choose(
         source: &Source,
         name: &str,
         at: Point,
         facts: Option<&dyn Facts>,
+        ledger: Option<&Ledger>,
     ) -> Result<Self> {
         if source.is_folder() {
             return Self::in_folder(source, name);
@@ -45,16 +48,18 @@ impl Origin {
             }
             (None, _) => lives::choose(&source.bucket()?, name, Namesakes::Refuse)?,
         };
-        Self::in_archive(name, source.with_heartbeats(life), at)
+        Self::in_archive(name, source.with_heartbeats(life), at, ledger)
     }
 
-    fn in_archive(name: &str, life: Archive, at: Point) -> Result<Self> {
+    fn in_archive(name: &str, life: Archive, at: Point, ledger: Option<&Ledger>) -> Result<Self> {
         let mut settings = life.settings()?;
         if let Some(deletion) = life.deletion()?
             && was_deleted(&life, at)?
         {
             // A match that has ended is brought back to be looked at, and must not expire again.
-            settings.match_of = None;
+            if settings.match_of.is_some() && !goes_on_as_match(name, &life, ledger)? {
+                settings.match_of = None;
+            }
             if life.end()? < deletion.last {
                 eprintln!("note: `{name}` was deleted before the archive had the end of its log");
             }
@@ -233,6 +238,24 @@ pub(super) fn was_deleted(life: &Archive, at: Point) -> Result<bool> {
     })
 }
 
+/// Whether a life's line is still a match, live or pending. A restore deletes the life that it replaces, and ends no match.
+fn goes_on_as_match(name: &str, life: &Archive, ledger: Option<&Ledger>) -> Result<bool> {
+    let Some((ledger, row)) = ledger.and_then(|it| Some((it, it.life(life.life().nonce)?))) else {
+        return Ok(false);
+    };
+    if let Some(pending) = ledger.pending.get(name).filter(|it| it.line == row.line) {
+        return Ok(pending.terms.0.match_of.is_some());
+    }
+    let mut worlds = ledger.worlds.values();
+    let Some(live) = worlds.find(|it| it.line == row.line && it.name == name) else {
+        return Ok(false);
+    };
+    // It may be fenced by now, so its archive is asked.
+    let first = life.in_life(Timeline::first(live.nonce));
+    let present = first.sequels()?.pop().unwrap_or(first);
+    Ok(present.settings()?.match_of.is_some())
+}
+
 /// For a life with no record of its birth, which has none of its terms either.
 pub(super) fn note_missing_terms() {
     static NOTE: std::sync::Once = std::sync::Once::new();
@@ -242,4 +265,67 @@ pub(super) fn note_missing_terms() {
              `reprise world template` for each template, and delete its old matches when they are over"
         );
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use reprise_archive::{Deletion, MemoryBucket};
+    use reprise_directory::{Life, PendingName};
+    use reprise_types::settings::MatchTerms;
+    use reprise_types::{LogIndex, Position, Timestamp};
+
+    use super::*;
+
+    const NAME: &str = "arena--x";
+
+    fn terms(is_match: bool) -> WorldSettings {
+        let terms = MatchTerms {
+            template: None,
+            creator: Identity::OWNER,
+            expire_after_s: 600,
+        };
+        WorldSettings {
+            match_of: is_match.then_some(terms),
+            ..WorldSettings::default()
+        }
+    }
+
+    fn record(life: &Archive, is_match: bool, deletion: Option<Deletion>) {
+        let facts = reprise_archive::Facts {
+            home: Some((FoundingId(1), WorldId(life.life().nonce), Timestamp(1))),
+            settings: Some(((0, Position(1)), terms(is_match))),
+            deletion,
+        };
+        life.record(&facts, &Default::default()).unwrap();
+    }
+
+    #[test]
+    fn a_deleted_life_is_restored_as_a_match_only_while_its_line_goes_on_as_one() {
+        let row = |nonce| Life::first(NAME, nonce, FoundingId(1), WorldId(nonce));
+        for (is_match, line) in [(true, 1), (false, 1), (true, 2)] {
+            let old = Archive::new(Arc::<MemoryBucket>::default(), NAME, Timeline::first(1));
+            let (last, time) = (LogIndex(0), Timestamp(2));
+            record(&old, true, Some(Deletion { last, time }));
+            record(&old.in_life(Timeline::first(2)), is_match, None);
+            let stays_a_match = |ledger| {
+                let origin = Origin::in_archive(NAME, old.clone(), Point::End, ledger).unwrap();
+                origin.settings.match_of.is_some()
+            };
+
+            let mut ended = Ledger::default();
+            ended.lives.insert(1, row(1));
+            let (mut live, mut pending) = (ended.clone(), ended.clone());
+            live.worlds.insert(2, Life { line, ..row(2) });
+            let (name, terms) = (NAME.to_owned(), terms(is_match).into());
+            (pending.pending).insert(name.clone(), PendingName { name, line, terms });
+
+            let goes_on = is_match && line == 1;
+            assert_eq!(
+                [None, Some(&ended), Some(&live), Some(&pending)].map(stays_a_match),
+                [false, false, goes_on, goes_on]
+            );
+        }
+    }
 }

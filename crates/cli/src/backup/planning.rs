@@ -453,7 +453,7 @@ impl<'a> Planner<'a> {
             }
             let is_chosen_by_time = flags.replace || !flags.with.is_empty();
             let facts = is_chosen_by_time.then_some(&*recordings as &dyn Facts);
-            let origin = Origin::choose(source, old, flags.at, facts)?;
+            let origin = Origin::choose(source, old, flags.at, facts, site.ledger.as_ref())?;
             if source.is_folder() {
                 recordings.add_folder(
                     origin.life.nonce,

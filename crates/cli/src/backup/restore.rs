@@ -208,7 +208,7 @@ impl Restore {
         if !self.source.is_folder() {
             choice::check_lives(&self.source, [&**old].into_iter())?;
         }
-        let origin = Origin::choose(&self.source, old, self.at, None)?;
+        let origin = Origin::choose(&self.source, old, self.at, None, None)?;
         if let (Some(life), Point::End) = (&origin.archive, self.at) {
             life.check_end()?;
         }
