@@ -139,6 +139,8 @@ pub trait Facts: Sync {
         bounds: &BTreeMap<WorldId, Position>,
     ) -> Result<Directory>;
 
+    /// Every life that has had a name, in any cluster.
+    fn lives(&self, name: &str) -> Result<Vec<LifeId>>;
     /// It is `None` if the archive has nothing of the life, or is from before revision 7.
     fn birth(&self, life: &LifeId) -> Result<Option<Birth>>;
     /// The state whose place the life took, by the life's own log.

@@ -147,13 +147,27 @@ impl<'a> Needed<'a> {
         name.cloned().unwrap_or_default()
     }
 
+    /// The lives of a line. Only the archive has those that a lost cluster made after the cut which this one came from.
+    fn lives_of(&self, met: &Life) -> Result<Vec<Life>> {
+        let rows = self.lives.get(&met.line).into_iter().flatten().copied();
+        let known = Vec::from_iter(rows.chain([met]));
+        let mut lives = Vec::from_iter(known.iter().copied().cloned());
+        for name in BTreeSet::from_iter(known.iter().map(|it| &it.name)) {
+            let mut others = self.session.facts.lives(name)?;
+            others.retain(|it| it.nonce != met.nonce && self.catalog.row(it.nonce).is_none());
+            // One that cannot be read is not known to be of this line.
+            let others = others.iter().filter_map(|it| self.catalog.find(it).ok());
+            lives.extend(others.filter(|it| it.line == met.line));
+        }
+        Ok(lives)
+    }
+
     /// The last life of a line that had a module by the point, whether or not it still counts. That is the one which a
     /// command finds by its name.
     fn at_point(&self, met: &Life) -> Result<Option<Target>> {
-        let rows = self.lives.get(&met.line).into_iter().flatten().copied();
         let (mut latest, mut problem) = (None::<Target>, None);
-        for life in rows.chain([met]) {
-            let from = LifeId::from(life);
+        for life in self.lives_of(met)? {
+            let from = LifeId::from(&life);
             let is_later = |it: &Standing| {
                 it.is_open
                     && latest
@@ -162,7 +176,7 @@ impl<'a> Needed<'a> {
             };
             match self.session.standing(&from, self.at) {
                 Ok(standing) if is_later(&standing) => {
-                    let (name, settings) = (life.name.clone(), Default::default());
+                    let (name, settings) = (life.name, Default::default());
                     latest = Some(Target::new(
                         &Wanted {
                             name,

@@ -1,6 +1,7 @@
 //! What the model's archive tells the planner. Its heartbeats are ideal, and it counts what it is asked.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use crate::model::{Cluster, Life, LifeNumber, Model, founding, nonce, number, ti
 
 pub(crate) struct Archive<'a> {
     model: &'a Model,
+    by_name: OnceLock<BTreeMap<&'a str, Vec<LifeNumber>>>,
     /// The questions that a real archive answers with a few requests.
     pub fetches: AtomicUsize,
     /// Those that take a replay.
@@ -28,6 +30,7 @@ impl<'a> Archive<'a> {
         let (fetches, replays) = Default::default();
         Self {
             model,
+            by_name: OnceLock::new(),
             fetches,
             replays,
         }
@@ -146,6 +149,20 @@ impl Facts for Archive<'_> {
             "the directory does not go back so far"
         );
         Ok(self.directory_at(cluster, count - 1))
+    }
+
+    /// A real archive has listed a name's folder for the first replay of one of its lives, so this is not counted.
+    fn lives(&self, name: &str) -> Result<Vec<LifeId>> {
+        let by_name = self.by_name.get_or_init(|| {
+            let mut by_name = BTreeMap::<_, Vec<_>>::new();
+            let lives = self.model.lives.iter().enumerate();
+            for (number, life) in lives.filter(|it| it.1.archived > 0) {
+                by_name.entry(&*life.name).or_default().push(number);
+            }
+            by_name
+        });
+        let lives = by_name.get(name).into_iter().flatten();
+        Ok(lives.map(|&it| self.model.id_of(it)).collect())
     }
 
     fn birth(&self, life: &LifeId) -> Result<Option<Birth>> {

@@ -109,6 +109,15 @@ impl Facts for Recordings {
         ))
     }
 
+    fn lives(&self, name: &str) -> Result<Vec<LifeId>> {
+        let nonces = BTreeSet::from_iter(self.namesakes(name)?.iter().map(|it| it.life().nonce));
+        let id = |nonce| LifeId {
+            name: name.to_owned(),
+            nonce,
+        };
+        Ok(nonces.into_iter().map(id).collect())
+    }
+
     fn birth(&self, life: &LifeId) -> Result<Option<Birth>> {
         if let Some(&(_, Some(birth))) = self.folders.get(&life.nonce) {
             return Ok(Some(birth));

@@ -190,6 +190,39 @@ fn a_refusal_names_them_all_at_once_even_if_an_earlier_restore_has_undone_the_po
 }
 
 #[test]
+fn so_it_does_if_only_a_lost_cluster_had_their_lives_of_that_point() {
+    passes(|fleet| {
+        let chain = ["west", "east", "far"];
+        fleet.publish("far");
+        fleet.ship("west", "far");
+        fleet.ship("west", "far");
+        let early = fleet.point();
+        fleet.restore(fleet.replacing(&chain, early));
+        fleet.ship("west", "east");
+        fleet.ship("far", "east");
+        let (lost, late) = (chain.map(|it| fleet.life(it)), fleet.point());
+        fleet.wait(60);
+        fleet.lose();
+        fleet.restore(all(early));
+        // The refusal first meets this line through a life that the point did not have.
+        fleet.ship("far", "west");
+
+        let replacing = |fleet: &Fleet, count: usize| Request {
+            replaced: fleet.replacing(&chain[..count], late).replaced,
+            ..lives(&Vec::from_iter(&lost[..count]), late)
+        };
+        let advice = fleet.plan(replacing(fleet, 1)).unwrap_err().to_string();
+
+        assert!(
+            advice.contains("--with east,far") && !advice.contains("would not agree"),
+            "{advice}"
+        );
+        fleet.restore(replacing(fleet, 3));
+        fleet.assert_each_crate_is_in_one_place();
+    });
+}
+
+#[test]
 fn a_refusal_asks_for_another_time_if_no_other_worlds_would_help() {
     passes(|fleet| {
         let (before, shop, west) = passing_shop(fleet);
