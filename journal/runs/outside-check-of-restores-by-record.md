@@ -3,8 +3,8 @@
 Someone who wrote none of [the new restores](../decisions/restores-by-record.md) followed the manual on real nodes, at five commits from 0235bd5e to 885637fa.
 
 **At revision 8 no coin was lost or doubled, no acknowledged write was lost, and no wrong world came back.** One coin was lost silently from an archive of the last release, which is fixed.
-The other faults were in refusals, advice and reports. Two are open: [B6502](../bugs/backups/B6502-advice-denies-a-remedy.md) and [B6503](../bugs/backups/B6503-match-restored-twice.md).
-So the check has not yet found nothing, and the last commit has had only four histories.
+The other faults were in refusals, advice and reports. The last two, [B6502](../bugs/backups/B6502-advice-denies-a-remedy.md) and [B6503](../bugs/backups/B6503-match-restored-twice.md), are fixed at 23271d25.
+Of [twelve more histories](#after-the-last-two-fixes) one failed, probably by the checker's mistake. So the check has not yet found nothing.
 
 ## The random histories
 
@@ -31,6 +31,20 @@ It applies only where no message was waiting or refused. At 57a03474 it flagged 
 **Wrong guesses.** The first drafts blamed the product for three things that the manual allows, which account for some of the first row.
 A position may go down between two names of one world. A match that has ended comes back as an ordinary world. A name keeps its quota, and stays closed, when its world goes back.
 
+### After the last two fixes
+
+The author of those fixes ran the same script on seeds 1001 to 1004, 1011 to 1014 and 1021 to 1024. The build was 23271d25 but for an unused switch that turned the fixes off. These are not in the totals above.
+
+| Histories | With no fault | Coins | Restores by name | Of all | Clusters lost | Commands killed | Refusals |
+|---|---|---|---|---|---|---|---|
+| 12 | 11 | 1,746 | 123 | 57 | 39 | 62 | 80 |
+
+**Seed 1012 reported an undone write, and its cause is not proven.** `--all --replace --at` was killed, the cluster was lost, and `--all` brought back the right lives, each at a time before the moment. One world then had `paid 155`, which it had not had at the moment.
+In that branch of `lose` the checker reads the worlds twice. The first reading lets the players in, and the second is held to the moment. The history had 138 acknowledged calls in all, so call 155 was among its last, while the moment was 19 s earlier.
+So the write was probably made after the restore. The record of calls was not kept, and the checker is unchanged.
+
+Two refusals named no lossless remedy, and others that said that no more worlds would help were overridden with `--accept-loss`. Whether all of that advice was right was not examined.
+
 ## What was found
 
 | Fault | Seen at | State |
@@ -44,8 +58,8 @@ A position may go down between two names of one world. A match that has ended co
 | After a restore by f116f0ee, a message to a lost world held up all later ones to its name, for longer than the check waited | 57a03474, f116f0ee | Fixed, and tried again. It ends as `Unknown` |
 | A killed `--replace` could not be run again for 30 s | 57a03474 | Fixed, and not seen again |
 | A tenant was told to add a world that its token does not cover | 57a03474 | Fixed, and not tried again |
-| Advice says that some worlds would not agree, although they do | ba42639a, 885637fa | [Open](../bugs/backups/B6502-advice-denies-a-remedy.md) |
-| A match stops being one if `--replace --life` is run again | ba42639a, 885637fa | [Open](../bugs/backups/B6503-match-restored-twice.md) |
+| Advice says that some worlds would not agree, although they do | ba42639a, 885637fa | [Fixed](../bugs/backups/B6502-advice-denies-a-remedy.md), and tried again |
+| A match stops being one if `--replace --life` is run again | ba42639a, 885637fa | [Fixed](../bugs/backups/B6503-match-restored-twice.md), and tried again |
 
 Ctrl-C does not lift a fence, which then lapses after 30 s, as after a kill. That was seen at 57a03474.
 
