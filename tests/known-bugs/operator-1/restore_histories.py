@@ -606,8 +606,10 @@ class History:
             self.start_and_kill(["restore", "--all", "--replace", "--at", earlier.time])
             self.replace_cluster()
             self.restore_all([])
-            has_gone_back = self.look().keys() != wanted.keys() or any(it.differences(self.live[name]) for name, it in wanted.items())
-            return self.check_all(self.wanted_at(earlier) if has_gone_back else wanted)
+            # The first look would let the players in before the one that is checked.
+            with self.traffic.turn:
+                has_gone_back = self.look().keys() != wanted.keys() or any(it.differences(self.live[name]) for name, it in wanted.items())
+                return self.check_all(self.wanted_at(earlier) if has_gone_back else wanted)
         if self.has("lag", 0.7):
             note(f"the archive's /{self.lagging} is full")
             lag()
