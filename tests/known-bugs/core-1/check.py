@@ -5,7 +5,13 @@ import bisect, collections, itertools, pickle, sys
 QUERIES = ["SELECT * FROM head", "SELECT * FROM purse WHERE zone = 1", "SELECT * FROM purse ORDER BY gold DESC LIMIT 4",
            "SELECT COUNT(*) AS a FROM purse WHERE zone = 2 AND gold <> 0", "SELECT p.* FROM purse p JOIN pet t ON t.purse = p.id WHERE t.id < 8",
            "SELECT id, gold FROM purse WHERE zone < 2", "SELECT * FROM item", "SELECT * FROM sheet",
-           "SELECT * FROM pet WHERE purse IN (SELECT id FROM purse WHERE zone = 0)", "SELECT * FROM deed"]
+           "SELECT * FROM pet WHERE purse IN (SELECT id FROM purse WHERE zone = 0)", "SELECT * FROM deed",
+           "SELECT * FROM deed WHERE a < 10", "SELECT * FROM deed WHERE a >= 6", "SELECT * FROM toll"]
+
+
+def matches(query, row):
+    """Whether a query has the event of a row of the journal. Queries 10 to 12 have every event between them."""
+    return query == 12 if row["id"] % 3 == 0 else {9: True, 10: row["a"] < 10, 11: row["a"] >= 6}.get(query, False)
 
 
 def answer(state, query, who):
@@ -20,7 +26,7 @@ def answer(state, query, who):
         case 5: return {it[:2] for it in rows if it[2] < 2}
         case 6: return {it for it in items.items() if it[1] == who}
         case 8: return {it for it in pets.items() if purses[it[1]][0] == 0}
-        case 9: return set()
+        case 9 | 10 | 11 | 12: return set()
 
 
 def sheet(op):
@@ -35,6 +41,8 @@ def check(record):
         fact or broken[promise].append(evidence)
 
     calls, journal = record["calls"], record["w"]
+    if "archived" in record:
+        owe("BAK-1, BAK-3 the archive has the whole journal", record["archived"][:len(journal)] == journal, len(record["archived"]), len(journal))
     ran = {op: it for op, call in calls.items() for it in reversed(call["answers"]) if it[0] == "ran"}
     purses, items, pets = [(id % 4, 21) for id in range(16)], {}, {}
     states, rows, present, ended, sequences, last = [(0, purses, items, pets)], collections.defaultdict(list), {}, set(), {}, (0, 0)
@@ -42,7 +50,7 @@ def check(record):
         kind, a, b, op, session, who = row["kind"], row["a"], row["b"], row["op"], row["session"], int(row["who"] or "0", 16)
         owe("ORD-14 numbers have no gap", row["id"] == n, row)
         owe("ORD-5 a failure leaves no row", kind not in (4, 5, 6), row)
-        rows[op, kind if kind in (12, 15) else None].append(row)
+        rows[op, kind if kind in (12, 15, 19) else None].append(row)
         if kind == 13:
             row["at"] = ran[op][1] if op in ran else None
         else:
@@ -62,7 +70,7 @@ def check(record):
         if kind in (10, 11):
             owe("TIME-9 arrivals and leavings alternate", (session in present) == (kind == 11) and (kind == 11 or session not in ended), row)
             present.update({session: who}) if kind == 10 else present.pop(session, None)
-        elif kind not in (12, 15):
+        elif kind not in (12, 15, 19):
             call = calls.get(op, {})
             owe("ORD-1 what ran was sent", (kind, a, b, session, who) == (call.get("kind"), call.get("a"), call.get("b"), call.get("session", 0), call.get("who", who)), row, call)
             if session:
@@ -93,7 +101,16 @@ def check(record):
         mine, verdicts = rows.get((op, None), []), {it[0] for it in call["answers"]}
         owe("RUN-1 at most once", len(mine) < 2, call, mine)
         owe("RUN-8 one outcome", len({it[:3] for it in call["answers"] if it[0] in ("ran", "failed")}) < 2, call)
-        owe("RUN-8 an honest key is taken", not any(it[4] in (409, 410) for it in call["answers"]), call)
+        names = call.get("names") or [None] * len(call["answers"])
+        named = list(zip(names, call["answers"]))
+        owners = {name for name, it in named if it[0] in ("ran", "failed")}
+        # An attempt with no answer may reach the world after later ones.
+        claimants = owners or {name for name, it in named if it[0] == "unknown"}
+        owe("RUN-8 an honest key is taken", not any(it[4] == 410 or it[4] == 409 and not claimants - {name} for name, it in named), call)
+        if len(set(names)) > 1:
+            owe("RUN-16 only one name gets a key's outcome", len(owners) < 2, call)
+        if call.get("borrows_key"):
+            owe("RUN-16 another name may use a key for another request", not any(it[4] == 409 for it in call["answers"]), call)
         owe("WIRE-12 confirmed parts are there", call.get("is_partial") or not any(it[4] == 400 for it in call["answers"]), call)
         if op in ran:
             owe("ORD-6 after all that was seen", ran[op][1] > known(call["sent"]), call)
@@ -109,6 +126,14 @@ def check(record):
         if call["kind"] in (3, 4, 5, 6):
             rung = rows.get((op, 12), [])
             owe("TIME-4 a timer fires once, and not early", len(rung) == len(mine) and all(it["time"] >= mine[0]["time"] + call["b"] * 100_000 for it in rung), call, rung)
+        if call["kind"] == 18:
+            fired, every = rows.get((op, 19), []), (call["b"] + 1) * 50_000
+            owe("TIME-4 a saved row fires four times", [it["a"] for it in fired] == [0, 1, 2, 3] * len(mine), call, fired)
+            for earlier, it in zip([None, *fired], fired if mine else []):
+                owe("TIME-4 a saved row keeps its advance", it["b"] > (earlier["b"] if earlier else 0) and it["time"] >= mine[0]["time"] + it["b"], call, fired)
+                owe("TIME-4 a saved row does not drift", it["b"] % every == 0, call, fired)
+                if earlier and earlier["time"] - mine[0]["time"] - earlier["b"] < 1_000_000:
+                    owe("TIME-5 a saved row misses no period", it["b"] == earlier["b"] + every, call, fired)
         if call["kind"] == 9:
             owe("OUT-1 one outcome", len(rows.get((op, 15), [])) == len(mine), call)
     delivered = {it["op"] for it in journal if it["kind"] == 15 and it["a"]}
@@ -130,23 +155,32 @@ def check(record):
     for name, position, what in record["positions"]:
         owe("ORD-3 positions rise", position >= before.get(name, 0), name, position, what, before.get(name))
         before[name] = position
-    before = {}
+    before, held = {}, {}
     for view in record["views"]:
-        name, who, position, n, state, events, is_gap, _, _ = view
+        name, who, position, n, state, events, is_gap, _, _, minor = view
         owe("VIEW-1 a view is at its position", n in heads(position), view)
         for query, got in state.items():
             if query == 7:
                 owe_sheet(position, rounds.get(got), view)
             else:
                 owe("VIEW-1 views are the model's", n < len(states) and got == hash(frozenset(answer(states[n], query, who))), query, view)
-        if not is_gap:
-            owe("VIEW-4, VIEW-6 every event, once", events == [it["id"] for it in journal[before[name]:n] if it["kind"] != 13], before[name], view)
-        before[name] = n
+        due = [] if is_gap else [it for it in journal[before[name]:n] if it["kind"] != 13]
+        if not is_gap and minor >= 3:
+            owe("VIEW-4, VIEW-6 a view has every event, once and in order", [id for _, id in events] == [it["id"] for it in due], before[name], view)
+            for query, id in events:
+                owe("VIEW-6 an event comes under a query that matches it", id <= len(journal) and matches(query, journal[id - 1]), query, id)
+        elif not is_gap:
+            for query in {9, 10, 11, 12} & set(state) & set(held[name]):
+                got = [id for it, id in events if it == query]
+                owe("VIEW-4, VIEW-6 at minor 2 a query has every event, once", got == [it["id"] for it in due if matches(query, it)], query, before[name], view)
+        before[name], held[name] = n, state
     runs = [op for op, _ in itertools.groupby(it[1] for it in sorted(seen_rounds))]
     owe("RUN-15 no import runs twice", len(runs) == len(set(runs)))
     lines = [(it["at"], it["op"]) for it in journal if it["kind"] == 16]
     for _, position, got in record["logs"]:
         got and owe("DUR-1 log lines are those of commits", got == [it for it in lines if got[0][0] <= it[0] <= position], position, got[-3:])
+    for position, got in record["pasts"]:
+        owe("BAK-4, BAK-13 the archive has each position", got in heads(position), position, got)
     hashes, primaries = {}, {}
     for it in record["statuses"]:
         owe("LIVE-14 no copy stops", it["role"] != "stopped", it)
@@ -178,6 +212,12 @@ def spoilers():
 
     def call(record, via):
         return [it for it in record["calls"].values() if it["via"] == via and [x[0] for x in it["answers"]] == ["ran"]][-20]
+
+    def shared(record):
+        return next(it for it in record["calls"].values() if [x[4] for x in it["answers"]] == [200, 409])["answers"]
+
+    def is_varied(view):
+        return view[9] == 3 and not view[6] and len({it[0] for it in view[5]}) > 1
     return {
         "DUR-2": lambda r: r["w"].__delitem__(slice(-300, None)),
         "RUN-1": lambda r: r["w"].append({**next(it for it in r["w"] if it["kind"] == 1), "id": len(r["w"]) + 1}),
@@ -194,6 +234,12 @@ def spoilers():
         "ORD-8": lambda r: put(r["reads"], 0, lambda it: it + 30, lambda it: it[2]),
         "VIEW-1": lambda r: put(r["views"], 4, lambda it: {**it, 2: 0}),
         "VIEW-6": lambda r: put(r["views"], 5, lambda it: it[1:], lambda it: it[5] and it[7] == "resumed"),
+        "VIEW-6 in the queries' order": lambda r: put(r["views"], 5, sorted, lambda it: is_varied(it) and it[5] != sorted(it[5])),
+        "VIEW-6 twice": lambda r: put(r["views"], 5, lambda it: it[:1] + it, is_varied),
+        "RUN-16": lambda r: shared(r).__setitem__(1, shared(r)[0]),
+        "TIME-4 at once": lambda r: put(r["w"], "b", lambda _: 0, lambda it: it["kind"] == 19),
+        "BAK-4": lambda r: r["pasts"].append((r["views"][-1][2], 1)),
+        "BAK-3": lambda r: r.update(archived=r["w"][:-1]),
         "TIME-1": lambda r: put(r["w"], "time", lambda _: 1, lambda it: it["time"]),
         "TIME-4": lambda r: put(r["w"], "op", lambda _: 0, lambda it: it["kind"] == 12),
         "TIME-9": lambda r: put(r["w"], "kind", lambda _: 10, lambda it: it["kind"] == 11),
@@ -208,6 +254,6 @@ if __name__ == "__main__":
     caught = {}
     for promise, spoil in spoilers().items():
         spoil(record := load())
-        caught[promise] = any(promise in it.replace(",", "").split() and it not in honest for it in check(record)[1])
+        caught[promise] = any(promise.split()[0] in it.replace(",", "").split() and it not in honest for it in check(record)[1])
     print("caught:", caught)
     sys.exit(0 if all(caught.values()) else 2)

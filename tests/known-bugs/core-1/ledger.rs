@@ -31,15 +31,21 @@ pub struct Journal { #[key] #[auto] id: u64, op: u64, kind: u32, a: u32, b: u32,
 #[event(public)]
 pub struct Deed { n: u64, a: u32 }
 
+#[event(public)]
+pub struct Toll { n: u64, a: u32 }
+
 #[table]
 pub struct Alarm { #[key] op: u64, #[due] due: Timestamp, a: u32 }
+
+#[table]
+pub struct Pulse { #[key] op: u64, #[due] due: Timestamp, #[every] every: Duration, began: Timestamp, count: u32 }
 
 fn note(tx: &mut Tx, op: u64, kind: u32, a: u32, b: u32) -> Result<u64> {
     let sheet = tx.sheet().get(0).map_or(0, |it| it.round);
     let (who, session, at, time) = (Some(tx.caller()), tx.session().unwrap_or(0), tx.log_position().0, Some(tx.time()));
     let n = tx.journal().insert(Journal { id: 0, op, kind, a, b, who, session, at, sheet, time })?.id;
     tx.head().update(&Head { id: 0, n })?;
-    tx.emit(&Deed { n, a });
+    if n % 3 == 0 { tx.emit(&Toll { n, a }) } else { tx.emit(&Deed { n, a }) }
     Ok(n)
 }
 
@@ -66,6 +72,14 @@ pub fn leave(tx: &mut Tx) -> Result { note(tx, 0, 11, 0, 0).map(drop) }
 
 #[reducer(timer)]
 pub fn ring(tx: &mut Tx, alarm: Alarm) -> Result { note(tx, alarm.op, 12, alarm.a, 0).map(drop) }
+
+/// Saves the row that it was given, whose due time is the one that has just fired.
+#[reducer(timer)]
+pub fn throb(tx: &mut Tx, pulse: Pulse) -> Result {
+    note(tx, pulse.op, 19, pulse.count, pulse.due.since(pulse.began).as_micros() as u32)?;
+    if pulse.count == 3 { tx.pulse().delete(pulse.op); } else { tx.pulse().update(&Pulse { count: pulse.count + 1, ..pulse })?; }
+    Ok(())
+}
 
 #[reducer(message)]
 pub fn mail(tx: &mut Tx, op: u64) -> Result { note(tx, op, 14, 0, 0).map(drop) }
@@ -106,6 +120,10 @@ pub fn act(tx: &mut Tx, op: u64, kind: u32, a: u32, b: u32, pad: String) -> Resu
         7 => tx.end_sessions(tx.caller(), "ended"),
         8 => { tx.item().delete(a); tx.pet().delete(a); }
         9 => tx.send_then("far", "mail", &op, "mailed")?,
+        18 => {
+            let every = Duration::from_millis(u64::from(b + 1) * 50);
+            tx.pulse().insert(Pulse { op, due: tx.time() + every, every, began: tx.time(), count: 0 })?;
+        }
         _ => log::info!("{op}"),
     }
     Ok(n)

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""storm.py SEED SECONDS NODES [sleep] [plain] [wild] [costly] [heavy] [fleet] [grow] [old]: records clients through faults, and gives the record to check.py.
+"""storm.py SEED SECONDS NODES [sleep] [plain] [wild] [costly] [heavy] [fleet] [grow] [old] [archive]: records clients through faults, and gives the record to check.py.
 
 `sleep` lets worlds sleep in lulls, `plain` leaves upgrades out, `wild` overlaps faults, and `costly` has most calls loop.
 `heavy` gives watchers much to do, and `fleet` mostly moves and replaces nodes.
 With `wild`, `grow` begins with one node, and `old` puts old images on wiped disks. The control has no faults.
+`archive` gives the nodes an archive, which is away during half of the faults.
 """
 import asyncio, collections, pickle, random, re, struct, threading, uuid
 import check
@@ -18,6 +19,7 @@ KINDS = [0] * 30 + [1] * 12 + [2] * 12 + [8] * 6 + [3, 3, 4, 4, 5, 9, 9, 16, 16]
 
 class Play:
     is_on, is_over, is_lull = True, False, False
+    is_mixed = False  # The last release may answer, so nothing asks for what only this one promises.
 
 
 async def ask(node, method, path, body, token, key=None, seconds=4):
@@ -39,7 +41,7 @@ async def ask(node, method, path, body, token, key=None, seconds=4):
 
 
 def new_call(rig, via, kind=None, **more):
-    kind = kind if kind is not None else 6 if random.random() < (0.7 if "costly" in WORDS else 0.002) else random.choice(KINDS)
+    kind = kind if kind is not None else 6 if random.random() < (0.7 if "costly" in WORDS else 0.002) else random.choice(KINDS + [18] * (not Play.is_mixed))
     op = next(rig.numbers)
     CALLS[op] = call = dict(op=op, via=via, kind=kind, a=random.randrange(16), b=random.randrange(16), sent=now(), answers=[], **more)
     return call
@@ -52,29 +54,37 @@ async def rest(seconds):
     return Play.is_on
 
 
-async def send(rig, call, path, body, token):
-    """Sends it until it is settled if it has a key, and sometimes once more."""
+async def send(rig, call, path, body, token, others=(), key=None):
+    """Sends it until it is settled if it has a key, and sometimes once more. A retry may have one of the other tokens."""
     dated = uuid.UUID(int=int(time.time() * 1000) << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62))
-    key = random.choice([None, f"key-{call['op']}-{random.random()}", str(dated)])
-    for _ in range(12 if key else 1):
-        code, it = await ask(random.choice(rig.nodes), "POST", f"worlds/w/{path}", body, token, key, random.choice([0.5, 4, 40]))
+    call["key"] = key = key or random.choice([None, f"key-{call['op']}-{random.random()}", str(dated)])
+    for attempt in range(12 if key else 1):
+        bearer = random.choice([token, *others]) if attempt else token
+        others and call.setdefault("names", []).append([token, *others].index(bearer))
+        code, it = await ask(random.choice(rig.nodes), "POST", f"worlds/w/{path}", body, bearer, key, random.choice([0.5, 4, 40]))
         verdict = "ran" if code == 200 else "failed" if code == 422 else "unknown" if code in (0, 504) else "refused"
         call["answers"].append((verdict, it.get("position"), it.get("value"), now(), code, it.get("error")))
-        if verdict in ("ran", "failed") and random.random() < 0.9:
+        if (verdict in ("ran", "failed") or code == 409) and random.random() < (0.5 if others else 0.9):
             break
     return any(it[0] == "ran" for it in call["answers"])
 
 
-async def caller(rig, token, is_admin):
+async def caller(rig, own, admins=()):
+    """An administrator's retries may come under another name, and another name may take its last key for a new request."""
+    spent = None
     while await rest(0.04):
-        if is_admin and random.random() < 0.3:
-            it = new_call(rig, "sql", 13)
+        others, roll = [it for it in admins if it != own and not Play.is_mixed], random.random()
+        key = spent if others and roll < 0.2 else None
+        token, others = random.choice(others) if key else own, others if roll > 0.6 else []
+        if admins and random.random() < 0.3:
+            it = new_call(rig, "sql", 13, borrows_key=bool(key))
             await send(rig, it, "sql", f"UPDATE head SET n = n + 1; UPDATE purse SET zone = {it['b'] % 4} WHERE id = {it['a']}; INSERT INTO journal "
-                       f"(op, kind, a, b, session, at, sheet) VALUES ({it['op']}, 13, {it['a']}, {it['b']}, 0, 0, 0)", token)
+                       f"(op, kind, a, b, session, at, sheet) VALUES ({it['op']}, 13, {it['a']}, {it['b']}, 0, 0, 0)", token, others, key)
         else:
-            it = new_call(rig, "http")
+            it = new_call(rig, "http", borrows_key=bool(key))
             pad = "x" * random.choice([0] * 12 + [20_000, 300_000])
-            await send(rig, it, "call/act", {"pad": pad, **{name: it[name] for name in ("op", "kind", "a", "b")}}, token)
+            await send(rig, it, "call/act", {"pad": pad, **{name: it[name] for name in ("op", "kind", "a", "b")}}, token, others, key)
+        spent = None if key or others else it["key"]
 
 
 async def importer(rig, token):
@@ -134,11 +144,11 @@ class Player:
     def subscribe(self):
         held = sorted(self.rows)
         if not self.has_view:
-            add, remove, resume = held or [0, 9], [], self.position if self.can_resume else None
+            add, remove, resume = held or [0, 10, 11, 12], [], self.position if self.can_resume else None
         elif random.random() < 0.5:
             add, remove, resume = held, held, None
         else:
-            chosen = random.sample(range(1, 9), 3)
+            chosen = random.sample(range(1, 10), 3)
             add, remove, resume = [it for it in chosen if it not in held], [it for it in chosen[:2] if it in held], None
         body = uint(1) + many(add, lambda it: uint(it) + blob(self.spell(it))) + many(remove, uint) + maybe(resume, uint)
         self.change, self.kept, seed = (add, remove), ([], False), random.getrandbits(32)
@@ -171,10 +181,10 @@ class Player:
                 elif kind == 2:
                     rows.pop(data, None)
                 else:
-                    events.append(int.from_bytes(data[:8], "big"))
+                    events.append((query, int.from_bytes(data[:8], "big")))
         self.see(position, what)
         state = {query: hash(frozenset(plain(self.shapes[query][1], it) for it in rows.values())) for query, rows in self.rows.items()}
-        RECORD["views"].append((self.name, self.identity, position, self.head(), state, events, is_gap, what, now()))
+        RECORD["views"].append((self.name, self.identity, position, self.head(), state, events, is_gap, what, now(), self.minor))
 
     def head(self):
         return int.from_bytes(self.rows[0][bytes(4)][1], "big")
@@ -298,9 +308,10 @@ class Player:
             await rest(random.choice([0.01] * 30 + [0.5, 0.5, 4 * Play.is_on]))
             self.attachment, self.began, self.socket, acting = self.attachment + 1, now(), None, None
             self.is_welcome = self.has_view = self.takes_hashes = self.change = self.is_leaving = False
+            self.minor = 2 if Play.is_mixed or random.random() < 0.25 else 3
             self.held, self.queries, patience = [], {}, random.choice([1, 1, 3, 30])
             try:
-                self.socket = await asyncio.wait_for(Socket.open(random.choice(self.rig.nodes).port, "w"), 1)
+                self.socket = await asyncio.wait_for(Socket.open(random.choice(self.rig.nodes).port, "w", self.minor), 1)
                 claim = b"\1" + uint(self.session) if self.session else b"\0" + uint(self.nonce)
                 self.socket.send(b"\0\1" + maybe(self.token, blob) + claim + uint(self.attachment))
                 acting = asyncio.create_task(self.act())
@@ -329,7 +340,8 @@ def plain(columns, row):
 async def publisher(rig):
     while await rest(3):
         edition = random.choice([1, 2, 3])
-        code, _ = await ask(random.choice(rig.nodes), "POST", "worlds/w/publish?reuse=annex,purse.extra" + "&destroy=annex,purse.extra" * (edition != 2), open(rig.module(edition), "rb").read(), rig.token, seconds=10)
+        options = ["reuse=annex,purse.extra"] * (not Play.is_mixed) + ["destroy=annex,purse.extra"] * (edition != 2)
+        code, _ = await ask(random.choice(rig.nodes), "POST", "worlds/w/publish" + "?" * bool(options) + "&".join(options), open(rig.module(edition), "rb").read(), rig.token, seconds=10)
         RECORD["publishes"].append(code)
 
 
@@ -373,6 +385,28 @@ def overlap(rig, dice):
         until(lambda: dice.choice(rig.nodes).ask("DELETE", f"/v1/nodes/{node}/drain")[0] == 200, 30)
 
 
+def set_archive(rig, is_there):
+    """The archive's path is a link, to its folder or to a plain file."""
+    if "archive" in WORDS:
+        os.makedirs(f"{rig.folder}/store", exist_ok=True)
+        os.symlink(f"{rig.folder}/store" if is_there else rig.secrets, f"{rig.folder}/link")
+        os.replace(f"{rig.folder}/link", f"{rig.folder}/archive")
+
+
+def read_archive(rig):
+    def rows(text, point):
+        code, out = rig.command("--json", "sql", text, "--world", "w", "--at", point, "--archive", f"{rig.folder}/archive", seconds=300)
+        code and say("archive", point, out)
+        return [row for line in out.splitlines() if line.startswith("{") and not code for it in [json.loads(line)] for row in it.get("rows", [it])]
+
+    until(lambda: not any((it.status().get("archive") or {}).get("alarm") for it in rig.nodes), 60), time.sleep(3)
+    RECORD["archived"] = [it for it in rows("SELECT * FROM journal ORDER BY id", "latest") if "op" in it]
+    for began, end in RECORD["outages"]:
+        if positions := [it[2] for it in RECORD["views"] if began < it[8] < end]:
+            position = random.choice(positions)
+            RECORD["pasts"].append((position, next((it["n"] for it in rows(check.QUERIES[0], position) if "n" in it), None)))
+
+
 def faults(rig):
     dice, end = random.Random(SEED), now() + SECONDS
     nap = lambda: time.sleep(dice.choice([0.05, 0.3, 1, 2.5, 4, 7]))
@@ -390,7 +424,9 @@ def faults(rig):
         fault = "wild" if "wild" in WORDS else dice.choice(["readdress", "swap", "retire", "lost", "copy", fault]) if "fleet" in WORDS else fault
         if {"sleep", "heavy"} & set(WORDS):
             say("gauges", [line for it in rig.nodes for line in it.metrics() if re.search(r"^\w+(sleep|view_lanes)\S* [1-9]", line)])
-        say(fault, x, y, "primary", name)
+        outage = "archive" in WORDS and dice.random() < 0.5 and now()
+        outage and (set_archive(rig, False), time.sleep(2))
+        say(fault, x, y, "primary", name, "and no archive" * bool(outage))
         if fault in ("kill", "reboot", "stop", "wipe"):
             {"kill": x.kill, "reboot": x.power_off, "stop": x.stop, "wipe": x.wipe}[fault](), nap()
         elif fault in ("pause", "pause-two"):
@@ -440,6 +476,9 @@ def faults(rig):
             node.is_running() or node.start()
         took = until(lambda: all(it.is_ready() for it in rig.nodes), 45)
         RECORD["faults"].append((fault, took))
+        if outage:
+            say("  archive alarms", [bool((it.status().get("archive") or {}).get("alarm")) for it in rig.nodes])
+            set_archive(rig, True), RECORD["outages"].append((outage, now()))
         if not took:
             return say([(it.state(), it.ask("GET", "/v1/ready")) for it in rig.nodes])
         until(lambda: not Play.is_lull, 20)
@@ -449,19 +488,19 @@ def faults(rig):
 
 async def storm(rig):
     node = rig.nodes[0]
-    issued = node.ask("POST", "/v1/tokens/backend", {"worlds": ["w"], "write": True})[1]["token"]
+    issued, second = (node.ask("POST", f"/v1/tokens/{it}", {"worlds": ["w"], "write": True})[1]["token"] for it in ("backend", "shop"))
     guests = [node.ask("POST", "/v1/guest")[1]["token"] for _ in range(6)]
     players = [Player(rig, it) for it in range(14)]
     playing = [asyncio.create_task(it.play()) for it in players]
-    others = [caller(rig, it, False) for it in guests] + [caller(rig, it, True) for it in [issued, rig.token] * 4]
+    others = [caller(rig, it) for it in guests] + [caller(rig, it, [issued, second, rig.token]) for it in [issued, rig.token] * 4]
     others += [job(rig, it) for it in (issued, rig.token) for job in (importer, reader, reader, reader)] + ([] if "plain" in WORDS else [publisher(rig)])
     others = asyncio.gather(*others, *[churner(rig) for _ in range(2 * ("heavy" in WORDS))])
     await asyncio.to_thread(faults, rig)
     Play.is_on = False
     await others
-    for second in range(30):
+    for waited in range(30):
         await asyncio.sleep(1)
-        if second > 8 and not any(it.unsettled or not it.has_view for it in players):
+        if waited > 8 and not any(it.unsettled or not it.has_view for it in players):
             break
     RECORD["ends"] = [(it.name, len(it.unsettled), it.has_view and it.head(), it.session) for it in players]
     for world in ("w", "far"):
@@ -474,7 +513,9 @@ async def storm(rig):
 
 def story(rig):
     rig.module(2), rig.module(3)
-    node = rig.found("a" if "grow" in WORDS else "abc", flags=["--sleep-after-ms", "300"] * ("sleep" in WORDS))[0]
+    set_archive(rig, True)
+    archive = ["--archive", f"{rig.folder}/archive", "--archive-interval", "500ms", "--archive-snapshot-interval", "15s"] * ("archive" in WORDS)
+    node = rig.found("a" if "grow" in WORDS else "abc", flags=["--sleep-after-ms", "300"] * ("sleep" in WORDS) + archive)[0]
     [rig.join(it) for it in "defgh"[:COUNT - 3]]
     rig.publish(), rig.publish("far"), rig.must("messages", "accept", "w", "--world", "far"), rig.await_ready()
     # Enough rows that views are loaded on other threads, and that upgrades take several steps.
@@ -483,6 +524,7 @@ def story(rig):
     "grow" in WORDS and [Node(rig, it) for it in "bc"]
     try:
         asyncio.run(storm(rig))
+        "archive" in WORDS and read_archive(rig)
     finally:
         pickle.dump(RECORD, open(f"{rig.folder}/record", "wb"))
     broken = check.report(RECORD)

@@ -92,10 +92,10 @@ class Reader:
 
 class Socket:
     @classmethod
-    async def open(cls, port, world):
+    async def open(cls, port, world, minor):
         self = cls()
         self.reader, self.writer = await asyncio.open_connection("127.0.0.1", port)
-        self.writer.write(f"GET /v1/worlds/{world}/connect?minor=2 HTTP/1.1\r\nHost: 127.0.0.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+        self.writer.write(f"GET /v1/worlds/{world}/connect?minor={minor} HTTP/1.1\r\nHost: 127.0.0.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                           "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n".encode())
         if b" 101 " not in await self.reader.readuntil(b"\r\n\r\n"):
             self.writer.close()

@@ -42,6 +42,7 @@ SCENES = {
     "snapshots": "../core-1/storm.py {} 120 4 wild old SNAPSHOT_LOG_BYTES=4096 SNAPSHOT_SCRUB_MS=1000 BATCHING_WORLDS=0",
     "restless": "post.py {} 120 6 REPAIR_GRACE_MS=500 SURVEY_INTERVAL_MS=200 DROP_STOPPED_AFTER_MS=0",
     "cramped": "sleepers.py {} 120 3 MEMORY_MB=64",
+    "outages": "../core-1/storm.py {} 120 3 archive SNAPSHOT_LOG_BYTES=65536",
 }
 HERE = os.path.dirname(os.path.abspath(__file__))
 NEW, OLD, FOLDER = map(os.path.abspath, sys.argv[1:4])

@@ -21,6 +21,7 @@ def faults(rig):
     is_risen = lambda it: it.get("revision") == it.get("newest_revision")
     RECORD["faults"].append(("the revision rises", until(lambda: all(is_risen(it.status()) for it in rig.nodes), 45)))
     SPAN.append(now())
+    storm.Play.is_mixed = False
     usual_faults(rig)
 
 
@@ -43,5 +44,5 @@ def check_more(record):
 isolate()
 usual_faults, usual_postgres = storm.faults if "usual" in WORDS else weather.faults, weather.postgres
 check.check, storm.storm, storm.faults, weather.postgres, Node.__init__ = check_more, weather.play, faults, postgres, equip
-os.environ["REPRISE"] = OLD
+os.environ["REPRISE"], storm.Play.is_mixed = OLD, True
 run(storm.story)

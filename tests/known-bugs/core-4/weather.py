@@ -182,7 +182,7 @@ def spoil(path):
     print("broken as recorded:", {name: str(it[:2])[:400] for name, it in honest.items()}, flush=True)
     for promise, spoiler in spoilers.items():
         spoiler(record := load())
-        caught[promise] = any(promise in it.replace(",", "").split() and len(cases) > len(honest[it]) for it, cases in check_more(record)[1].items())
+        caught[promise] = any(promise.split()[0] in it.replace(",", "").split() and len(cases) > len(honest[it]) for it, cases in check_more(record)[1].items())
     print("caught:", caught)
     sys.exit(0 if all(caught.values()) else 2)
 
