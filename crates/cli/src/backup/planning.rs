@@ -32,6 +32,8 @@ use crate::past::lives;
 const PATIENCE_INTERVALS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
+/// How often the worlds that have been made meanwhile are fenced too.
+const FENCING_ROUNDS: usize = 5;
 
 pub(super) struct Planner<'a> {
     flags: &'a Restore,
@@ -44,6 +46,8 @@ pub(super) struct Decision {
     pub recordings: Recordings,
     /// Those that were chosen for the named worlds.
     pub origins: Vec<Origin>,
+    /// What counted before the plan.
+    pub before: Option<Ledger>,
 }
 
 /// The cluster to restore into.
@@ -97,6 +101,18 @@ impl<'a> Planner<'a> {
 
     fn survey_and_plan(&self, needed: &[String]) -> Result<(Site, Decision)> {
         let site = self.site(needed)?;
+        // An archive that is behind or failing must show before any world is fenced.
+        let flags = self.flags;
+        if flags.replace
+            || site
+                .ledger
+                .as_ref()
+                .map_or(Ok(false), |it| self.shares_archive(it))?
+        {
+            side_by_side(&site.replaced, REQUESTS, |it| {
+                unless_gone(directory::await_archive_of(&self.world_of(it)))
+            })?;
+        }
         let unfenced = (site.replaced.iter()).map(|it| Replaced {
             nonce: it.nonce,
             fence: None,
@@ -114,23 +130,9 @@ impl<'a> Planner<'a> {
     ) -> Result<Decision> {
         if !site.replaced.is_empty() {
             drop(decision);
-            let fence = |life: &Life| {
-                let fence = fences.put_up(&self.world_of(life));
-                let fence = fence.context("nothing has been deleted")?;
-                let fence = Some((fence.number, fence.index));
-                Ok(Replaced {
-                    nonce: life.nonce,
-                    fence,
-                })
-            };
-            let fenced = self
-                .output
-                .during("fencing", || side_by_side(&site.replaced, REQUESTS, fence))?;
-            // Worlds may have been made, and have dealt with these, until the fences went up.
-            let ledger = self
-                .ledger()?
-                .map(|it| self.without(it, &site.empty))
-                .transpose()?;
+            let fencing = self.output.during("fencing", || self.fence(site, fences));
+            let (fenced, ledger) = fencing.context("nothing has been deleted")?;
+            let ledger = Some(self.without(ledger, &site.empty)?);
             decision = self.plan(
                 &Site {
                     ledger,
@@ -160,6 +162,38 @@ impl<'a> Planner<'a> {
             })?);
         directory::write(fences.cluster, record)?;
         Ok(decision)
+    }
+
+    /// Also gives the ledger as it is once they all stand still. Until then matches may end, and others be made.
+    fn fence(&self, site: &Site, fences: &Fences<'_>) -> Result<(Vec<Replaced>, Ledger)> {
+        let (mut fenced, mut next) = (BTreeMap::new(), site.replaced.clone());
+        for _ in 0..FENCING_ROUNDS {
+            let put_up = |life: &Life| {
+                Ok(unless_gone(fences.put_up(&self.world_of(life)))?.map(|it| (life.nonce, it)))
+            };
+            fenced.extend(side_by_side(&next, REQUESTS, put_up)?.into_iter().flatten());
+            let ledger = self.ledger()?.context("the cluster gives no ledger")?;
+            let is_new = |it: &&Life| {
+                self.is_of_all(&ledger, it)
+                    && !fenced.contains_key(&it.nonce)
+                    && !site.empty.contains(it)
+            };
+            next = ledger.worlds.values().filter(is_new).cloned().collect();
+            if next.is_empty() {
+                fenced.retain(|nonce, _| ledger.worlds.contains_key(nonce));
+                let replaced = (fenced.into_iter()).map(|(nonce, it)| Replaced {
+                    nonce,
+                    fence: Some((it.number, it.index)),
+                });
+                return Ok((replaced.collect(), ledger));
+            }
+        }
+        bail!("worlds are being made as fast as they can be fenced; stop that, and run this again")
+    }
+
+    /// Whether --all means this live world.
+    fn is_of_all(&self, ledger: &Ledger, life: &Life) -> bool {
+        self.flags.all && ledger.covers(&life.name) && !self.flags.except.contains(&life.name)
     }
 
     fn world_of(&self, life: &Life) -> Target {
@@ -217,10 +251,7 @@ impl<'a> Planner<'a> {
             return Ok(Site::default());
         };
         let names = BTreeSet::from_iter(self.names().into_iter().map(|it| flags.new_name(it)));
-        let is_asked = |it: &&Life| match flags.all {
-            true => ledger.covers(&it.name) && !flags.except.contains(&it.name),
-            false => names.contains(&*it.name),
-        };
+        let is_asked = |it: &&Life| self.is_of_all(&ledger, it) || names.contains(&*it.name);
         let asked = Vec::from_iter(ledger.worlds.values().filter(is_asked).cloned());
         let is_begun = |it: &Life| it.parent.is_some_and(|it| it.position > Position(0));
         let may_be_empty = |it: &Life| !flags.all || is_begun(it) || needed.contains(&it.name);
@@ -327,6 +358,7 @@ impl<'a> Planner<'a> {
             plan,
             recordings,
             origins,
+            before: site.ledger.clone(),
         })
     }
 
@@ -348,9 +380,10 @@ impl<'a> Planner<'a> {
             request.cluster = Some(*other);
             plan = recordings.plan(&request);
         }
-        if !matches!(plan, Err(Refusal::NoDirectory)) {
-            return Ok(plan?);
-        }
+        let refusal = match plan {
+            Err(refusal) if self.wants_listing(&refusal, &request, recordings)? => refusal,
+            plan => return Ok(plan?),
+        };
         let lister = Lister {
             source: &flags.source,
             facts: recordings,
@@ -362,8 +395,34 @@ impl<'a> Planner<'a> {
             assumes_deleted: flags.assume_deleted,
             accepts_loss: flags.accept_loss,
         };
-        request.listing = Some(lister.list()?);
+        request.listing = Some(match lister.list() {
+            Err(_) if refusal != Refusal::NoDirectory => return Err(refusal.into()),
+            listing => listing?,
+        });
         Ok(recordings.plan(&request)?)
+    }
+
+    /// Whether the source cluster has no directory, and all of its worlds must be known. So they must for the first
+    /// trader that a new cluster takes from the one that it replaces, since that makes the others pending.
+    fn wants_listing(
+        &self,
+        refusal: &Refusal,
+        request: &Request,
+        facts: &dyn Facts,
+    ) -> Result<bool> {
+        let (Refusal::Disagreement { .. }, Scope::Named(wanted), Some(ledger)) =
+            (refusal, &request.scope, &request.ledger)
+        else {
+            return Ok(*refusal == Refusal::NoDirectory);
+        };
+        if ledger.generation > 0 || !self.shares_archive(ledger)? {
+            return Ok(false);
+        }
+        let cluster = facts.birth(&wanted[0].from)?.map(|it| it.cluster);
+        Ok(!facts
+            .clusters()?
+            .iter()
+            .any(|it| it.has_directory && Some(it.id) == cluster))
     }
 
     /// The life that each named world comes from.
@@ -509,6 +568,20 @@ impl<'a> Planner<'a> {
             );
         }
         Ok(())
+    }
+}
+
+/// A match may expire at any moment.
+fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(crate::api::Refusal::is_not_found) =>
+        {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }
 

@@ -13,6 +13,8 @@ mod making_room;
 mod matches;
 mod messages;
 pub(crate) mod moves;
+mod pacing;
+mod phase;
 pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
@@ -20,6 +22,7 @@ pub(crate) mod service;
 mod short_turn;
 mod sleep;
 pub(crate) mod spread;
+mod trimming;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
 use reprise_replication::Group;
@@ -51,7 +54,8 @@ use crate::copy::short_turn::Turns;
 use crate::copy::sleep::Sleep;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
-use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
+use crate::host::requests::{DirectoryNews, HostRequest};
+use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::outside::Courier;
 use crate::state::fence::Fence;
 use crate::state::poison::Poison;
@@ -78,6 +82,7 @@ pub(crate) struct WorldCopy {
     reads: Reads,
     standby: Standby,
     turns: Turns,
+    trimming: trimming::Trimming,
     service: Service,
     sleep: Sleep,
     spread: Spread,
@@ -109,7 +114,7 @@ impl WorldCopy {
         if log.has_abandoned {
             fence.abandoned = Some(0);
             let now = context.now();
-            context.host.abandonments.finish_at(context.world, now);
+            context.request(HostRequest::FinishAbandoningAt(now));
         }
         let asleep = log.asleep;
         let mut copy = Self {
@@ -134,6 +139,7 @@ impl WorldCopy {
             reads: Reads::default(),
             standby: Standby::default(),
             turns: Turns::default(),
+            trimming: Default::default(),
             service: Service::default(),
             sleep: Sleep::default(),
             spread: Spread::default(),
@@ -216,10 +222,7 @@ impl WorldCopy {
             | ToReplicator::Loss(..)
             | ToReplicator::AwaitStart(_)
             | ToReplicator::End { .. }
-            | ToReplicator::ForceEnd(_)
-            | ToReplicator::EndIfIdle(..)
             | ToReplicator::AwaitArchive(_)
-            | ToReplicator::Abandon { .. }
             | ToReplicator::Deleting
             | ToReplicator::Survey(_)
             | ToReplicator::AcceptClock(..)
@@ -361,7 +364,7 @@ impl WorldCopy {
     fn archive_and_trim(&mut self, dispensable: LogIndex, context: &mut Context<'_>) {
         let archived = self.archive(dispensable, context);
         self.trim(archived, context);
-        if archived < dispensable && context.host.writes.is_full() {
+        if archived < dispensable && context.host.disk.is_full() {
             self.trim_disk(dispensable, context);
         }
     }
@@ -397,7 +400,7 @@ impl WorldCopy {
     fn put_back_entries(&mut self, context: &mut Context<'_>) {
         let log = self.group.log();
         if self.state_manager.is_fetching_entries()
-            && context.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+            && context.shard.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
             && let Some((after, entries)) =
                 log.ending_at(log.base(), context.tuning().message_bytes)
             && let Some(write) = self.group.prepend(after, entries, context)
@@ -424,20 +427,6 @@ impl WorldCopy {
         {
             self.state_manager
                 .on_fetched_entries(None, after, write, context);
-        }
-    }
-
-    /// Drops entries a few at a time, since freeing them all would be a stall.
-    fn trim(&mut self, through: LogIndex, context: &mut Context<'_>) {
-        let base = self.group.log().base().index;
-        if through > base
-            && context.has_come(context.host.next_trim_at)
-            && self
-                .group
-                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), context)
-        {
-            reached("node: the log is trimmed");
-            context.host.next_trim_at = context.wake_after(TRIM_PAUSE);
         }
     }
 
@@ -529,7 +518,7 @@ impl WorldCopy {
         let is_straggling = self.apply_lag.is_straggling(&self.delivery, context);
         if context.world == WorldId::DIRECTORY {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
-            context.host.directory_reads.stuck_since = since;
+            context.request(HostRequest::Directory(DirectoryNews::StuckSince(since)));
         }
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = context.host.is_willing_to_lead()

@@ -1,43 +1,73 @@
 //! Telling copies of events, and giving a turn to each that has been woken.
 
-use reprise_actor::{Effect, Now, ToReplicator, Tuning};
-use reprise_types::WorldId;
+use reprise_actor::{Effect, Now, ToReplicator};
+use reprise_types::input::{Action, Invocation};
+use reprise_types::{NodeId, WorldId};
 
 use super::Replicator;
+use super::turn_queue::{Lane, Share};
 use crate::copy::WorldCopy;
 use crate::host::context::Context;
+use crate::host::shard::own_input;
 
-/// What is left of the work that one round of turns may do.
-struct Share {
-    reviews: usize,
-    /// Catching a peer up costs time for each byte.
-    bytes: usize,
-    /// How many of the poll's effects have been counted.
-    counted: usize,
-}
-
-impl Share {
-    fn new(tuning: &Tuning, effects: &[Effect]) -> Self {
-        Self {
-            reviews: tuning.reviews_per_poll,
-            bytes: tuning.message_bytes * 2,
-            counted: effects.len(),
-        }
-    }
-
-    fn has_sent_enough(&mut self, effects: &[Effect]) -> bool {
-        for effect in &effects[std::mem::replace(&mut self.counted, effects.len())..] {
-            if let Effect::SendPeer(_, bytes) = effect {
-                self.bytes = self.bytes.saturating_sub(bytes.len());
-            }
-        }
-        self.bytes == 0
-    }
-}
+/// A round looks at no more than this many copies for each that the sweep may wake.
+const LOOKS_PER_BEGINNING: usize = 16;
 
 impl Replicator {
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
+        let (node, action) = (self.host.process.config.node, Action::Invoke(invocation));
+        let call = own_input(node, action, &mut self.shard.random);
+        self.host.directory_calls.push(call);
+    }
+
+    /// Gives every copy a turn. One that sleeps has it when [the sweep](super::sweep) comes to it.
     pub(crate) fn wake_all(&mut self) {
-        self.woken.extend(self.copies.keys());
+        self.wake_active();
+        self.sweep.on_event(None);
+    }
+
+    /// The same, but sleeping copies that have nothing to do with the peer are left alone.
+    pub(crate) fn wake_for_peer(&mut self, peer: NodeId) {
+        self.wake_active();
+        self.sweep.on_event(Some(peer));
+    }
+
+    /// For what a sleeping copy need not hear of until something else gives it a turn.
+    pub(crate) fn wake_active(&mut self) {
+        self.must_wake_active = true;
+        self.woken.insert(WorldId::DIRECTORY);
+    }
+
+    fn enqueue_for_the_node(&mut self, share: &Share) {
+        if std::mem::take(&mut self.must_wake_active) {
+            let is_active =
+                |it: &&WorldId| self.copies.get(it).is_some_and(|it| !it.sleeps_soundly());
+            let worlds = self
+                .active
+                .iter()
+                .filter(is_active)
+                .chain(&self.played_sleepers);
+            for world in Vec::from_iter(worlds.copied()) {
+                self.enqueue(world, Lane::Beginning, false);
+            }
+        }
+        let mut wanted = share.beginnings();
+        for _ in 0..wanted * LOOKS_PER_BEGINNING {
+            let Some(world) = self.sweep.step(&self.copies) else {
+                return;
+            };
+            let copy = &self.copies[&world];
+            // One that has woken since the event has had a review, or waits for one.
+            if copy.sleeps_soundly()
+                && (self.sweep).concerns(|peer| copy.has_to_do_with(peer, world, &self.host))
+            {
+                self.enqueue(world, Lane::Beginning, false);
+                wanted -= 1;
+            }
+            if wanted == 0 {
+                return;
+            }
+        }
     }
 
     /// Gives a copy a turn at the next poll, if there is one. After only routine events it may be short.
@@ -62,23 +92,30 @@ impl Replicator {
         }
     }
 
-    /// A peer that comes or goes wakes every copy. Those beyond the poll's share are left for the next, or the node
-    /// would fall silent for so long that its other peers took it for gone.
+    /// Has a copy wait for its turn, in `lane` unless its world is played. The directory's waits for no other.
+    fn enqueue(&mut self, world: WorldId, lane: Lane, is_routine: bool) {
+        if world == WorldId::DIRECTORY {
+            self.woken.insert(world);
+        } else if let Some(copy) = self.copies.get(&world) {
+            let is_played = copy.is_played(world, &self.host);
+            (self.queue).add(
+                world,
+                if is_played { Lane::Played } else { lane },
+                is_routine,
+            );
+        }
+    }
+
+    pub(super) fn ring_alarms(&mut self, now: Now) {
+        while let Some(world) = self.alarms.take_due(now.steady) {
+            self.enqueue(world, Lane::Beginning, true);
+        }
+    }
+
+    /// One round of turns. Those that are beyond [its share](super::turn_queue) are left for the next.
     pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let mut share = Share::new(&self.host.process.config.tuning, effects);
-        self.routine.sort_unstable();
-        self.routine.dedup();
-        while let Some(world) = self.routine.pop() {
-            if !self.copies.contains_key(&world) {
-                continue;
-            }
-            if world == WorldId::DIRECTORY || share.has_sent_enough(effects) {
-                self.woken.insert(world);
-            } else {
-                let is_routine = !self.woken.remove(&world);
-                self.give_turn(world, is_routine, now, effects);
-            }
-        }
+        self.enqueue_for_the_node(&share);
         loop {
             if !self.host.directory_calls.is_empty() {
                 let calls = self.host.directory_calls.drain(..).map(Into::into);
@@ -94,43 +131,74 @@ impl Replicator {
                 (self.host.directory_reads).take_answered(|| self.host.directory.stamp());
             let is_held = |world: &WorldId| self.copies.contains_key(world);
             self.woken.extend(answered.into_iter().filter(is_held));
-            while let Some((world, message)) = self.host.local_messages.pop() {
+            while let Some((world, message)) = self.shard.take_local_message() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
-            let world = if self.woken.remove(&WorldId::DIRECTORY) {
-                WorldId::DIRECTORY
-            } else if share.reviews > 0
-                && !share.has_sent_enough(effects)
-                && let Some(&next) = self
-                    .woken
-                    .range(self.next_review..)
-                    .chain(&self.woken)
-                    .next()
-            {
-                share.reviews -= 1;
-                self.woken.remove(&next);
-                self.next_review = WorldId(next.0.wrapping_add(1));
-                next
-            } else {
-                return self.turns_due_at = self.woken.first().map(|_| now.steady);
+            self.routine.dedup();
+            while let Some(world) = self.routine.pop() {
+                self.enqueue(world, Lane::Continuing, true);
+            }
+            if self.woken.remove(&WorldId::DIRECTORY) {
+                self.give_turn(WorldId::DIRECTORY, false, now, effects);
+                self.obey_directory(now, effects);
+                continue;
+            }
+            while let Some(world) = self.woken.pop_first() {
+                self.enqueue(world, Lane::Continuing, false);
+            }
+            let Some((world, is_routine)) = self.queue.pop(&mut share) else {
+                let has_more =
+                    !self.queue.is_empty() || self.sweep.is_under_way() || self.must_wake_active;
+                return self.turns_due_at = has_more.then_some(now.steady);
             };
-            self.give_turn(world, false, now, effects);
-            self.obey_directory(now, effects);
+            // A copy may have gone while it waited.
+            if self.copies.contains_key(&world) {
+                let is_review = self.give_turn(world, is_routine, now, effects);
+                share.spend(is_review, effects);
+            }
+            if !is_routine {
+                self.obey_directory(now, effects);
+            }
         }
     }
 
-    fn give_turn(&mut self, world: WorldId, is_routine: bool, now: Now, effects: &mut Vec<Effect>) {
+    /// Returns whether it was a review.
+    fn give_turn(
+        &mut self,
+        world: WorldId,
+        is_routine: bool,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
         let advanced = self.lend_turn(world, now, effects, |copy, context| {
-            copy.take_turn(is_routine, context);
-            (context.alarm, copy.awaits_flush())
+            let is_review = copy.take_turn(is_routine, context);
+            let is_played_sleeper = copy.sleeps_soundly() && copy.is_played(world, &context.host);
+            (
+                is_review,
+                context.alarm,
+                copy.awaits_flush(),
+                is_played_sleeper,
+            )
         });
-        let (alarm, awaits_flush) = advanced.expect("only copies are woken");
+        let (is_review, alarm, awaits_flush, is_played_sleeper) =
+            advanced.expect("only copies are woken");
+        self.review_count = self.review_count.wrapping_add(is_review.into());
         self.alarms.set(world, alarm);
+        match is_played_sleeper {
+            true => self.played_sleepers.insert(world),
+            false => self.played_sleepers.remove(&world),
+        };
         if awaits_flush {
             self.writing.insert(world);
         }
         self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
+        is_review
+    }
+
+    /// For a simulator that charges time for them: how many reviews there have been since it last asked.
+    pub fn take_review_count(&mut self) -> u32 {
+        std::mem::take(&mut self.review_count)
     }
 
     pub(crate) fn lend_turn<T>(
@@ -145,14 +213,8 @@ impl Replicator {
             self.active.insert(world);
         }
         let before = (copy.is_held(), copy.configuration().at);
-        let mut context = Context {
-            world,
-            configuration: *copy.configuration(),
-            host: &mut self.host,
-            effects,
-            clocks: now,
-            alarm: None,
-        };
+        let (host, shard) = (&mut self.host, &mut self.shard);
+        let mut context = Context::new(world, *copy.configuration(), host, shard, now, effects);
         let result = act(copy, &mut context);
         if (copy.is_held(), copy.configuration().at) != before {
             self.host.are_links_stale = true;
