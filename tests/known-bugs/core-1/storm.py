@@ -465,6 +465,7 @@ def faults(rig):
         elif fault == "retire":
             x = dice.choice(rig.nodes[3:])
             say(rig.command("node", "drain", x.name, seconds=40), until(lambda: y.ask("DELETE", f"/v1/nodes/{x}")[0] in (0, 200, 404), 20))
+            set_archive(rig, True)  # A retired node stays until the archive has its log.
             until(lambda: not x.is_running(), 20) and x.wipe()
         elif fault == "wild":
             overlap(rig, dice)
