@@ -10,5 +10,5 @@ Nothing was lost, but the loss of that zone meanwhile could have taken a write w
 
 **No fix was tried.** A move that separates zones could ignore youth for a world that is no match.
 
-**Test.** `core-4/b6601_zones_after_a_drain.py` shortens the rest to 24 s, and restarts the directory's primary after 18. The world was in two zones for 42 s, and for 43 on f116f0ee.
+**Test.** `core-4/b6601_zones_after_a_drain.py` shortens the rest to 24 s, and restarts the directory's primary after 18. The world was in two zones for 42 s, for 43 on f116f0ee, and for 24 in the control.
 A first script waited for the directory's own move to change the controller, and that did not come about.
