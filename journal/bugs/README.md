@@ -439,6 +439,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [PORT-1](fleet/PORT-1-no-build-for-other-systems.md) | The node did not compile for macOS or Windows |
 | [B4702](fleet/B4702-drain-fails-requests.md) | A drain still fails a few requests at the drained node |
 | [B5701](fleet/B5701-status-gives-a-deleted-namesakes-nonce.md) | A node that had been away gave the nonce of a deleted namesake |
+| [B6601](fleet/B6601-zones-wait-for-a-new-controller.md) | Each new fleet controller leaves worlds in two zones for two more minutes |
 
 ## Messages and calls
 

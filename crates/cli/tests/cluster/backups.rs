@@ -90,19 +90,18 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
     ];
     let (operator, stage) = Operator::with_cluster("mischief", &s3.variables(), &small);
     let crowd = Crowd::gather(&stage);
+    let drops = |node| stage.log(node).unwrap().matches("no room to wait").count();
     wait_until("the beginning to expire", || {
         crowd.make_progress();
-        let Ok(listed) = operator.reads(&["backups", "--json"]) else {
+        let said = operator.command(&["backups", "--json"]).output().unwrap();
+        let first_line = said.stdout.split(|&it| it == b'\n').next().unwrap();
+        let listed: Json = serde_json::from_slice(first_line).unwrap();
+        if !said.status.success() {
             // With so little room, a slow store leaves a gap before any snapshot has arrived to bridge it.
-            let has_dropped_log =
-                |&node: &usize| stage.log(node).unwrap().contains("no room to wait");
-            assert!(
-                NODES.iter().any(has_dropped_log),
-                "the archive cannot be read"
-            );
+            assert_says(listed["problems"].to_string(), "no file has entries");
+            assert!(NODES.iter().any(|&node| drops(node) > 0));
             return false;
-        };
-        let listed: Json = serde_json::from_str(&listed).unwrap();
+        }
         (listed["backups"].get(0)).is_some_and(|it| it["from"] != "the beginning")
     });
 
@@ -112,11 +111,10 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
         operator.reads(&["status"]).unwrap(),
         "the archive is failing",
     );
+    let before = NODES.map(|node| (node, drops(node)));
     wait_until("every node to trim its log all the same", || {
         crowd.make_progress();
-        NODES
-            .iter()
-            .all(|&node| stage.log(node).unwrap().contains("no room to wait"))
+        before.iter().all(|&(node, count)| drops(node) > count)
     });
 
     s3.come_back();
