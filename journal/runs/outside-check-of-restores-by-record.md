@@ -4,7 +4,7 @@ Someone who wrote none of [the new restores](../decisions/restores-by-record.md)
 
 **At revision 8 no coin was lost or doubled, no acknowledged write was lost, and no wrong world came back.** One coin was lost silently from an archive of the last release, which is fixed.
 The other faults were in refusals, advice and reports. The last two, [B6502](../bugs/backups/B6502-advice-denies-a-remedy.md) and [B6503](../bugs/backups/B6503-match-restored-twice.md), are fixed at 23271d25.
-Of [twelve more histories](#after-the-last-two-fixes) one failed, probably by the checker's mistake. So the check has not yet found nothing.
+Of [twelve more histories](#after-the-last-two-fixes) one failed, probably by the checker's mistake. With that mended, ten more found nothing. Both sets were run by authors of the code.
 
 ## The random histories
 
@@ -41,9 +41,12 @@ The author of those fixes ran the same script on seeds 1001 to 1004, 1011 to 101
 
 **Seed 1012 reported an undone write, and its cause is not proven.** `--all --replace --at` was killed, the cluster was lost, and `--all` brought back the right lives, each at a time before the moment. One world then had `paid 155`, which it had not had at the moment.
 In that branch of `lose` the checker reads the worlds twice. The first reading lets the players in, and the second is held to the moment. The history had 138 acknowledged calls in all, so call 155 was among its last, while the moment was 19 s earlier.
-So the write was probably made after the restore. The record of calls was not kept, and the checker is unchanged.
+So the write was probably made after the restore. The record of calls was not kept. The checker now keeps the players out from the first reading to the end of the second, and compares the same things. Nobody else has read that change.
 
-Two refusals named no lossless remedy, and others that said that no more worlds would help were overridden with `--accept-loss`. Whether all of that advice was right was not examined.
+Seeds 1012 and 1101 to 1109 then passed at a010fde8, the last two with `rewind` and `upgrade`. They had 887 coins, 98 restores by name and 55 of all, 29 lost clusters, 35 killed commands and 53 refusals.
+The pass of 1012 proves little, since a seed does not fix the timing.
+
+In each set, two refusals named no lossless remedy, and others that said that no more worlds would help were overridden with `--accept-loss`. Whether all of that advice was right was not examined.
 
 ## What was found
 

@@ -78,6 +78,7 @@ RUN-21, UPG-13 and BAK-28 are new, and RUN-17, RUN-19, TIME-4, TIME-9, BAK-27 an
 ## A changed test
 
 e5114aaa lets `backups` fail while one test of a failing archive waits to begin. Its end condition is the same, but it is a little looser. Once any node has dropped log, any error passes, and those lines also satisfy the later wait for trimming during the outage.
+The test now accepts only the error of a gap, and counts only the lines that come during the outage.
 
 ## Not covered
 
