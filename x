@@ -14,7 +14,7 @@ Usage: ./x COMMAND
   package [K]   Leave what a user installs in target/packages, or only the kinds named:
                 archive, deb, npm, crates, nuget, unity
   check [BASE]  In about a minute, check what has changed since main, or since BASE
-  test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
+  test          In about fifteen minutes on 32 cores, run every lint and test (arguments go to nextest)
   soak [WORD]   Run the tests on real nodes that are new or changed since main, or those named,
                 a hundred times on busy cores (./x soak --help)
   nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, soak, slow, model,

@@ -78,6 +78,8 @@ So the second stage should fall from 238 s to Clippy's 70 or a little more. Thre
 Each of the 115 conformance tests generated two sets of bindings, through Cargo and under the one lock of the modules' folder, and then ran `tsc` and `mcs`. They now share one build in each run. With it they sum to 753 s, under load.
 Their earlier sum was not measured. Four of them took 48 to 63 s each in a run that also had to build their module.
 
+A whole cold run from a fresh clone took 15 minutes, beside other work: 230 s to build, 102 s more to lint, and 591 s for 2,949 tests. **The aim of twelve minutes is not shown.** One test failed, as told under [Soaks](#soaks), and its wait of two minutes ended last.
+
 The 969 tests sum to 8,030 s, which is 250 s on 32 cores. More of the long ones now start first.
 
 **Not tried:** a build without incremental compilation or without line tables, and more tests at once than cores. CI's machine already has nextest, so nothing is saved by fetching it built.
@@ -92,5 +94,8 @@ The 969 tests sum to 8,030 s, which is 250 s on 32 cores. More of the long ones 
 | 13 that had failed under load, most with no known cause, twice each, six at a time on four cores beside twelve busy loops | 26 | 0 |
 
 `projects::projects_that_share_…` also went to one node, and ran only twice. **Ten clean runs of all the real tests are still owed.**
+
+The cold run lost `time_alone::a_lone_voter_that_is_put_back_behind_its_read_copy_…`, whose scene was at fault. It waited until the reader answered a query with every note, and then put the only voter back.
+But a copy that is not yet ready passes queries on. The reader's log shows that it was still fetching its first snapshot, so it had nothing to go on from. `wait_for_notes` now also waits until the node's own copy serves that position.
 
 The old failures did not recur, so their causes are still unknown. By reading, `matches_are_made_and_sleep_through_the_faults` asserts a timing: a party looks once, after 1.5 s, whether its match is asleep, and the run fails if none ever was. A fault test's timing is not ours to change on a guess, so it stands.

@@ -30,7 +30,14 @@ pub(crate) fn wait_for_seats(stage: &Stage, seats: usize) {
 pub(crate) fn wait_for_notes(node: &Newcomer, notes: &Json) {
     wait_until("a newcomer to have the notes", || {
         let answer = node.api.sql(0, WORLD, NOTES).and_then(|it| it.success());
-        answer.is_ok_and(|it| it["rows"] == *notes)
+        // A copy that is not yet ready passes queries on, so only its status shows what it has itself.
+        let has_reached = |position: &Json| {
+            let own = node.api.status(0, WORLD);
+            own.is_ok_and(|it| {
+                it["serving"] == true && it["position"].as_u64() >= position.as_u64()
+            })
+        };
+        answer.is_ok_and(|it| it["rows"] == *notes && has_reached(&it["position"]))
     });
 }
 
