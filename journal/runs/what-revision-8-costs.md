@@ -7,6 +7,7 @@ This compares f116f0ee (before) with 6dff921a (after), 201 commits later, in thr
 - **Its latency counts neither way,** since the host stole too much time in four runs of six. Median reply p99 was 8.23 ms before and 8.40 after.
 - **`transfer` shows no cost:** a median of 464,853 transfers a second before, and 480,355 after (+3.3%). The ranges overlap, so that is no gain either.
 - **`fleet` may cost about 5% more.** It took a median of 5.88 cores before and 6.19 after, and more in each of the three pairs, though the ranges overlap. Reply p99 went from 13.42 to 14.31 ms. Reply p50 and the repair were longer in every later run, and the longest wait at the loss of a node (345 ms against 241) came after the fixes.
+- **An overloaded launch night gave no wrong view,** in three runs of each. One later run had 10 misses, and the longest wait (3.5 s against 2.4) came after the fixes.
 
 So the fixes cost little: nothing clear in one world's total, and perhaps a twentieth in a fleet. Three runs on different seeds cannot tell a few percent from noise. No cause was looked for, and nothing was tuned.
 
@@ -95,6 +96,30 @@ In the first earlier run, 9,356 calls were refused as overloaded outside the mea
 | `stolen_percent` | 0.044 | 0.0314 | 0.0197 | 0.0383 | 0.0543 | 0.0214 | |
 
 The whole scenario, with its set-up and checks, took 43, 42 and 42 s before, and 46, 48 and 46 s after. Where the extra time went was not measured.
+
+## An overloaded launch night
+
+This looks for [KN-4](../bugs/queries/KN-4-twenty-wrong-views.md)'s wrong views, in a second sitting on a machine of the same kind, with the commits again taking turns.
+
+    ./x bench launch-night --worlds 100 --load 0.1 --seconds 30 --node-cores 1 --threads 3 --check-one-in 1 --json
+
+There were 1,171 players, and every player's whole view was checked. To overload the machine, a busy loop ran on each core for 35 s, beginning 5 s after the players began to enter.
+
+| Figure | Before 1 | 2 | 3 | After 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| `seed` | 1289793706 | 1181306228 | 43843381 | 2691645798 | 2789577021 | 2367485675 |
+| `wrong_answers` | 0 | 0 | 0 | 0 | 0 | 0 |
+| `misses` | 0 | 0 | 0 | 0 | 0 | 10 |
+| Times that a player lost their node | 2,598 | 2,911 | 2,570 | 3,123 | 2,738 | 2,847 |
+| `reply_p99_ms` | 96.77 | 27.15 | 29.68 | 30.50 | 27.33 | 31.06 |
+| `fault_reply_p99_ms` | 1484 | 1162 | 1137 | 1224 | 1737 | 683 |
+| `worst_gap_ms` | 2403 | 1816 | 1828 | 1982 | 3519 | 1406 |
+| `server_cores` | 2.85 | 2.72 | 2.62 | 2.87 | 2.85 | 2.60 |
+| `stolen_percent` | 1.23 | 0.65 | 0.34 | 0.29 | 0.42 | 0.11 |
+
+Nothing was lost or duplicated, and none of a run's 40 matches and 47 crossings was missed. The 10 misses were calls refused as overloaded.
+
+KN-4 did not show, but this does not close it. The earlier commit gave no wrong view either. The night was a quarter as long as in that page's attempts, and the overload was milder: their longest wait was over 24 s.
 
 ## What was not measured
 
