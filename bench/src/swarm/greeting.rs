@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
 use reprise_types::wire;
-use tungstenite::{Message, WebSocket};
+use tungstenite::{Bytes, Message, WebSocket};
 
 pub(crate) fn greet(socket: &mut WebSocket<impl Read + Write>) -> Result<Welcome> {
     socket.send(Message::binary(wire::encode(&ClientMessage::Hello {
@@ -15,13 +15,16 @@ pub(crate) fn greet(socket: &mut WebSocket<impl Read + Write>) -> Result<Welcome
         claim: Claim::Open { nonce: 0 },
         attachment: 1,
     })))?;
-    welcome_in(&socket.read()?.into_data())
-}
-
-fn welcome_in(mut frame: &[u8]) -> Result<Welcome> {
+    let mut frame = Bytes::new();
     loop {
-        match wire::take(&mut frame)? {
-            ServerMessage::TakesHashes => {}
+        while frame.is_empty() {
+            frame = socket.read()?.into_data();
+        }
+        let mut rest = &frame[..];
+        let message = wire::take(&mut rest)?;
+        frame = frame.slice(frame.len() - rest.len()..);
+        match message {
+            ServerMessage::TakesHashes | ServerMessage::Speaks(_) => {}
             ServerMessage::Welcome(welcome) => return Ok(*welcome),
             other => bail!("a guest was not welcomed: {other:?}"),
         }

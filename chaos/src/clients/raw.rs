@@ -224,6 +224,9 @@ impl Player {
                 | ServerMessage::TakesHashes
                 | ServerMessage::Kept(_)
                 | ServerMessage::Pong
+                | ServerMessage::Speaks(_)
+                | ServerMessage::Probed { .. }
+                | ServerMessage::CutOff(_)
                 | ServerMessage::Nodes(_) => {}
                 ServerMessage::Upgraded(upgraded) => self.upgrade(link, &upgraded)?,
                 ServerMessage::Reply { sequence, answer } if link.is_reloading => {

@@ -10,9 +10,9 @@ use reprise_limits::Principal;
 use reprise_query::{EventDelivery, merge_delta};
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
-use reprise_types::protocol::{ClientMessage, MINOR, NEWEST_MINOR, ServerMessage};
+use reprise_types::protocol::{ClientMessage, MINOR, NEWEST_MINOR, ServerMessage, Speaks};
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
+    Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId, wire,
 };
 
 use super::Gateway;
@@ -139,6 +139,11 @@ impl Gateway {
             minor,
         });
         self.slots.insert(id, slot);
+        if minor >= NEWEST_MINOR {
+            // It follows the upgrade at once, so the client has it a round trip before its welcome.
+            let speaks = wire::encode(&ServerMessage::Speaks(Speaks::PLAIN));
+            self.effects.push(Effect::SendClient(id, speaks.into()));
+        }
         self.keep_sweeping();
     }
 
@@ -166,7 +171,11 @@ impl Gateway {
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
         match (message, self.connections[slot].is_playing()) {
             (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
-                self.on_ping(slot);
+                self.on_ping(slot, &ServerMessage::Pong);
+            }
+            (ClientMessage::Probe { number }, _) if self.connections[slot].identity().is_some() => {
+                let time = u64::try_from(self.wall.0).unwrap_or_default();
+                self.on_ping(slot, &ServerMessage::Probed { number, time });
             }
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
@@ -189,7 +198,7 @@ impl Gateway {
             ) => {
                 self.on_hello(slot, token, claim, attachment)?;
             }
-            (_, false) | (ClientMessage::Ping, _) => {
+            (_, false) | (ClientMessage::Ping | ClientMessage::Probe { .. }, _) => {
                 return Err(ErrorCode::Malformed.because("say hello, then wait to be welcomed"));
             }
             (

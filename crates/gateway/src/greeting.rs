@@ -261,7 +261,7 @@ impl Gateway {
                 .urls_for(identity, world, &self.process.config),
         }));
         let knows_hashes = connection.minor >= HASHING_MINOR;
-        if knows_hashes {
+        if connection.minor == HASHING_MINOR {
             connection.outbox.say(&ServerMessage::TakesHashes);
         }
         connection.outbox.say_at(position, &welcome);

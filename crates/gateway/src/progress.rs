@@ -55,18 +55,18 @@ impl Gateway {
 
     /// A client that is behind gets the pong alone, and its changes go on being merged. So one that keeps
     /// pinging, as it does on a slow link or while its game loads a level, never fills its socket.
-    pub(super) fn on_ping(&mut self, slot: usize) {
+    pub(super) fn on_ping(&mut self, slot: usize, pong: &ServerMessage) {
         let (now, connection) = (self.now, &mut self.connections[slot]);
         let last = std::mem::replace(&mut connection.progress.pinged_at, now);
         let is_behind = connection.flow.behind_since(now).is_some();
         let has_room = connection.outbox.backlogged_since.is_none();
         if is_behind && has_room && now >= last + PROGRESS_INTERVAL {
             reached("node: a slow reader is sent a pong alone");
-            let pong = wire::encode(&ServerMessage::Pong);
+            let pong = wire::encode(pong);
             self.effects
                 .push(Effect::SendClient(connection.id, pong.into()));
         } else {
-            self.say(slot, &ServerMessage::Pong);
+            self.say(slot, pong);
         }
     }
 }

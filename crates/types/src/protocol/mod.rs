@@ -30,7 +30,8 @@ pub const MINOR: u32 = 1;
 /// From this one, a client reads [`ServerMessage::TakesHashes`] and [`ServerMessage::Kept`].
 pub const HASHING_MINOR: u32 = 2;
 
-/// From this one, a client gets each event once and in order, however many of its queries match.
+/// From this one, a client is sent [`ServerMessage::Speaks`] and all that comes after it in the list. It
+/// also gets each event once and in order, however many of its queries match.
 pub const NEWEST_MINOR: u32 = 3;
 
 /// From a client. It says `Hello`, and nothing else but `Ping` until it is welcomed.
@@ -86,6 +87,11 @@ pub enum ClientMessage {
     },
     /// A `Subscribe` whose added queries the client holds rows for. Rows that are right are not sent again.
     Resubscribe(Subscribe, HeldRows),
+    /// A `Ping` whose answer names it, so that it can be timed. For a node that has sent `Speaks`.
+    Probe {
+        /// Repeated in the answer.
+        number: u32,
+    },
 }
 
 impl ClientMessage {
@@ -191,10 +197,58 @@ pub enum ServerMessage {
     /// The `Subscribed` that comes next is a refusal for what this query now finds, and the others
     /// may load without it.
     Spoilt(QueryId),
-    /// This node takes `Resubscribe`. It comes just before the `Welcome` of a client of [`HASHING_MINOR`].
+    /// This node takes `Resubscribe`. It comes just before the `Welcome` of a client of just [`HASHING_MINOR`].
     TakesHashes,
     /// Comes just before the answer to a `Resubscribe`, unless that is resumed or refused.
     Kept(Kept),
+    /// The first message to a client of [`NEWEST_MINOR`], which does not wait for its hello.
+    Speaks(Speaks),
+    /// Answers a `Probe`.
+    Probed {
+        /// Which one.
+        number: u32,
+        /// The node's calendar, in microseconds since 1970.
+        time: u64,
+    },
+    /// Whether this copy has lost touch with its world. While it has, the view stands still and calls
+    /// wait. The connection stays open, and the client may open another meanwhile.
+    CutOff(bool),
+}
+
+/// What is in force on a connection, for everything that the node sends after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Speaks {
+    /// The lower of the client's minor version and the node's.
+    pub minor: u32,
+    /// How values are written.
+    pub encoding: Encoding,
+    /// What is done to frames.
+    pub compression: Compression,
+}
+
+impl Speaks {
+    /// For a client that asks for nothing but the newest minor version.
+    pub const PLAIN: Self = Self {
+        minor: NEWEST_MINOR,
+        encoding: Encoding::Plain,
+        compression: Compression::None,
+    };
+}
+
+/// How the game's values are written on a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// Packed, as the world stores them.
+    #[default]
+    Plain,
+}
+
+/// How a node's frames are compressed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Compression {
+    /// They are not.
+    #[default]
+    None,
 }
 
 impl ServerMessage {

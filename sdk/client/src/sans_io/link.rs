@@ -188,9 +188,14 @@ impl Core {
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
             ServerMessage::Spoilt(query) => self.view.spoilt.named = Some(query),
-            ServerMessage::TakesHashes => self.view.vouching.is_offered = true,
+            ServerMessage::TakesHashes | ServerMessage::Speaks(_) => self.view.vouching.is_offered = true,
             ServerMessage::Kept(kept) => self.view.vouching.kept = kept,
-            ServerMessage::Pong => self.watch.ponged(self.is_catching_up(), now),
+            ServerMessage::Pong | ServerMessage::Probed { .. } => self.watch.ponged(self.is_catching_up(), now),
+            ServerMessage::CutOff(false) => {}
+            ServerMessage::CutOff(true) => {
+                let reason = ErrorCode::Unavailable.because("the node is cut off from the world");
+                self.leave(reason, false, now);
+            }
             ServerMessage::Closing(error) => self.turned_away(error, now),
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
         }

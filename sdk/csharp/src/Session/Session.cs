@@ -185,6 +185,9 @@ namespace Reprise
                 case NodeMessage.Spoilt: View.Spoilt.Named = reader.Int(); break;
                 case NodeMessage.TakesHashes: View.MayVouch = true; break;
                 case NodeMessage.Kept: View.Kept = Kept.Read(reader); break;
+                case NodeMessage.Speaks: Speaks.Read(reader); View.MayVouch = true; break;
+                case NodeMessage.Probed: Probed.Read(reader); watch.Ponged(IsCatchingUp, Now); break;
+                case NodeMessage.CutOff: if (reader.Bool()) Leave(Unavailable("the node is cut off from the world")); break;
                 default: throw RepriseException.Malformed("a message is of an unknown kind");
             }
         }

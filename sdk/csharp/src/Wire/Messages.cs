@@ -57,7 +57,31 @@ namespace Reprise
         public long? ResumeFrom;
     }
 
-    internal enum NodeMessage { Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept }
+    internal enum NodeMessage
+    {
+        Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept,
+        Speaks, Probed, CutOff,
+    }
+
+    /// <summary>What is in force on a connection, for everything that the node sends after it.</summary>
+    internal sealed class Speaks
+    {
+        public int Minor;
+        public int Encoding;
+        public int Compression;
+
+        public static Speaks Read(Reader reader) =>
+            new Speaks { Minor = reader.Int(), Encoding = reader.Int(), Compression = reader.Int() };
+    }
+
+    internal sealed class Probed
+    {
+        public long Number;
+        /// <summary>The node's calendar, in microseconds since 1970.</summary>
+        public long Time;
+
+        public static Probed Read(Reader reader) => new Probed { Number = reader.Long(), Time = reader.Long() };
+    }
 
     /// <summary>What a swap that is not resumed spares the client.</summary>
     internal sealed class Kept

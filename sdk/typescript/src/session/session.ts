@@ -225,6 +225,7 @@ export class Session {
         this.view.spoilt.named = message.query;
         return;
       case "takesHashes":
+      case "speaks":
         this.view.mayVouch = true;
         return;
       case "kept":
@@ -232,7 +233,11 @@ export class Session {
         return;
       case "rows":
         return this.queries.answered(message.request, message.result);
+      case "cutOff":
+        if (message.isCutOff) this.#leave(unavailable("the node is cut off from the world"));
+        return;
       case "pong":
+      case "probed":
         return this.#watch.ponged(this.#awaitsMuch(link) || this.calls.areInDoubt, now);
       case "closing":
         return this.#turnedAway(link, message.error, now);

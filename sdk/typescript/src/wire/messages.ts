@@ -121,7 +121,10 @@ export type NodeMessage =
   | { kind: "upgraded"; upgrade: Upgrade }
   | { kind: "spoilt"; query: number }
   | { kind: "takesHashes" }
-  | { kind: "kept"; kept: Kept };
+  | { kind: "kept"; kept: Kept }
+  | { kind: "speaks"; minor: number; encoding: number; compression: number }
+  | { kind: "probed"; number: number; time: bigint }
+  | { kind: "cutOff"; isCutOff: boolean };
 
 export function readMessage(reader: Reader): NodeMessage {
   switch (reader.uint()) {
@@ -149,6 +152,17 @@ export function readMessage(reader: Reader): NodeMessage {
       return { kind: "takesHashes" };
     case 11:
       return { kind: "kept", kept: readKept(reader) };
+    case 12:
+      return {
+        kind: "speaks",
+        minor: reader.uint(),
+        encoding: reader.uint(),
+        compression: reader.uint(),
+      };
+    case 13:
+      return { kind: "probed", number: reader.uint(), time: reader.bigUint() };
+    case 14:
+      return { kind: "cutOff", isCutOff: reader.bool() };
     default:
       throw malformed("a message is of an unknown kind");
   }
