@@ -24,7 +24,7 @@ pub(crate) fn greet(socket: &mut WebSocket<impl Read + Write>) -> Result<Welcome
         let message = wire::take(&mut rest)?;
         frame = frame.slice(frame.len() - rest.len()..);
         match message {
-            ServerMessage::TakesHashes | ServerMessage::Speaks(_) => {}
+            ServerMessage::TakesHashes | ServerMessage::Speaks(_) | ServerMessage::Standing(_) => {}
             ServerMessage::Welcome(welcome) => return Ok(*welcome),
             other => bail!("a guest was not welcomed: {other:?}"),
         }

@@ -227,6 +227,7 @@ impl Player {
                 | ServerMessage::Speaks(_)
                 | ServerMessage::Probed { .. }
                 | ServerMessage::CutOff(_)
+                | ServerMessage::Standing(_)
                 | ServerMessage::Nodes(_) => {}
                 ServerMessage::Upgraded(upgraded) => self.upgrade(link, &upgraded)?,
                 ServerMessage::Reply { sequence, answer } if link.is_reloading => {

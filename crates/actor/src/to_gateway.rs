@@ -79,6 +79,8 @@ pub enum ToGateway {
     InvalidateViews,
     /// These feeds have given way to others, and get no more changes.
     Displaced(LaneId, Vec<FeedId>),
+    /// This node's link to a peer has come up, or gone down. It is sent as news of the directory.
+    Link(NodeId, bool),
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.

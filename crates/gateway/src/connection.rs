@@ -10,16 +10,16 @@ use reprise_limits::Principal;
 use reprise_query::{EventDelivery, merge_delta};
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
-use reprise_types::protocol::{ClientMessage, MINOR, NEWEST_MINOR, ServerMessage, Speaks};
+use reprise_types::protocol::{ClientMessage, NEWEST_MINOR, ServerMessage};
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId, wire,
+    Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
 };
 
 use super::Gateway;
 use super::backpressure::Unread;
 use super::calls::Calls;
 use super::flow_control::FlowControl;
-use super::greeting::Greeting;
+use super::greeting::{Greeting, out_of_turn};
 use super::outbox::Outbox;
 use super::pacing::Pace;
 use super::progress::Progress;
@@ -126,6 +126,7 @@ impl Gateway {
             return self.effects.push(Effect::CloseClient(id));
         }
         let ticket = self.issue_ticket(slot);
+        let listed = self.directory.world(&world);
         let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
         self.connections.insert(Connection {
             outbox: Outbox::default(),
@@ -140,9 +141,7 @@ impl Gateway {
         });
         self.slots.insert(id, slot);
         if minor >= NEWEST_MINOR {
-            // It follows the upgrade at once, so the client has it a round trip before its welcome.
-            let speaks = wire::encode(&ServerMessage::Speaks(Speaks::PLAIN));
-            self.effects.push(Effect::SendClient(id, speaks.into()));
+            self.introduce(slot, listed);
         }
         self.keep_sweeping();
     }
@@ -181,12 +180,6 @@ impl Gateway {
                 self.hang_up(slot);
                 self.remove(slot, true);
             }
-            (ClientMessage::Hello { .. }, _) if self.connections[slot].minor < MINOR => {
-                return Err(ErrorCode::UnsupportedVersion.because(format!(
-                    "update this client, or if it is written by hand, add `?minor={NEWEST_MINOR}` to \
-                     its URL (see docs/reference/protocol.md)"
-                )));
-            }
             (
                 ClientMessage::Hello {
                     token,
@@ -195,11 +188,15 @@ impl Gateway {
                     ..
                 },
                 _,
-            ) => {
-                self.on_hello(slot, token, claim, attachment)?;
+            ) => self.on_hello(slot, token, claim, attachment)?,
+            (ClientMessage::Subscribe(subscribe), false) => {
+                self.keep_early_view(slot, subscribe, None)?;
+            }
+            (ClientMessage::Resubscribe(subscribe, held), false) => {
+                self.keep_early_view(slot, subscribe, Some(held))?;
             }
             (_, false) | (ClientMessage::Ping | ClientMessage::Probe { .. }, _) => {
-                return Err(ErrorCode::Malformed.because("say hello, then wait to be welcomed"));
+                return Err(out_of_turn());
             }
             (
                 ClientMessage::Call {
@@ -457,6 +454,7 @@ impl Gateway {
             ..
         } = self.connections.remove(slot);
         self.slots.remove(&id);
+        self.spares.forget(slot);
         self.leases.end(ticket);
         self.planning.forget(ticket);
 

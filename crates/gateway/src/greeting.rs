@@ -12,9 +12,12 @@ use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
 use reprise_limits::{Principal, Retry};
 use reprise_types::input::{Attach, Claim, Input};
-use reprise_types::protocol::{HASHING_MINOR, ServerMessage, Welcome};
+use reprise_types::limits::MAX_GREETING_BYTES;
+use reprise_types::protocol::{
+    HASHING_MINOR, HeldRows, MINOR, NEWEST_MINOR, ServerMessage, Subscribe, Welcome,
+};
 use reprise_types::{
-    Bytes, Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId,
+    Bytes, Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId, wire,
 };
 use reprise_world::limits::EXPIRY_STEP;
 
@@ -42,6 +45,12 @@ pub(super) struct Greeting {
     /// Set once the claim is on its way.
     world: Option<WorldId>,
     pub retry: Retry,
+    /// The view that it has asked for without waiting to be welcomed, which saves it a round trip.
+    early_view: Option<(Subscribe, Option<HeldRows>)>,
+}
+
+pub(super) fn out_of_turn() -> Error {
+    ErrorCode::Malformed.because("say hello, then wait to be welcomed")
 }
 
 impl Greeting {
@@ -57,6 +66,7 @@ impl Greeting {
             may_call: false,
             world: None,
             retry: Retry::default(),
+            early_view: None,
         }
     }
 
@@ -96,6 +106,13 @@ impl Gateway {
         claim: Claim,
         attachment: u64,
     ) -> Result<(), Error> {
+        if self.connections[slot].minor < MINOR {
+            return Err(ErrorCode::UnsupportedVersion.because(format!(
+                "update this client, or if it is written by hand, add `?minor={NEWEST_MINOR}` to \
+                 its URL (see docs/reference/protocol.md)"
+            )));
+        }
+        self.spares.forget(slot);
         let ticket = self.connections[slot].ticket;
         let origin = self.process.origin(ticket);
         let greeting = match &mut self.connections[slot].stage {
@@ -134,6 +151,28 @@ impl Gateway {
             self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
         }
         Ok(())
+    }
+
+    pub(super) fn keep_early_view(
+        &mut self,
+        slot: usize,
+        subscribe: Subscribe,
+        held: Option<HeldRows>,
+    ) -> Result<(), Error> {
+        let connection = &mut self.connections[slot];
+        let may_ask = connection.minor >= NEWEST_MINOR && connection.identity().is_some();
+        let view = (subscribe, held);
+        match &mut connection.stage {
+            Stage::Greeting(greeting)
+                if may_ask
+                    && greeting.early_view.is_none()
+                    && wire::encode(&view).len() <= MAX_GREETING_BYTES =>
+            {
+                greeting.early_view = Some(view);
+                Ok(())
+            }
+            _ => Err(out_of_turn()),
+        }
     }
 
     pub(super) fn on_located(&mut self, slot: usize) {
@@ -241,6 +280,7 @@ impl Gateway {
             ..
         } = greeting.attach.take().expect("it said hello");
         let principal = Principal::new(identity, greeting.address);
+        let early_view = greeting.early_view.take();
         self.routes
             .get(world)
             .traffic
@@ -288,5 +328,10 @@ impl Gateway {
         }));
         self.schedule_heartbeat(slot);
         self.hurry(slot);
+        if let Some((subscribe, held)) = early_view
+            && let Err(error) = self.on_subscribe(slot, subscribe, held)
+        {
+            self.close(slot, error);
+        }
     }
 }

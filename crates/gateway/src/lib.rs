@@ -27,6 +27,7 @@ mod retry;
 mod schedule;
 mod shedding;
 mod signatures;
+mod spares;
 mod standing_wait;
 mod switch;
 mod unsent;
@@ -56,6 +57,7 @@ use self::pacing::Rounds;
 use self::planning::Planning;
 use self::retraction::Trust;
 use self::schedule::Schedule;
+use self::spares::Spares;
 use self::unsent::InSockets;
 use self::whereabouts::UnreadyCopies;
 use self::world_route::WorldRoute;
@@ -91,6 +93,7 @@ pub struct Gateway {
     sweep_at: Option<Moment>,
     client_drain: ClientDrain,
     unready: UnreadyCopies,
+    spares: Spares,
 }
 
 #[derive(Default)]
@@ -220,6 +223,7 @@ impl Gateway {
             sweep_at: None,
             client_drain: ClientDrain::default(),
             unready: UnreadyCopies::default(),
+            spares: Spares::default(),
         }
     }
 
@@ -233,6 +237,7 @@ impl Gateway {
             ToGateway::LeftLane(ticket) => self.on_left_lane(world, ticket),
             ToGateway::JoinedLane(change) => self.on_joined_lane(world, *change),
             ToGateway::WakeViewsAt(at) => self.rounds.wake_views_at(world, at),
+            ToGateway::Link(peer, is_up) => self.on_link(peer, is_up),
             ToGateway::Listed(directory) => self.on_listed(directory),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(catalog_version, _)
@@ -276,6 +281,7 @@ impl Gateway {
 
         let reign = |status: &Status| status.primary.map(|primary| (status.epoch, primary));
         let old = self.routes.get(world).status.replace(status.clone());
+        self.tell_spares(world);
 
         if let Some(refusal) = &status.refusal {
             let notice = |status: &Status| status.refusal.as_ref().map(|_| status.notice);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Done, Effect, Now, Report};
+use reprise_actor::{Done, Effect, Now, Report, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
@@ -379,6 +379,8 @@ impl Replicator {
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
             self.report_link(peer, up, effects);
+            let news = || ToGateway::Link(peer, up);
+            (self.host.process).tell_gateways(WorldId::DIRECTORY, effects, news);
             self.tell_fleet(FleetEvent::LinkChanged, now, effects);
             self.wake_for_peer(peer);
         }

@@ -17,8 +17,8 @@ use crate::limits::MAX_COLUMNS;
 use crate::schema::check::check_type;
 use crate::upgrade::Source;
 use crate::{
-    Answer, Error, ErrorCode, Field, Identity, Malformed, Position, QueryId, RequestId, Schema,
-    Sequence, SessionId, TableId, wire, write_length,
+    Answer, Error, ErrorCode, Field, Identity, Malformed, NodeId, Position, QueryId, RequestId,
+    Schema, Sequence, SessionId, TableId, wire, write_length,
 };
 
 /// The version that this build speaks.
@@ -34,7 +34,8 @@ pub const HASHING_MINOR: u32 = 2;
 /// also gets each event once and in order, however many of its queries match.
 pub const NEWEST_MINOR: u32 = 3;
 
-/// From a client. It says `Hello`, and nothing else but `Ping` until it is welcomed.
+/// From a client. It says `Hello`, and then only pings until it is welcomed. A node that has sent `Speaks`
+/// also takes one change of view meanwhile.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage {
     /// Signs in and claims a session.
@@ -213,6 +214,17 @@ pub enum ServerMessage {
     /// Whether this copy has lost touch with its world. While it has, the view stands still and calls
     /// wait. The connection stays open, and the client may open another meanwhile.
     CutOff(bool),
+    /// For a client that has not said hello, whenever this differs from what it was last told.
+    Standing(Standing),
+}
+
+/// What a client that already has a connection needs, to decide whether to move to this one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether this node's copy of the world is known to be turning clients away.
+    pub is_refusing: bool,
+    /// The nodes with copies of the world that this one has lost touch with.
+    pub unreachable: Vec<NodeId>,
 }
 
 /// What is in force on a connection, for everything that the node sends after it.
@@ -224,15 +236,20 @@ pub struct Speaks {
     pub encoding: Encoding,
     /// What is done to frames.
     pub compression: Compression,
+    /// Which node this is, whatever URL it was reached by.
+    pub node: NodeId,
 }
 
 impl Speaks {
     /// For a client that asks for nothing but the newest minor version.
-    pub const PLAIN: Self = Self {
-        minor: NEWEST_MINOR,
-        encoding: Encoding::Plain,
-        compression: Compression::None,
-    };
+    pub fn plain(node: NodeId) -> Self {
+        Self {
+            minor: NEWEST_MINOR,
+            encoding: Encoding::Plain,
+            compression: Compression::None,
+            node,
+        }
+    }
 }
 
 /// How the game's values are written on a connection.

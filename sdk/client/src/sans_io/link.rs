@@ -188,10 +188,14 @@ impl Core {
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
             ServerMessage::Spoilt(query) => self.view.spoilt.named = Some(query),
-            ServerMessage::TakesHashes | ServerMessage::Speaks(_) => self.view.vouching.is_offered = true,
+            ServerMessage::TakesHashes | ServerMessage::Speaks(_) => {
+                self.view.vouching.is_offered = true
+            }
             ServerMessage::Kept(kept) => self.view.vouching.kept = kept,
-            ServerMessage::Pong | ServerMessage::Probed { .. } => self.watch.ponged(self.is_catching_up(), now),
-            ServerMessage::CutOff(false) => {}
+            ServerMessage::Pong | ServerMessage::Probed { .. } => {
+                self.watch.ponged(self.is_catching_up(), now)
+            }
+            ServerMessage::CutOff(false) | ServerMessage::Standing(_) => {}
             ServerMessage::CutOff(true) => {
                 let reason = ErrorCode::Unavailable.because("the node is cut off from the world");
                 self.leave(reason, false, now);

@@ -188,6 +188,7 @@ namespace Reprise
                 case NodeMessage.Speaks: Speaks.Read(reader); View.MayVouch = true; break;
                 case NodeMessage.Probed: Probed.Read(reader); watch.Ponged(IsCatchingUp, Now); break;
                 case NodeMessage.CutOff: if (reader.Bool()) Leave(Unavailable("the node is cut off from the world")); break;
+                case NodeMessage.Standing: Standing.Read(reader); break;
                 default: throw RepriseException.Malformed("a message is of an unknown kind");
             }
         }

@@ -60,7 +60,7 @@ namespace Reprise
     internal enum NodeMessage
     {
         Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept,
-        Speaks, Probed, CutOff,
+        Speaks, Probed, CutOff, Standing,
     }
 
     /// <summary>What is in force on a connection, for everything that the node sends after it.</summary>
@@ -69,9 +69,21 @@ namespace Reprise
         public int Minor;
         public int Encoding;
         public int Compression;
+        public ulong Node;
 
         public static Speaks Read(Reader reader) =>
-            new Speaks { Minor = reader.Int(), Encoding = reader.Int(), Compression = reader.Int() };
+            new Speaks { Minor = reader.Int(), Encoding = reader.Int(), Compression = reader.Int(), Node = reader.Uint() };
+    }
+
+    /// <summary>What a client that already has a connection needs, to decide whether to move to this one.</summary>
+    internal sealed class Standing
+    {
+        public bool IsRefusing;
+        /// <summary>The nodes that this one has lost touch with.</summary>
+        public IReadOnlyList<ulong> Unreachable = new ulong[0];
+
+        public static Standing Read(Reader reader) =>
+            new Standing { IsRefusing = reader.Bool(), Unreachable = reader.List(it => it.Uint()) };
     }
 
     internal sealed class Probed

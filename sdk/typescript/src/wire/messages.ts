@@ -122,9 +122,10 @@ export type NodeMessage =
   | { kind: "spoilt"; query: number }
   | { kind: "takesHashes" }
   | { kind: "kept"; kept: Kept }
-  | { kind: "speaks"; minor: number; encoding: number; compression: number }
+  | { kind: "speaks"; minor: number; encoding: number; compression: number; node: bigint }
   | { kind: "probed"; number: number; time: bigint }
-  | { kind: "cutOff"; isCutOff: boolean };
+  | { kind: "cutOff"; isCutOff: boolean }
+  | { kind: "standing"; isRefusing: boolean; unreachable: bigint[] };
 
 export function readMessage(reader: Reader): NodeMessage {
   switch (reader.uint()) {
@@ -158,11 +159,18 @@ export function readMessage(reader: Reader): NodeMessage {
         minor: reader.uint(),
         encoding: reader.uint(),
         compression: reader.uint(),
+        node: reader.bigUint(),
       };
     case 13:
       return { kind: "probed", number: reader.uint(), time: reader.bigUint() };
     case 14:
       return { kind: "cutOff", isCutOff: reader.bool() };
+    case 15:
+      return {
+        kind: "standing",
+        isRefusing: reader.bool(),
+        unreachable: reader.list(() => reader.bigUint()),
+      };
     default:
       throw malformed("a message is of an unknown kind");
   }
