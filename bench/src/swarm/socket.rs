@@ -151,9 +151,20 @@ impl Socket {
         now: Moment,
     ) {
         match step {
-            Ok(open) => {
-                self.state = State::Open(Box::new(open));
+            Ok(mut open) => {
                 core.handle_opened(self.link, now);
+                // The library may have read the node's first words along with its answer to the upgrade.
+                let end = loop {
+                    match open.read() {
+                        Ok(Message::Binary(frame)) => core.handle_frame(self.link, frame, now),
+                        Ok(_) => {}
+                        Err(error) => break error,
+                    }
+                };
+                if !would_block(&end) {
+                    core.handle_closed(self.link);
+                }
+                self.state = State::Open(Box::new(open));
             }
             Err(HandshakeError::Interrupted(opening)) => {
                 self.state = State::Opening(Box::new(opening));
