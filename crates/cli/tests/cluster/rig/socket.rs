@@ -156,6 +156,10 @@ impl Socket {
         let mut rest = &frame[..];
         let take = || (!rest.is_empty()).then(|| wire::take(&mut rest).unwrap());
         let messages = Vec::from_iter(std::iter::from_fn(take));
+        // These come unasked, in frames of their own.
+        if let [ServerMessage::Speaks(_) | ServerMessage::Standing(_), ..] = messages[..] {
+            return self.receive();
+        }
         if let Some(ServerMessage::Closing(reason)) = messages.last() {
             self.reason = Some(reason.clone());
         }
