@@ -59,6 +59,8 @@ enum Scenario {
     Failover(scenarios::failover::Plan),
     /// 400 worlds of every size on 12 nodes, and then the loss of a node
     Fleet(scenarios::fleet::Plan),
+    /// Larger and larger slices of a launch night on 3 nodes, to find the players that a core holds
+    FleetCapacity(scenarios::fleet::capacity::Plan),
     /// 20,000 worlds with no players on 6 nodes, some of which are then woken
     IdleFleet(scenarios::fleet::idle_fleet::Plan),
     /// 1,000 worlds and ten new matches a second, through a rollout, the loss of a zone and a reboot
@@ -214,6 +216,9 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
             options,
             seed,
         ),
+        Scenario::FleetCapacity(plan) => {
+            measure(|options, seed| plan.run(options, seed), options, seed)
+        }
         Scenario::IdleFleet(plan) => {
             measure(|options, seed| plan.run(options, seed), options, seed)
         }

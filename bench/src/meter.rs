@@ -233,7 +233,7 @@ pub(crate) fn with_stolen_time(scenario: impl FnOnce() -> Result<Report>) -> Res
     Ok(report)
 }
 
-fn report_stolen(percent: f64, report: &mut Report) {
+pub(crate) fn report_stolen(percent: f64, report: &mut Report) {
     report.add("stolen_percent", percent, "by the host; at most 0.5");
     let counts = percent <= MOST_STOLEN_PERCENT;
     report.add("counts", counts, "or too much was stolen");

@@ -1,7 +1,7 @@
 //! Where a scenario runs: the standard set-up, or a cluster that is already running elsewhere.
 
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Options;
 use crate::backup::Backup;
+use crate::swarm::Crew;
 
 pub(crate) const STANDARD_NODES: usize = 3;
 /// With these, each stage of a busy world can have a core of its own.
@@ -44,6 +45,8 @@ pub(crate) struct GeneratorSetup {
     /// The cores that the players have to themselves, if they do. Each gets one thread, which never sleeps.
     pub(crate) cores: Vec<usize>,
     pub(crate) seconds: Option<u64>,
+    /// The threads on those cores, if all of a fleet's worlds share them.
+    pub(crate) crew: Option<Arc<Crew>>,
 }
 
 /// All that a guest needs to know to find a world.
@@ -63,6 +66,7 @@ impl GeneratorSetup {
             check_one_in: options.check_one_in.unwrap_or(1),
             seconds: options.seconds,
             cores: Vec::new(),
+            crew: None,
         }
     }
 }
@@ -191,6 +195,7 @@ impl Venue {
                 check_one_in: self.generator.check_one_in,
                 seconds: self.generator.seconds,
                 cores: Vec::new(),
+                crew: self.generator.crew.clone(),
             },
             only_node: None,
             backup: None,

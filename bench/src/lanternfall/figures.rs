@@ -147,8 +147,14 @@ impl History {
 
     /// How long watchers waited for the actions of a stretch.
     pub(crate) fn watcher_waits(&self, window: &Window) -> Latencies {
+        self.watcher_waits_and_misses(window).0
+    }
+
+    /// The same, and how many updates never came.
+    pub(crate) fn watcher_waits_and_misses(&self, window: &Window) -> (Latencies, u64) {
         let effects = self.effects.iter().filter(|it| window.contains(&it.due));
-        Audience::of(effects, &self.notes).waits
+        let audience = Audience::of(effects, &self.notes);
+        (audience.waits, audience.misses)
     }
 
     pub(crate) fn findings(&self) -> &Findings {

@@ -14,6 +14,7 @@ pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
 pub(crate) mod rush;
+mod search;
 pub(crate) mod shapes;
 pub(crate) mod thinkers;
 pub(crate) mod timers;

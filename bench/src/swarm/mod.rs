@@ -1,6 +1,7 @@
 //! Thousands of clients on a few threads, each with the real client's core and its own WebSocket.
 
 mod alarm;
+mod crew;
 mod door;
 mod frames;
 mod greeting;
@@ -10,17 +11,18 @@ mod worker;
 
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
-use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, bail};
 use reprise_client::{Core, Event};
 use reprise_harness::{MachineTime, Usage};
 use reprise_types::{Bytes, Moment};
 
 use crate::meter::GeneratorUsage;
 use crate::venue::Venue;
+pub(crate) use crew::Crew;
 pub(crate) use door::{Door, Secured};
 pub(crate) use greeting::greet;
 use notebook::Notebook;
@@ -69,8 +71,17 @@ pub(crate) trait Bot: Send + 'static {
 pub(crate) struct Swarm<B: Bot> {
     control: Arc<Control>,
     notes: Vec<Arc<Mutex<Notebook<B::Notes>>>>,
-    threads: Vec<JoinHandle<Result<()>>>,
+    /// How each worker ended, once it has.
+    endings: Vec<Receiver<Result<()>>>,
     bots: PhantomData<B>,
+}
+
+/// Where one share of a swarm's bots is played.
+#[derive(Clone, Copy)]
+pub(crate) enum Seating<'a> {
+    /// On a thread of its own, which may have a core of its own.
+    Thread(Option<usize>),
+    Crew(&'a Crew),
 }
 
 #[derive(Default)]
@@ -85,13 +96,17 @@ struct Control {
 
 impl<B: Bot> Swarm<B> {
     pub(crate) fn start(venue: &Venue, bots: impl IntoIterator<Item = B>) -> Result<Self> {
-        Self::start_at(&Door::of(venue)?, &vec![None; venue.threads], bots)
+        Self::start_at(
+            &Door::of(venue)?,
+            &vec![Seating::Thread(None); venue.threads],
+            bots,
+        )
     }
 
-    /// Each of the `threads` may have a core of its own.
+    /// The bots are dealt out evenly among the `threads`.
     pub(crate) fn start_at(
         door: &Door,
-        threads: &[Option<usize>],
+        threads: &[Seating<'_>],
         bots: impl IntoIterator<Item = B>,
     ) -> Result<Self> {
         let mut shares: Vec<Vec<B>> = threads.iter().map(|_| Vec::new()).collect();
@@ -102,15 +117,33 @@ impl<B: Bot> Swarm<B> {
         let mut swarm = Self {
             control: Arc::default(),
             notes: Vec::new(),
-            threads: Vec::new(),
+            endings: Vec::new(),
             bots: PhantomData,
         };
-        for (bots, &core) in shares.into_iter().zip(threads) {
-            let worker = Worker::new(bots, door.clone(), swarm.control.clone())?;
+        for (bots, &seating) in shares.into_iter().zip(threads) {
+            let count = bots.len();
+            let mut worker = Worker::new(bots, door.clone(), swarm.control.clone())?;
             let notes = Arc::<Mutex<Notebook<B::Notes>>>::default();
             swarm.notes.push(notes.clone());
-            let thread = std::thread::Builder::new().name("bots".to_owned());
-            (swarm.threads).push(thread.spawn(move || worker.run(core, &notes))?);
+            let (ended, ending) = mpsc::channel();
+            swarm.endings.push(ending);
+            match seating {
+                Seating::Thread(core) => {
+                    let thread = std::thread::Builder::new().name("bots".to_owned());
+                    thread.spawn(move || ended.send(worker.run(core, &notes)))?;
+                }
+                Seating::Crew(crew) => {
+                    let mut events = worker::events();
+                    let task = move || match worker.glance(&mut events, &notes) {
+                        Ok(true) => true,
+                        end => {
+                            _ = ended.send(end.map(drop));
+                            false
+                        }
+                    };
+                    crew.assign(count, Box::new(task))?;
+                }
+            }
         }
         Ok(swarm)
     }
@@ -134,10 +167,15 @@ impl<B: Bot> Swarm<B> {
     /// Lets calls settle, has every bot leave, and returns the rest of the notes.
     pub(crate) fn finish(mut self) -> Result<Vec<B::Notes>> {
         self.control.is_draining.store(true, Ordering::Relaxed);
-        let drained = || (self.threads.iter().all(JoinHandle::is_finished)).then_some(());
-        reprise_harness::wait_for("the last calls to settle", DRAIN_TIMEOUT, drained)?;
-        for thread in self.threads.drain(..) {
-            thread.join().map_err(|_| anyhow!("a bot panicked"))??;
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        for ending in self.endings.drain(..) {
+            match ending.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(result) => result?,
+                Err(RecvTimeoutError::Disconnected) => bail!("a bot panicked"),
+                Err(RecvTimeoutError::Timeout) => {
+                    bail!("waited {DRAIN_TIMEOUT:?} for the last calls to settle")
+                }
+            }
         }
         Ok(self.take_notes())
     }

@@ -29,7 +29,7 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 const NAP: Duration = Duration::from_micros(100);
 
 /// The least time between the polls of a thread that has a core. Each takes a lock that a node's `send` needs.
-const POLL_GAP: Duration = Duration::from_micros(50);
+pub(super) const POLL_GAP: Duration = Duration::from_micros(50);
 
 pub(super) struct Worker<B> {
     seats: Vec<Seat<B>>,
@@ -58,6 +58,17 @@ enum Phase {
     Playing,
     Draining,
     Stopped,
+}
+
+/// Room for the sockets of one turn.
+pub(super) fn events() -> Events {
+    Events::with_capacity(SOCKETS_PER_TURN)
+}
+
+pub(super) fn spin_until(moment: Moment) {
+    while clock::now() < moment {
+        (0..64).for_each(|_| std::hint::spin_loop());
+    }
 }
 
 impl<B: Bot> Worker<B> {
@@ -90,18 +101,8 @@ impl<B: Bot> Worker<B> {
         if let Some(core) = core {
             reprise_harness::keep_to_cores(&[core])?;
         }
-        let mut events = Events::with_capacity(SOCKETS_PER_TURN);
-        loop {
-            let mut notebook = notebook.lock().expect("nothing else panics with the notes");
-            let notes = notebook.page(clock::now());
-            self.follow_phase(notes);
-            self.read_sockets(&events, notes);
-            self.fire_timers(notes);
-            drop(notebook);
-
-            if self.phase != Phase::Playing && self.seats.iter().all(|it| it.core.is_none()) {
-                return Ok(());
-            }
+        let mut events = events();
+        while self.take_turn(&events, notebook) {
             let waited = match core {
                 Some(_) => self.spin(&mut events),
                 None => self.wait(&mut events),
@@ -111,15 +112,41 @@ impl<B: Bot> Worker<B> {
                 _ => {}
             }
         }
+        Ok(())
+    }
+
+    /// Does what there is to do now, for a thread that has other workers too. Says whether any bot is left.
+    pub(super) fn glance(
+        &mut self,
+        events: &mut Events,
+        notebook: &Mutex<Notebook<B::Notes>>,
+    ) -> Result<bool> {
+        // A large world has more sockets ready than one turn reads.
+        for _ in 0..self.seats.len().div_ceil(SOCKETS_PER_TURN).max(1) {
+            match self.poll.poll(events, Some(Duration::ZERO)) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+                _ if !self.take_turn(events, notebook) => return Ok(false),
+                _ if events.iter().count() < SOCKETS_PER_TURN => break,
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+
+    /// Says whether any bot is left.
+    fn take_turn(&mut self, events: &Events, notebook: &Mutex<Notebook<B::Notes>>) -> bool {
+        let mut notebook = notebook.lock().expect("nothing else panics with the notes");
+        let notes = notebook.page(clock::now());
+        self.follow_phase(notes);
+        self.read_sockets(events, notes);
+        self.fire_timers(notes);
+        self.phase == Phase::Playing || self.seats.iter().any(|it| it.core.is_some())
     }
 
     /// As [`wait`](Self::wait), for a thread that has a core to itself. No node ever has to wake it.
     fn spin(&mut self, events: &mut Events) -> io::Result<()> {
         if events.iter().count() < SOCKETS_PER_TURN {
-            let until = self.polled_at + POLL_GAP;
-            while clock::now() < until {
-                (0..64).for_each(|_| std::hint::spin_loop());
-            }
+            spin_until(self.polled_at + POLL_GAP);
         }
         self.polled_at = clock::now();
         self.poll.poll(events, Some(Duration::ZERO))

@@ -162,7 +162,7 @@ impl Generator {
         }
         Ok(Self {
             opening: assignment.opening,
-            own: Share::start(&assignment)?,
+            own: Share::start(&assignment, setup.crew.as_deref())?,
             others: others.into_iter().map(Mutex::new).collect(),
         })
     }

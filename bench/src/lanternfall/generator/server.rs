@@ -49,7 +49,7 @@ fn serve_run(mut channel: Channel) -> Result<()> {
                 answer(channel, Ok(()))
             }
             Request::Start(assignment) => {
-                let started = Share::start(&assignment);
+                let started = Share::start(&assignment, None);
                 answer(channel, started.map(|it| share = Some(it)))
             }
             Request::Obey(order) => answer(channel, playing.map(|it| it.obey(&order))),

@@ -15,7 +15,7 @@ use crate::lanternfall::map::Map;
 use crate::lanternfall::market::Market;
 use crate::lanternfall::notes::{Notes, Visit};
 use crate::lanternfall::player::Player;
-use crate::swarm::{Door, Swarm};
+use crate::swarm::{Crew, Door, Seating, Swarm};
 use crate::venue::{self, PLAYERS_PER_THREAD};
 
 pub(super) struct Share {
@@ -47,7 +47,7 @@ impl Commons {
 }
 
 impl Share {
-    pub(super) fn start(assignment: &Assignment) -> Result<Self> {
+    pub(super) fn start(assignment: &Assignment, crew: Option<&Crew>) -> Result<Self> {
         let &Assignment { number, shares, .. } = assignment;
         let commons = Arc::new(Commons {
             config: assignment.directions.guest(),
@@ -80,9 +80,10 @@ impl Share {
 
         let needed = players.len().div_ceil(PLAYERS_PER_THREAD);
         let threads = (assignment.threads).unwrap_or(needed.clamp(1, venue::cores()));
-        let threads = match &assignment.cores[..] {
-            [] => vec![None; threads],
-            cores => cores.iter().copied().map(Some).collect(),
+        let threads = match (crew, &assignment.cores[..]) {
+            (Some(crew), _) => vec![Seating::Crew(crew); threads],
+            (None, []) => vec![Seating::Thread(None); threads],
+            (None, cores) => Vec::from_iter(cores.iter().map(|&it| Seating::Thread(Some(it)))),
         };
         let swarm = Swarm::start_at(&Door::to(&assignment.directions)?, &threads, players)?;
         Ok(Self { swarm, commons })

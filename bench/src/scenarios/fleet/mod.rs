@@ -2,6 +2,7 @@
 //! loss of a node.
 
 mod atlas;
+pub(crate) mod capacity;
 mod figures;
 mod idle;
 pub(crate) mod idle_fleet;

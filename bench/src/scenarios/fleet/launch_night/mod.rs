@@ -4,7 +4,7 @@
 mod crossings;
 mod night;
 mod overseer;
-mod shape;
+pub(super) mod shape;
 mod tally;
 mod timetable;
 
@@ -135,7 +135,7 @@ impl Plan {
             )
         };
         eprintln!("Making {} worlds", realms.len());
-        each(&realms, WORLDS_AT_ONCE, |it| build(fleet, it, module))?;
+        each(&realms, WORLDS_AT_ONCE, |it| build(fleet, it, module, None))?;
         if self.number == 0 {
             fleet.cluster.publish(&template.name, module)?;
             template.build_with(fleet, options.gb.unwrap_or(0.0))?;
@@ -184,7 +184,13 @@ fn start(options: &Options) -> Result<Venue> {
     }
 }
 
-fn build(fleet: &Venue, realm: &Realm, module: &[u8]) -> Result<()> {
+/// Makes a lasting world, with its usual state unless given so many gigabytes.
+pub(super) fn build(
+    fleet: &Venue,
+    realm: &Realm,
+    module: &[u8],
+    gigabytes: Option<f64>,
+) -> Result<()> {
     let post = |route, body| {
         insist(
             &fleet.cluster,
@@ -194,7 +200,10 @@ fn build(fleet: &Venue, realm: &Realm, module: &[u8]) -> Result<()> {
         )
     };
     post("publish", module)?;
-    realm.build(fleet)?;
+    match gigabytes {
+        Some(gigabytes) => realm.build_with(fleet, gigabytes)?,
+        None => realm.build(fleet)?,
+    }
     let Some(every) = WEATHER_FOR_ONE.checked_div(realm.players) else {
         return Ok(());
     };

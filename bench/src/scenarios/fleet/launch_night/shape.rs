@@ -60,6 +60,33 @@ impl Shape {
     }
 }
 
+/// The players of every n-th inhabited world and match of the target's night, the most first. That n, which need
+/// not be whole, is the largest that gives at least so many players.
+pub(in crate::scenarios::fleet) fn slice(players: u32) -> Vec<u32> {
+    let match_length = Duration::from_secs(30);
+    let night = Shape::new(TARGET.0, None, 1.0, match_length);
+    let inhabited = &night.worlds[..night.worlds.partition_point(|&it| it > 0)];
+    let matches = night.matches_per_s * match_length.as_secs_f64();
+    let every = |n: f64| {
+        // Beginning here gives the slice about an n-th of the players, though a few worlds have many.
+        let ranks = (0..).map(|it| (n * (f64::from(it) + 5.0 / 6.0)) as usize);
+        let worlds = ranks.map_while(|rank| inhabited.get(rank.saturating_sub(1)).copied());
+        let mut sizes = Vec::from_iter(worlds);
+        sizes.extend(std::iter::repeat_n(MATCH_PLAYERS, (matches / n) as usize));
+        sizes
+    };
+
+    let hundredths = Vec::from_iter((100..=100 * inhabited.len() as u32).rev());
+    let every = |hundredths: u32| every(f64::from(hundredths) / 100.0);
+    let too_few = hundredths.partition_point(|&it| every(it).iter().sum::<u32>() < players);
+    let mut sizes = every(hundredths.get(too_few).copied().unwrap_or(100));
+    // The next n may give a good many more, since the largest world grows in steps.
+    let spare = sizes.iter().sum::<u32>().saturating_sub(players);
+    sizes[0] -= spare.min(sizes[0] - 1);
+    sizes.sort_by_key(|&it| std::cmp::Reverse(it));
+    sizes
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -74,6 +101,18 @@ mod tests {
         assert_eq!((night.worlds.len(), night.matches_per_s), (1000, 10.0));
         assert!((1500..1510).contains(&night.worlds[0]));
         assert_eq!(night.worlds[299..301], [5, 0]);
+    }
+
+    #[test]
+    fn a_slice_has_just_so_many_players_in_worlds_like_the_nights() {
+        for players in [300, 3715, 7800, 11_400, 36_000] {
+            assert_eq!(slice(players).iter().sum::<u32>(), players);
+        }
+        // About every 49th world and match.
+        let sizes = slice(3715);
+        assert!((135..145).contains(&sizes.len()));
+        assert!((700..800).contains(&sizes[0]));
+        assert_eq!(sizes.last(), Some(&5));
     }
 
     #[test]
