@@ -231,7 +231,8 @@ always_checked='test(=the_first_seeds_keep_every_promise) | package(reprise-cli)
     | binary_id(reprise-replication::scenarios) - test(/^histories::|no_cut_or_reboot_has|gives_no_room_and_keeps_none/)'
 
 # What takes too long for `check`, even when its package has changed.
-never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_promise) | binary_id(reprise-model::bounded)'
+never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_promise) | binary_id(reprise-model::bounded)
+    | binary_id(reprise-client::replay)'
 
 check() {
     local files package packages

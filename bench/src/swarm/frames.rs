@@ -25,6 +25,10 @@ pub(super) struct Frames {
 }
 
 impl Frames {
+    pub(super) fn is_part_way(&self) -> bool {
+        !self.partial.is_empty() || !self.fragments.is_empty()
+    }
+
     /// Gives `take` all that these bytes complete. An error means that the connection is over.
     pub(super) fn read(&mut self, fresh: &[u8], mut take: impl FnMut(Received<'_>)) -> Result<()> {
         let mut joined = mem::take(&mut self.partial);

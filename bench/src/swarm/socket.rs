@@ -18,7 +18,7 @@ use super::{Door, Secured};
 type Handshake = ClientHandshake<Secured<Stream>>;
 
 pub(super) struct Socket {
-    link: LinkId,
+    pub(super) link: LinkId,
     state: State,
     frames: Frames,
     /// Whether the library holds bytes that the system would not take.
@@ -125,8 +125,11 @@ impl Socket {
         }
 
         pumped.bytes = std::mem::take(&mut open.get_mut().inner().bytes_read);
-        if pumped.bytes > 0 {
-            core.handle_progress(self.link, now);
+        // The core is patient with a frame that is part way in, so it is told of those that it was spared.
+        match (pumped.bytes, self.frames.is_part_way()) {
+            (0, _) => {}
+            (_, true) => core.handle_progress(self.link, now),
+            (_, false) => core.handle_frame(self.link, Bytes::new(), now),
         }
         pumped
     }

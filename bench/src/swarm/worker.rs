@@ -48,7 +48,10 @@ pub(super) struct Worker<B> {
 struct Seat<B> {
     bot: B,
     core: Option<Core>,
+    /// Nearly always its only socket.
     socket: Option<Socket>,
+    /// The rest. They share its token, so all are read when any is ready.
+    spares: Vec<Socket>,
     wake_at: Option<Moment>,
 }
 
@@ -77,6 +80,7 @@ impl<B: Bot> Worker<B> {
             bot,
             core: None,
             socket: None,
+            spares: Vec::new(),
             wake_at: None,
         };
         let poll = Poll::new()?;
@@ -186,7 +190,9 @@ impl<B: Bot> Worker<B> {
         for ready in events.iter().filter(|it| it.token() != Alarm::TOKEN) {
             let Token(place) = ready.token();
             let seat = &mut self.seats[place];
-            if let (Some(socket), Some(core)) = (&mut seat.socket, &mut seat.core) {
+            let mut has_news = false;
+            for socket in seat.socket.iter_mut().chain(&mut seat.spares) {
+                let Some(core) = &mut seat.core else { break };
                 // Once the client has a frame to read, no later one may overtake it.
                 let (now, mut is_absorbing) = (clock::now(), true);
                 let screen = |frame: &[u8]| {
@@ -195,9 +201,11 @@ impl<B: Bot> Worker<B> {
                 };
                 let pumped = socket.pump(ready, core, &mut self.buffer, screen, now);
                 (bytes, frames) = (bytes + pumped.bytes, frames + pumped.frames);
-                if pumped.has_news {
-                    self.serve(place, notes);
-                }
+                has_news |= pumped.has_news;
+            }
+            // Any frame may end a doubt, and so call for closing the spares.
+            if has_news || !seat.spares.is_empty() {
+                self.serve(place, notes);
             }
         }
         (self.control.bytes_received).fetch_add(bytes, Ordering::Relaxed);
@@ -244,14 +252,24 @@ impl<B: Bot> Worker<B> {
             match output {
                 Output::Open { link, url } => {
                     let (to, watcher) = ((&*url, &self.door), (self.poll.registry(), Token(place)));
-                    seat.socket = Some(Socket::open(link, to, watcher, core, clock::now()));
+                    let socket = Socket::open(link, to, watcher, core, clock::now());
+                    match seat.socket {
+                        None => seat.socket = Some(socket),
+                        Some(_) => seat.spares.push(socket),
+                    }
                 }
-                Output::Send { frame, .. } => {
-                    if let Some(socket) = &mut seat.socket {
+                Output::Send { link, frame } => {
+                    let mut sockets = seat.socket.iter_mut().chain(&mut seat.spares);
+                    if let Some(socket) = sockets.find(|it| it.link == link) {
                         socket.send(frame);
                     }
                 }
-                Output::Close { .. } => seat.socket = None,
+                Output::Close { link } => {
+                    seat.spares.retain(|it| it.link != link);
+                    if seat.socket.as_ref().is_some_and(|it| it.link == link) {
+                        seat.socket = seat.spares.pop();
+                    }
+                }
                 Output::Event(event) => {
                     let is_closed = matches!(event, Event::Closed(_));
                     seat.bot.observe(event, core, notes, clock::now());

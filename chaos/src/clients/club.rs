@@ -12,12 +12,12 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reprise_builder::bundled_module;
-use reprise_client::{Config, Core, Event, Output, Verdict};
+use reprise_client::{Config, Core, Event, Verdict};
 use reprise_types::input::Invocation;
 use reprise_types::{Data, ErrorCode, Moment};
 use serde_json::json;
 
-use super::socket::Socket;
+use super::socket::Sockets;
 use super::{Load, Seat, Work, publish, sleep_ms};
 use crate::http::{Http, Response, Target};
 use crate::limits::RECOVERY;
@@ -128,7 +128,7 @@ fn play(mut seat: Seat, subject: &str, token: String) {
     config.discover = false;
     config.expected.reducers = &[("pledge", "{pledge: u16} -> {0: u64, 1: string}")];
     let mut core = Core::new(config, seat.random.random(), moment());
-    let (mut socket, mut unsettled, mut tally) = (None, 0, Tally::default());
+    let (mut sockets, mut unsettled, mut tally) = (Sockets::default(), 0, Tally::default());
 
     while !(seat.is_stopping() && unsettled == 0 || seat.is_out_of_time()) {
         if unsettled < CALLS_IN_FLIGHT && !seat.is_stopping() {
@@ -139,37 +139,19 @@ fn play(mut seat: Seat, subject: &str, token: String) {
             core.call(Invocation { reducer, arguments }, None);
             unsettled += 1;
         }
-        while let Some(output) = core.poll(moment()) {
-            match (output, &mut socket) {
-                (Output::Open { link, url }, _) => match Socket::open(&url, WORLD) {
-                    Ok(opened) => {
-                        socket = Some((link, opened));
-                        core.handle_opened(link, moment());
-                    }
-                    Err(_) => core.handle_closed(link),
-                },
-                (Output::Send { link, frame }, Some((_, open))) => open
-                    .send(frame)
-                    .unwrap_or_else(|_| core.handle_closed(link)),
-                (Output::Close { .. }, _) => socket = None,
-                (Output::Event(Event::Settled { verdict, .. }), _) => {
-                    unsettled -= 1;
-                    seat.note_nothing_owed();
-                    if !tally.accepts(&verdict, subject) {
-                        return seat.note(Note::Nonsense(format!(
-                            "{subject} of the club was told {verdict:?}"
-                        )));
-                    }
+        while let Some(event) = sockets.next_event(&mut core, WORLD, moment) {
+            if let Event::Settled { verdict, .. } = event {
+                unsettled -= 1;
+                seat.note_nothing_owed();
+                if !tally.accepts(&verdict, subject) {
+                    return seat.note(Note::Nonsense(format!(
+                        "{subject} of the club was told {verdict:?}"
+                    )));
                 }
-                _ => {}
             }
         }
         sleep_ms(5);
-        match socket.as_mut().map(|(link, open)| (*link, open.receive())) {
-            Some((link, Ok(Some(frame)))) => core.handle_frame(link, frame, moment()),
-            Some((link, Err(_))) => core.handle_closed(link),
-            _ => {}
-        }
+        sockets.listen(&mut core, moment);
     }
     seat.finish(
         "the club's calls to commit",

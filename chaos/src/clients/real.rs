@@ -1,15 +1,13 @@
 //! A player on the real client. What is recorded is what a game would be shown.
 
 use rand::Rng;
-use reprise_client::{
-    Config, Core, Event, LinkId, Output, PackedRow, RowChange, Verdict, ViewChange,
-};
+use reprise_client::{Config, Core, Event, PackedRow, RowChange, Verdict, ViewChange};
 use reprise_types::{Data, Moment, Outcome, Sequence};
 use rustc_hash::FxHashMap;
 use witness::{Echo, SHELVES};
 
-use super::socket::Socket;
-use super::{Seat, invocation, sleep_ms};
+use super::socket::Sockets;
+use super::{Seat, invocation};
 use crate::editions::unstamped;
 use crate::record::{Note, View, now};
 use crate::watch::{Watch, echoes_sql, fingerprint};
@@ -17,7 +15,7 @@ use crate::watch::{Watch, echoes_sql, fingerprint};
 struct Player {
     seat: Seat,
     core: Core,
-    socket: Option<(LinkId, Socket)>,
+    sockets: Sockets,
     shelf: u64,
     watches: FxHashMap<String, Watch>,
     unsettled: FxHashMap<Sequence, u64>,
@@ -35,7 +33,7 @@ pub(super) fn play(mut seat: Seat) {
     config.discover = false;
     let mut player = Player {
         core: Core::new(config, seat.random.random(), moment()),
-        socket: None,
+        sockets: Sockets::default(),
         shelf: seat.random.random_range(0..SHELVES),
         watches: Watch::all().map(|watch| (watch.sql(), watch)).collect(),
         unsettled: FxHashMap::default(),
@@ -94,34 +92,13 @@ impl Player {
     }
 
     fn listen(&mut self) {
-        let Some((link, socket)) = &mut self.socket else {
-            return sleep_ms(4);
-        };
-        match socket.receive() {
-            Ok(Some(frame)) => self.core.handle_frame(*link, frame, moment()),
-            Ok(None) => {}
-            Err(_) => self.core.handle_closed(*link),
-        }
+        self.sockets.listen(&mut self.core, moment);
     }
 
     fn drive(&mut self) {
-        while let Some(output) = self.core.poll(moment()) {
-            match output {
-                Output::Open { link, url } => match Socket::open(&url, &self.seat.world) {
-                    Ok(socket) => {
-                        self.socket = Some((link, socket));
-                        self.core.handle_opened(link, moment());
-                    }
-                    Err(_) => self.core.handle_closed(link),
-                },
-                Output::Send { link, frame } => {
-                    if (self.socket.as_mut()).is_none_or(|(_, it)| it.send(frame).is_err()) {
-                        self.core.handle_closed(link);
-                    }
-                }
-                Output::Close { .. } => self.socket = None,
-                Output::Event(event) => self.observe(event),
-            }
+        while let Some(event) = (self.sockets).next_event(&mut self.core, &self.seat.world, moment)
+        {
+            self.observe(event);
         }
     }
 
@@ -145,7 +122,10 @@ impl Player {
                 self.seat
                     .note(Note::Nonsense(format!("the client gave up: {error}")));
             }
-            Event::Disconnected(_) | Event::Rows { .. } | Event::Closed(None) => {}
+            Event::Disconnected(_)
+            | Event::Waiting { .. }
+            | Event::Rows { .. }
+            | Event::Closed(None) => {}
         }
     }
 

@@ -3,6 +3,8 @@
 
 #[cfg(feature = "node")]
 mod authority;
+#[cfg(feature = "http")]
+mod dialling;
 #[cfg(feature = "node")]
 mod node;
 mod trust;

@@ -86,7 +86,7 @@ impl Player {
                     self.core.handle_opened(link, self.now);
                 }
                 Output::Send { link, frame } => self.sent.push((link, frame)),
-                Output::Close { .. } => self.link = None,
+                Output::Close { link } => self.link = self.link.filter(|it| *it != link),
                 Output::Event(event) => self.check(&event),
             }
             assert!(self.core.position() >= self.position, "the view went back");

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reprise_types::Error;
+
 use crate::Expected;
 
 /// Where a world is served, and who is asking.
@@ -22,6 +24,10 @@ pub struct Config {
     pub authority: Option<PathBuf>,
     /// How long a node may be silent.
     pub patience: Patience,
+    /// Live queries that `Client::connect` loads before it returns, which takes a round trip less than subscribing afterwards.
+    pub view: Vec<String>,
+    /// Hears that the player has to wait for room, before there is a `Client` to listen to.
+    pub on_waiting: Option<WaitingListener>,
     /// What generated bindings need the world to have. They set it themselves.
     pub expected: Expected,
 }
@@ -36,6 +42,8 @@ impl Config {
             refresh_token: None,
             authority: None,
             patience: Patience::default(),
+            view: Vec::new(),
+            on_waiting: None,
             expected: Expected::default(),
         }
     }
@@ -52,6 +60,31 @@ impl Config {
         self.refresh_token = Some(TokenSource(Arc::new(newest)));
         self
     }
+
+    /// Enters with these live queries in the view.
+    pub fn view(mut self, queries: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        self.view = queries.into_iter().map(Into::into).collect();
+        self
+    }
+
+    /// Calls back whenever a node has no room for the player, with how soon the client will ask again.
+    /// `Client::connect` then goes on for as long as the nodes keep saying so.
+    pub fn on_waiting(mut self, show: impl Fn(&Error, Duration) + Send + Sync + 'static) -> Self {
+        self.on_waiting = Some(WaitingListener(Arc::new(show)));
+        self
+    }
+}
+
+/// See [`Config::on_waiting`].
+#[derive(Clone)]
+pub struct WaitingListener(pub Arc<ShowWaiting>);
+
+type ShowWaiting = dyn Fn(&Error, Duration) + Send + Sync;
+
+impl fmt::Debug for WaitingListener {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("WaitingListener")
+    }
 }
 
 /// See [`Config::refresh_token`].
@@ -64,14 +97,15 @@ impl fmt::Debug for TokenSource {
     }
 }
 
-/// How long a node may be silent. The client stretches these while every node seems slow.
+/// How long a node may be silent. The client adds its round trip and a half to the first two, and stretches
+/// them after a false alarm.
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
     /// While an answer is owed, the silence after which the client pings.
     pub ping_after: Duration,
-    /// While an answer is owed, the further silence after which it tries another node.
+    /// The further silence after which it asks another node, and leaves if that has lost this one too.
     pub leave_after: Duration,
-    /// Takes the place of each of those while nothing is owed.
+    /// Takes the place of the first while nothing is owed.
     pub idle: Duration,
 }
 
@@ -80,7 +114,7 @@ impl Default for Patience {
         Self {
             ping_after: Duration::from_millis(80),
             leave_after: Duration::from_millis(120),
-            idle: Duration::from_secs(1),
+            idle: Duration::from_millis(700),
         }
     }
 }

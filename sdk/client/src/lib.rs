@@ -38,7 +38,7 @@ mod sans_io;
 pub mod typed;
 
 pub use cache::{Cache, CachedTable, LiveResult, RowChange};
-pub use config::{Config, Patience, TokenSource};
+pub use config::{Config, Patience, TokenSource, WaitingListener};
 #[cfg(feature = "driver")]
 pub use driver::{Client, Match};
 pub use expected::{Expected, Shape};

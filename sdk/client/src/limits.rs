@@ -7,31 +7,50 @@ pub(crate) const MAX_QUEUED_CALLS: usize = 1 << 16;
 /// Queries that may be waiting at once, and likewise changes of view.
 pub(crate) const MAX_QUEUED_REQUESTS: usize = 1024;
 
-/// The wait after a node's first failure. It doubles with each further one.
-pub(crate) const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-/// The longest wait between two attempts on a node, unless the node asks for more.
-pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// How long other nodes are preferred to one that went silent: trying it costs a whole time-out.
-pub(crate) const SILENT_NODE_SHUNNED: Duration = Duration::from_secs(1);
+/// After a failure the client waits for this part of the time that it has been looking for a node...
+pub(crate) const BACKOFF_DIVISOR: u32 = 3;
+/// ...within these.
+pub(crate) const BACKOFF: (Duration, Duration) =
+    (Duration::from_millis(10), Duration::from_secs(8));
+/// For this long after losing its node, a player may still count as present...
+pub(crate) const PRESENCE: Duration = Duration::from_secs(20);
+/// ...and waits no longer than this, however full the nodes are.
+pub(crate) const MAX_BACKOFF_WHILE_PRESENT: Duration = Duration::from_secs(1);
+/// How long other nodes are preferred to one that is out of reach, or is not said to serve the world.
+pub(crate) const SHUNNED: Duration = Duration::from_secs(1);
 /// How often in a row a load balancer may fail before nodes that have never been reached are tried.
 pub(crate) const FRONT_DOOR_TRIES: u32 = 4;
 /// How long a world that has welcomed the client may be unknown, as while it is restored under its name.
 pub(crate) const WORLD_AWAITED: Duration = Duration::from_secs(600);
-/// How long a node's failure counts toward every node seeming slow.
+/// How long a node's failure counts against it.
 pub(crate) const FAILURE_REMEMBERED: Duration = Duration::from_secs(3);
 /// How long a node's invitations are declined after one that came to nothing. It doubles with each...
 pub(crate) const FIRST_DECLINE: Duration = Duration::from_secs(1);
 /// ...this many times.
 pub(crate) const MAX_DECLINE_DOUBLINGS: u32 = 8;
 
-/// The most that patience is multiplied by when every node seems slow.
-pub(crate) const MAX_STRETCH: u32 = 32;
-/// It is multiplied by at least this on a new link, if another node has gone silent...
-pub(crate) const CROWDED_STRETCH: u32 = 8;
-/// ...within this long.
-pub(crate) const SILENCE_REMEMBERED: Duration = Duration::from_secs(10);
-/// How often a client with stretched patience measures whether it still needs it.
-pub(crate) const STRETCH_REVIEW: Duration = Duration::from_millis(500);
+/// Sockets that may be opening, or holding their hello, at once.
+pub(crate) const MAX_ATTEMPTS: usize = 2;
+/// How long a socket may take to open.
+pub(crate) const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the very first has to itself, since the client does not know its round trip yet.
+pub(crate) const FIRST_OPENING_WAIT: Duration = Duration::from_secs(1);
+/// The least that a silent link is given to recover, once another node has said that it reaches that one.
+/// It covers two losses in a row of one packet.
+pub(crate) const RECOVERY_WAIT: Duration = Duration::from_millis(600);
+/// A link that has been in doubt for this long is closed, even if there is nothing to replace it with.
+pub(crate) const MAX_DOUBT: Duration = Duration::from_secs(5);
+/// The bytes that a token and a view may take, if the view is asked for before the welcome.
+pub(crate) const MAX_EARLY_BYTES: usize = 15 << 10;
+
+/// A false alarm multiplies the client's waits by this...
+pub(crate) const STRETCH_FACTOR: u32 = 4;
+/// ...up to this...
+pub(crate) const MAX_STRETCH: u32 = 16;
+/// ...though it makes none longer than this.
+pub(crate) const MAX_STRETCHED_WAIT: Duration = Duration::from_secs(4);
+/// They are halved again after this long without a silence that the usual waits would have taken for death.
+pub(crate) const CALM: Duration = Duration::from_secs(2);
 /// How often a client pings however much it hears, since the node's pings wait behind all that.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(3);
 /// A frame that stalls is awaited for as long as it has been arriving, up to this.

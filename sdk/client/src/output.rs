@@ -1,13 +1,14 @@
 //! What the core asks of its driver, and tells its user.
 
 use std::fmt;
+use std::time::Duration;
 
 use reprise_types::protocol::Rows;
 use reprise_types::{Data, Error, Failure, Identity, Position, RequestId, Sequence, SessionId};
 
 use crate::PackedValue;
 
-/// One attempt to connect, and the connection that comes of it. A client has one at a time.
+/// One attempt to connect, and the connection that comes of it. A client has up to three at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u32);
 
@@ -15,6 +16,7 @@ pub struct LinkId(pub u32);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     /// Open a WebSocket to the world on this node, at `/v1/worlds/NAME/connect?minor=3`.
+    /// The other links stay open.
     Open {
         /// What to call it.
         link: LinkId,
@@ -49,8 +51,15 @@ pub enum Event {
         /// The same as before, unless that one expired.
         session: SessionId,
     },
-    /// The node was lost, or has asked the client to move, and the client is looking for another.
+    /// The client has left its node, which was lost or has asked it to move.
     Disconnected(Error),
+    /// A node has no room for the player just now. The client will ask again by itself.
+    Waiting {
+        /// What the node said.
+        reason: Error,
+        /// When it will.
+        retry_in: Duration,
+    },
     /// The view has moved. [`Cache::changes`](crate::Cache::changes) says how.
     Updated {
         /// Where the whole view now stands.

@@ -25,10 +25,15 @@ namespace Reprise
 
         protected Client(Options options)
         {
-            session = new Session(options, cache, callbacks)
+            session = new Session(options, cache, callbacks, new Surroundings())
             {
                 Connected = url => callbacks.Add(() => Raise(Connected, it => it(url))),
                 Disconnected = reason => callbacks.Add(() => Raise(Disconnected, it => it(reason))),
+                Waiting = (reason, retryInMs) =>
+                {
+                    callbacks.Add(() => Raise(Waiting, it => it(reason, TimeSpan.FromMilliseconds(retryInMs))));
+                    return Waiting != null;
+                },
                 Closed = reason => callbacks.Add(() => Raise(Closed, it => it(reason))),
             };
             session.View.Updated = missedEvents => callbacks.Add(() => Raise(Updated, it => it(missedEvents)));
@@ -39,8 +44,14 @@ namespace Reprise
         /// <summary>The node at this URL has welcomed the client.</summary>
         public event Action<string> Connected;
 
-        /// <summary>The node was lost, and the client is looking for another.</summary>
+        /// <summary>The client has left its node, which was lost or has asked it to move.</summary>
         public event Action<RepriseException> Disconnected;
+
+        /// <summary>
+        /// A node has no room for the player, and the client will ask again after this long. While anyone listens
+        /// to this, the first connection goes on for as long as the nodes keep saying so.
+        /// </summary>
+        public event Action<RepriseException, TimeSpan> Waiting;
 
         /// <summary>
         /// The view has moved, and every row's callback has been called. The argument is true if the

@@ -29,29 +29,45 @@ namespace Reprise
         public const double Stall = 500;
         /// <summary>How long a closed socket may go on sending.</summary>
         public const int Linger = 1000;
-        /// <summary>The wait after a node's first failure. It doubles with each further one.</summary>
-        public const double FirstBackoff = 20;
-        public const double MaxBackoff = 1000;
-        /// <summary>How long other nodes are preferred to one that went silent.</summary>
-        public const double SilentNodeShunned = 1000;
+        /// <summary>After a failure the client waits for this part of the time that it has been looking for a node...</summary>
+        public const double BackoffDivisor = 3;
+        /// <summary>...within these.</summary>
+        public const double LeastBackoff = 10, MaxBackoff = 8000;
+        /// <summary>For this long after losing its node, a player may still count as present...</summary>
+        public const double Presence = 20000;
+        /// <summary>...and waits no longer than this, however full the nodes are.</summary>
+        public const double MaxBackoffWhilePresent = 1000;
+        /// <summary>How long other nodes are preferred to one that is out of reach, or is not said to serve the world.</summary>
+        public const double Shunned = 1000;
         /// <summary>How often in a row a load balancer may fail before nodes that have never been reached are tried.</summary>
         public const int FrontDoorTries = 4;
         /// <summary>How long a world that has welcomed the client may be unknown, as while it is restored.</summary>
         public const double WorldAwaited = 600000;
-        /// <summary>How long a node's failure counts toward every node seeming slow.</summary>
-        public const double FailureRemembered = 6000;
+        /// <summary>How long a node's failure counts against it.</summary>
+        public const double FailureRemembered = 3000;
         /// <summary>How long a node's invitations are declined after one that came to nothing. It then doubles.</summary>
         public const double FirstDecline = 1000;
         public const double MaxDecline = 256000;
 
-        /// <summary>The most that patience is multiplied by when every node seems slow.</summary>
-        public const int MaxStretch = 32;
-        /// <summary>It is multiplied by at least this on a new link, if another node has gone silent...</summary>
-        public const int CrowdedStretch = 8;
-        /// <summary>...within this long.</summary>
-        public const double SilenceRemembered = 10000;
-        /// <summary>How often a client with stretched patience measures whether it still needs it.</summary>
-        public const double StretchReview = 500;
+        /// <summary>Sockets that may be opening, or holding their hello, at once.</summary>
+        public const int MaxAttempts = 2;
+        /// <summary>How long a socket may take to open.</summary>
+        public const double OpeningTimeout = 10000;
+        /// <summary>How long the very first has to itself, since the client does not know its round trip yet.</summary>
+        public const double FirstOpeningWait = 1000;
+        /// <summary>The least that a silent link is given to recover, once another node has said that it reaches that one.</summary>
+        public const double RecoveryWait = 600;
+        /// <summary>A link that has been in doubt for this long is closed, even if there is nothing to replace it with.</summary>
+        public const double MaxDoubt = 5000;
+        /// <summary>The bytes that a token and a view may take, if the view is asked for before the welcome.</summary>
+        public const int MaxEarlyBytes = 15 << 10;
+
+        /// <summary>A false alarm multiplies the client's waits by the first, up to the second...</summary>
+        public const int StretchFactor = 4, MaxStretch = 16;
+        /// <summary>...though it makes none longer than this.</summary>
+        public const double MaxStretchedWait = 4000;
+        /// <summary>They are halved again after this long without a silence that the usual waits would have taken for death.</summary>
+        public const double Calm = 2000;
         /// <summary>How often a client pings however much it hears, since the node's pings wait behind all that.</summary>
         public const double KeepAlive = 3000;
         /// <summary>A socket that has been given nothing for this long pings by itself.</summary>

@@ -1,6 +1,7 @@
 // Making a match from a template, which is one HTTP request to any node.
 
 using System;
+using System.Diagnostics;
 using System.IO;
 using System.Linq;
 using System.Net;
@@ -13,20 +14,42 @@ namespace Reprise
     {
         /// <summary>Longer than a node takes to answer that it does not know.</summary>
         private const int RequestTimeoutMs = 7000;
+        /// <summary>While no node can answer, all are asked again after each of these.</summary>
+        private static readonly int[] PausesMs = { 100, 200, 400, 800, 1600, 3200 };
         private const string JsonString = @"""((?:[^""\\]|\\.)*)""";
 
         /// <summary>
         /// Makes a match from the template that the options name, unless it has one with this key. The options need a
         /// token. It gives the same options for the match, once that can be entered.
         /// </summary>
-        public static Task<Options> Create(Options template, string key) => Task.Run(() =>
+        public static Task<Options> Create(Options template, string key) => Task.Run(async () =>
+        {
+            var random = new Random(Guid.NewGuid().GetHashCode());
+            foreach (var pause in PausesMs)
+            {
+                var clock = Stopwatch.StartNew();
+                try
+                {
+                    return AskEach(template, key);
+                }
+                catch (RepriseException error)
+                {
+                    var mayPass = error.Code == ErrorCode.Unavailable || error.Code == ErrorCode.Unknown;
+                    if (!mayPass || clock.ElapsedMilliseconds >= RequestTimeoutMs) throw;
+                }
+                await Task.Delay(random.Next(pause / 2, pause));
+            }
+            return AskEach(template, key);
+        });
+
+        private static Options AskEach(Options template, string key)
         {
             var last = new RepriseException(ErrorCode.Malformed, "give the URL of at least one node");
             foreach (var node in template.Nodes.OrderBy(_ => Guid.NewGuid()))
             {
                 try
                 {
-                    return Read(Ask(node, template, key), template);
+                    return Read(Ask(node, template, key), node, template);
                 }
                 catch (RepriseException error) when (error.IsTransient)
                 {
@@ -38,7 +61,7 @@ namespace Reprise
                 }
             }
             throw last;
-        });
+        }
 
         private static string Ask(string node, Options template, string key)
         {
@@ -70,7 +93,7 @@ namespace Reprise
             }
         }
 
-        private static Options Read(string answer, Options template)
+        private static Options Read(string answer, string node, Options template)
         {
             var name = Field(answer, "name").FirstOrDefault();
             if (name == null)
@@ -79,7 +102,7 @@ namespace Reprise
                 var code = Enum.TryParse(spelling, true, out ErrorCode known) ? known : ErrorCode.Unavailable;
                 throw new RepriseException(code, Field(answer, "message").FirstOrDefault() ?? "the node made no match");
             }
-            return new Options(name, template.Discover ? Field(answer, "urls") : template.Nodes.ToArray())
+            return new Options(name, Entrances(template, node, Field(answer, "urls")))
             {
                 Token = template.Token,
                 Discover = template.Discover,
@@ -88,6 +111,13 @@ namespace Reprise
                 IdleMs = template.IdleMs,
                 OpenSocket = template.OpenSocket,
             };
+        }
+
+        /// <summary>If no given URL is that of a node with the match, they may be proxies, and the nodes' own out of reach.</summary>
+        private static string[] Entrances(Options given, string answered, string[] serving)
+        {
+            if (given.Discover && given.Nodes.Any(serving.Contains)) return serving;
+            return given.Discover && given.Nodes.Count > 1 ? serving.Concat(new[] { answered }).ToArray() : given.Nodes.ToArray();
         }
 
         /// <summary>A field's string, or its list of them. .NET Standard has no reader of JSON that Unity keeps.</summary>

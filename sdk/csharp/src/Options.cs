@@ -30,14 +30,14 @@ namespace Reprise
         /// <summary>Whether to use the other nodes that these name, too.</summary>
         public bool Discover { get; set; } = true;
 
-        /// <summary>While an answer is owed, the silence after which the client pings.</summary>
+        /// <summary>While an answer is owed, the silence, besides a round trip and a half, after which the client pings.</summary>
         public double PingAfterMs { get; set; } = 80;
 
-        /// <summary>The further silence, besides a round trip, after which it tries another node.</summary>
+        /// <summary>The further silence, likewise, after which it asks another node, and leaves if that has lost this one too.</summary>
         public double LeaveAfterMs { get; set; } = 120;
 
-        /// <summary>Takes the place of each of those while connecting, and while nothing is owed.</summary>
-        public double IdleMs { get; set; } = 1000;
+        /// <summary>Takes the place of the first while nothing is owed.</summary>
+        public double IdleMs { get; set; } = 700;
 
         /// <summary>Opens a WebSocket. Replace it where .NET's is missing, as in a web build.</summary>
         public Func<Uri, ISocket> OpenSocket { get; set; } = url => new BackgroundSocket(url);

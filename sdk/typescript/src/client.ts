@@ -46,16 +46,32 @@ export class Client {
   ): Promise<Kind> {
     return new Promise((resolve, reject) => {
       const client = new this(options);
-      const timeout = setTimeout(() => {
+      const { view, onWaiting } = options;
+      const giveUp = () => {
         const message = `\`${options.world}\` is not served at ${options.nodes.join(", ")}: ${client.#session.lastFailure}`;
         client.#session.close(new RepriseError("unavailable", message));
-      }, CONNECT_TIMEOUT_MS);
+      };
+      let timeout: ReturnType<typeof setTimeout> | undefined = setTimeout(giveUp, CONNECT_TIMEOUT_MS);
+      const stopTiming = () => (timeout = void clearTimeout(timeout));
+      if (view?.length) {
+        client.setView(view.map(String)).then(
+          () => resolve(client),
+          (error: RepriseError) => client.#session.close(error),
+        );
+      }
+      client.onWaiting((reason, retryInMs) => {
+        if (onWaiting && timeout !== undefined) {
+          clearTimeout(timeout);
+          timeout = setTimeout(giveUp, retryInMs + CONNECT_TIMEOUT_MS);
+        }
+        onWaiting?.(reason, retryInMs);
+      });
       client.onConnected(() => {
-        clearTimeout(timeout);
-        resolve(client);
+        stopTiming();
+        if (!view?.length) resolve(client);
       });
       client.onClosed((reason) => {
-        clearTimeout(timeout);
+        stopTiming();
         reject(reason);
       });
     });
@@ -251,6 +267,11 @@ export class Client {
   /** The node was lost, and the client is looking for another. */
   onDisconnected(callback: (reason: RepriseError) => void): Unsubscribe {
     return this.#session.disconnected.add(callback);
+  }
+
+  /** A node has no room for the player just now. The client will ask again by itself. */
+  onWaiting(callback: (reason: RepriseError, retryInMs: number) => void): Unsubscribe {
+    return this.#session.waiting.add(callback);
   }
 
   /** The view has moved, and every row's callback has been called. */

@@ -15,29 +15,45 @@ export const MAX_QUEUED_REQUESTS = 1024;
 
 /** How long the first connection may take. After that, a client never stops looking for a node. */
 export const CONNECT_TIMEOUT_MS = 10_000;
-/** The wait after a node's first failure. It doubles with each further one. */
-export const FIRST_BACKOFF_MS = 20;
-export const MAX_BACKOFF_MS = 1000;
-/** How long other nodes are preferred to one that went silent: trying it costs a whole time-out. */
-export const SILENT_NODE_SHUNNED_MS = 1000;
+/** After a failure the client waits for this part of the time that it has been looking for a node... */
+export const BACKOFF_DIVISOR = 3;
+/** ...within these. */
+export const [LEAST_BACKOFF_MS, MAX_BACKOFF_MS] = [10, 8000];
+/** For this long after losing its node, a player may still count as present... */
+export const PRESENCE_MS = 20_000;
+/** ...and waits no longer than this, however full the nodes are. */
+export const MAX_BACKOFF_WHILE_PRESENT_MS = 1000;
+/** How long other nodes are preferred to one that is out of reach, or is not said to serve the world. */
+export const SHUNNED_MS = 1000;
 /** How often in a row a load balancer may fail before nodes that have never been reached are tried. */
 export const FRONT_DOOR_TRIES = 4;
 /** How long a world that has welcomed the client may be unknown, as while it is restored. */
 export const WORLD_AWAITED_MS = 600_000;
-/** How long a node's failure counts toward every node seeming slow. */
-export const FAILURE_REMEMBERED_MS = 6000;
+/** How long a node's failure counts against it. */
+export const FAILURE_REMEMBERED_MS = 3000;
 /** How long a node's invitations are declined after one that came to nothing. It then doubles. */
 export const FIRST_DECLINE_MS = 1000;
 export const MAX_DECLINE_MS = 256_000;
 
-/** The most that patience is multiplied by when every node seems slow. */
-export const MAX_STRETCH = 32;
-/** It is multiplied by at least this on a new link, if another node has gone silent... */
-export const CROWDED_STRETCH = 8;
-/** ...within this long. */
-export const SILENCE_REMEMBERED_MS = 10_000;
-/** How often a client with stretched patience measures whether it still needs it. */
-export const STRETCH_REVIEW_MS = 500;
+/** Sockets that may be opening, or holding their hello, at once. */
+export const MAX_ATTEMPTS = 2;
+/** How long a socket may take to open. */
+export const OPENING_TIMEOUT_MS = 10_000;
+/** How long the very first has to itself, since the client does not know its round trip yet. */
+export const FIRST_OPENING_WAIT_MS = 1000;
+/** The least that a silent link is given to recover, once another node has said that it reaches that one. */
+export const RECOVERY_WAIT_MS = 600;
+/** A link that has been in doubt for this long is closed, even if there is nothing to replace it with. */
+export const MAX_DOUBT_MS = 5000;
+/** The bytes that a token and a view may take, if the view is asked for before the welcome. */
+export const MAX_EARLY_BYTES = 15 << 10;
+
+/** A false alarm multiplies the client's waits by the first, up to the second... */
+export const [STRETCH_FACTOR, MAX_STRETCH] = [4, 16];
+/** ...though it makes none longer than this. */
+export const MAX_STRETCHED_WAIT_MS = 4000;
+/** They are halved again after this long without a silence that the usual waits would have taken for death. */
+export const CALM_MS = 2000;
 /** How often a client pings however much it hears, since the node's pings wait behind all that. */
 export const KEEPALIVE_MS = 3000;
 /** A frame that stalls is awaited for as long as it has been arriving, up to this. */

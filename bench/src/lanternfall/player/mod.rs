@@ -427,7 +427,7 @@ impl Bot for Player {
                 });
             }
             Event::Closed(error) => self.closed(error, core, notes, now),
-            Event::Rows { .. } => {}
+            Event::Rows { .. } | Event::Waiting { .. } => {}
         }
     }
 

@@ -233,6 +233,13 @@ fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
             output(Command::new(runner).arg(&program).args(arguments)).unwrap()
         };
         assert_says(ask("arena"), &format!("arena--{runner} on 3 nodes"));
+        // Another name for a node may be a proxy's, and is kept.
+        let alias = stage.urls[0].replace("127.0.0.1", "localhost");
+        let arguments = [&alias, &stage.token, "arena", runner];
+        assert_says(
+            output(Command::new(runner).arg(&program).args(arguments)).unwrap(),
+            "on 1 nodes",
+        );
         assert_says(
             ask("arena--node").to_lowercase(),
             "forbidden: that world is not a template",

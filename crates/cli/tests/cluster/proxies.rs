@@ -121,7 +121,7 @@ fn callers_and_players_are_served_through_a_proxy_whose_only_node_lacks_their_wo
 }
 
 #[test]
-fn a_match_is_made_through_a_proxy() {
+fn a_match_is_made_through_a_proxy_and_is_entered_there() {
     let stage = Stage::with(WORLD);
     stage.order("world template mischief");
     let nginx = Nginx::before(&stage.urls[0]);
@@ -129,7 +129,33 @@ fn a_match_is_made_through_a_proxy() {
 
     let made = crate::rig::finish(Match::create(&config, WORLD, "one"));
 
-    assert_eq!(made.unwrap().world, "mischief--one");
+    let Match { world, nodes } = made.unwrap();
+    assert_eq!(
+        (&world[..], &nodes[..]),
+        ("mischief--one", &config.nodes[..])
+    );
+    Player::connect(&Config::new(nodes), &world);
+}
+
+#[test]
+fn a_page_may_send_the_headers_that_its_libraries_add() {
+    let stage = Stage::alone(WORLD);
+    let mut socket = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).unwrap();
+    let preflight =
+        "OPTIONS /v1/worlds/mischief/call/bump HTTP/1.1\r\nHost: node\r\nConnection: close";
+    write!(
+        socket,
+        "{preflight}\r\nOrigin: https://game.example\r\n\r\n"
+    )
+    .unwrap();
+
+    let answer = std::io::read_to_string(socket).unwrap().to_lowercase();
+    let allowed = answer
+        .lines()
+        .find(|it| it.starts_with("access-control-allow-headers"));
+    for header in ["authorization", "content-type", "traceparent"] {
+        assert!(allowed.unwrap().contains(header), "{answer}");
+    }
 }
 
 #[test]

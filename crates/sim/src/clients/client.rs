@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_client::{Core, Event as News, Verdict, ViewChange};
+use reprise_client::{Core, Event as News, LinkId, Verdict, ViewChange};
 use reprise_node::ConnectionId;
 use reprise_query::EventDelivery;
 use reprise_types::limits::MAX_SQL_BYTES;
@@ -21,7 +21,7 @@ pub(super) struct Client {
     pub(super) core: Core,
     /// Who its token says that it is.
     known_as: Option<Identity>,
-    pub(super) socket: Option<ConnectionId>,
+    pub(super) sockets: BTreeMap<LinkId, ConnectionId>,
     pub(super) calls: SessionCalls,
     pub(super) view: ViewCheck,
     /// Each with where the client was when it made the call.
@@ -40,7 +40,7 @@ impl Client {
         Self {
             core,
             known_as,
-            socket: None,
+            sockets: BTreeMap::new(),
             calls: SessionCalls::default(),
             view: ViewCheck::new(EventDelivery::for_minor(minor)),
             unsettled: BTreeMap::new(),
@@ -50,6 +50,15 @@ impl Client {
             calm_calls: BTreeSet::new(),
             has_got_through: false,
         }
+    }
+
+    /// The socket that has its session.
+    pub(super) fn socket(&self) -> Option<ConnectionId> {
+        self.sockets.get(&self.core.link()?).copied()
+    }
+
+    pub(super) fn has(&self, socket: ConnectionId) -> bool {
+        self.sockets.values().any(|it| *it == socket)
     }
 
     /// What it is still waiting for, now that the storm is over.
@@ -211,7 +220,7 @@ impl Client {
             News::Settled { call, verdict } => self.settled(call, verdict, history)?,
             News::Rows { request, result } => self.answered(request, result, history)?,
             News::ViewLost(_) | News::QueryLost { .. } => {}
-            News::Disconnected(_) | News::Closed(_) => {}
+            News::Disconnected(_) | News::Waiting { .. } | News::Closed(_) => {}
         }
         history.seen = history.seen.max(self.core.position());
         Ok(())
@@ -240,7 +249,7 @@ impl Client {
                 }
             }
             News::ViewLost(_) | News::QueryLost { .. } => {}
-            News::Disconnected(_) | News::Closed(_) => {}
+            News::Disconnected(_) | News::Waiting { .. } | News::Closed(_) => {}
         }
         Ok(())
     }

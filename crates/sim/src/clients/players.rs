@@ -1,5 +1,7 @@
 //! Players, and what drives their clients: sockets, alarms, pauses and crashes.
 
+use std::collections::BTreeMap;
+
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::{ConnectionId, Tuning};
 use reprise_types::{Bytes, Identity, Moment, NodeId, Position, SessionId, probe};
@@ -95,13 +97,15 @@ impl Player {
         (self.past.iter().chain(present)).try_for_each(|calls| calls.all_run_once(history))
     }
 
-    /// Ends the client, and gives up its socket.
-    fn quit(&mut self) -> Option<ConnectionId> {
-        let client = self.client.take()?;
+    /// Ends the client, and gives up its sockets.
+    fn quit(&mut self) -> BTreeMap<LinkId, ConnectionId> {
+        let Some(client) = self.client.take() else {
+            return BTreeMap::new();
+        };
         self.token = client.core.token().map(str::to_owned);
         self.identity = client.core.identity().or(self.identity);
         self.past.push(client.calls);
-        client.socket
+        client.sockets
     }
 }
 
@@ -118,16 +122,16 @@ impl Simulation {
         match (event, &mut player.client) {
             (PlayerEvent::Act, _) => self.player_acts(id),
             (PlayerEvent::Alarm, _) => player.alarm = player.alarm.filter(|alarm| *alarm > now),
-            (PlayerEvent::Opened((socket, link)), Some(it)) if it.socket == Some(socket) => {
+            (PlayerEvent::Opened((socket, link)), Some(it)) if it.has(socket) => {
                 it.core.handle_opened(link, now);
             }
-            (PlayerEvent::Frame((socket, link), frame), Some(it)) if it.socket == Some(socket) => {
+            (PlayerEvent::Frame((socket, link), frame), Some(it)) if it.has(socket) => {
                 it.core.handle_frame(link, frame, now);
             }
-            (PlayerEvent::Pinged(socket), Some(it)) if it.socket == Some(socket) => {
+            (PlayerEvent::Pinged(socket), Some(it)) if it.has(socket) => {
                 self.send_to_node(socket, SocketEvent::Pong);
             }
-            (PlayerEvent::Closed((socket, link)), Some(it)) if it.socket == Some(socket) => {
+            (PlayerEvent::Closed((socket, link)), Some(it)) if it.has(socket) => {
                 it.core.handle_closed(link);
             }
             _ => {}
@@ -181,11 +185,10 @@ impl Simulation {
     }
 
     fn give_up_on_a_full_world(&mut self, id: usize) {
-        if let Some(socket) = self.client(id).and_then(|it| it.socket.take()) {
+        self.players[id].is_banned = true;
+        for socket in self.players[id].quit().into_values() {
             self.send_to_node(socket, SocketEvent::Close);
         }
-        self.players[id].is_banned = true;
-        self.players[id].quit();
     }
 
     /// A client reports only the loss of a connection that it had, and none of the attempts that fail before or
@@ -210,16 +213,18 @@ impl Simulation {
         match output {
             Output::Open { link, url } => {
                 let socket = self.open_socket(id, link, node_at(&url));
-                (self.client(id).into_iter()).for_each(|client| client.socket = Some(socket));
+                if let Some(client) = self.client(id) {
+                    client.sockets.insert(link, socket);
+                }
             }
-            Output::Send { frame, .. } => {
+            Output::Send { link, frame } => {
                 self.trace.absorb(now, &frame);
-                if let Some(socket) = client.socket {
+                if let Some(&socket) = client.sockets.get(&link) {
                     self.send_to_node(socket, SocketEvent::Frame(frame));
                 }
             }
-            Output::Close { .. } => {
-                if let Some(socket) = client.socket.take() {
+            Output::Close { link } => {
+                if let Some(socket) = client.sockets.remove(&link) {
                     self.send_to_node(socket, SocketEvent::Close);
                 }
             }
@@ -279,13 +284,13 @@ impl Simulation {
     pub(crate) fn host_of(&self, id: usize) -> Option<NodeId> {
         let client = self.players[id].client.as_ref()?;
         self.sockets
-            .node(client.socket.filter(|_| client.core.is_live())?)
+            .node(client.socket().filter(|_| client.core.is_live())?)
     }
 
     /// How many of a realm's players are connected to a node.
     pub(crate) fn players_at(&self, node: NodeId, realm: Realm) -> usize {
         let players = self.players.iter().filter(|it| it.realm == realm);
-        let sockets = players.filter_map(|it| it.client.as_ref()?.socket);
+        let sockets = players.filter_map(|it| it.client.as_ref()?.socket());
         (sockets.filter(|&it| self.sockets.node(it) == Some(node))).count()
     }
 
@@ -304,16 +309,19 @@ impl Simulation {
         if is_polite {
             let core = &mut self.client(id)?.core;
             core.close();
-            while let Some(Output::Send { frame, .. }) = core.poll(now) {
-                last_words.push(SocketEvent::Frame(frame));
+            while let Some(Output::Send { link, frame }) = core.poll(now) {
+                last_words.push((link, frame));
             }
         }
-        last_words.extend((!self.dice.one_in(3)).then_some(SocketEvent::Close));
+        let is_closed = !self.dice.one_in(3);
 
         self.players[id].away_until = until;
-        if let Some(socket) = self.players[id].quit() {
-            for event in last_words {
-                self.send_to_node(socket, event);
+        for (link, socket) in self.players[id].quit() {
+            for (_, frame) in last_words.extract_if(.., |it| it.0 == link) {
+                self.send_to_node(socket, SocketEvent::Frame(frame));
+            }
+            if is_closed {
+                self.send_to_node(socket, SocketEvent::Close);
             }
         }
         Blow::lasting([], format!("player {id} quits"))

@@ -6,19 +6,22 @@ use rand::seq::SliceRandom;
 use reprise_tls::{Address, Trust};
 use reprise_types::{Error, ErrorCode};
 use serde_json::Value as Json;
+use tokio::time::{Instant, sleep};
 
 use super::socket;
 use crate::Config;
 
 /// Longer than a node takes to answer that it does not know.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
+/// While no node can answer, all are asked again after each of these.
+const PAUSES_MS: [u64; 6] = [100, 200, 400, 800, 1600, 3200];
 
 /// A world that began with a template's module and rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Match {
     /// Its name, to connect to.
     pub world: String,
-    /// The URLs of the nodes that serve it.
+    /// Where to enter it: the URLs of the nodes that serve it, or that of the proxy that was asked.
     pub nodes: Vec<String>,
 }
 
@@ -41,19 +44,44 @@ impl Match {
             format!("v1/worlds/{template}/matches/{key}"),
         );
         config.nodes.shuffle(&mut rand::rng());
-        let ask_each = move || {
-            let mut last = ErrorCode::Malformed.because("give the URL of at least one node");
-            for node in &config.nodes {
-                match ask(&config, node, &path) {
-                    Err(error) if error.code.is_transient() => last = error,
-                    answer => return answer,
+        let mut pauses = PAUSES_MS.into_iter();
+        loop {
+            let (began, config, path) = (Instant::now(), config.clone(), path.clone());
+            let asked = tokio::task::spawn_blocking(move || ask_each(&config, &path)).await;
+            let answer = asked.map_err(|error| ErrorCode::Unknown.because(error.to_string()))?;
+            let may_pass =
+                |it: &Error| matches!(it.code, ErrorCode::Unavailable | ErrorCode::Unknown);
+            let is_worth_repeating =
+                answer.as_ref().is_err_and(may_pass) && began.elapsed() < REQUEST_TIMEOUT;
+            match pauses.next().filter(|_| is_worth_repeating) {
+                Some(pause) => {
+                    sleep(Duration::from_millis(rand::random_range(pause / 2..pause))).await
                 }
+                None => return answer,
             }
-            Err(last)
-        };
-        let asked = tokio::task::spawn_blocking(ask_each).await;
-        asked.map_err(|error| ErrorCode::Unknown.because(error.to_string()))?
+        }
     }
+}
+
+fn ask_each(config: &Config, path: &str) -> Result<Match, Error> {
+    let mut last = ErrorCode::Malformed.because("give the URL of at least one node");
+    for node in &config.nodes {
+        match ask(config, node, path) {
+            Err(error) if error.code.is_transient() => last = error,
+            answer => return answer,
+        }
+    }
+    Err(last)
+}
+
+/// If no given URL is that of a node with the match, they may be proxies, and the nodes' own out of reach.
+fn entrances(config: &Config, answered: &str, mut serving: Vec<String>) -> Vec<String> {
+    let is_direct = config.nodes.iter().any(|url| serving.contains(url));
+    if !config.discover || !is_direct && config.nodes.len() == 1 {
+        return config.nodes.clone();
+    }
+    serving.extend((!is_direct).then(|| answered.to_owned()));
+    serving
 }
 
 fn ask(config: &Config, node: &str, path: &str) -> Result<Match, Error> {
@@ -95,7 +123,7 @@ fn ask(config: &Config, node: &str, path: &str) -> Result<Match, Error> {
     let answer: Json = serde_json::from_slice(&body).map_err(|it| failure(it.to_string()))?;
     let text = |json: &Json| json.as_str().map(str::to_owned);
     if let (Some(world), Some(urls)) = (text(&answer["name"]), answer["urls"].as_array()) {
-        let nodes = urls.iter().filter_map(text).collect();
+        let nodes = entrances(config, node, urls.iter().filter_map(text).collect());
         return Ok(Match { world, nodes });
     }
     let code = answer["error"]["code"]

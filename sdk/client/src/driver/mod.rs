@@ -22,9 +22,6 @@ use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
 pub use matches::Match;
 use task::{Command, Task};
 
-/// How long [`Client::connect`] looks for a node. Once connected, a client never stops looking.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Makes a call for the schema that the client has, or refuses it.
 type Preparation = Box<dyn FnOnce(&Schema) -> Result<Invocation, Error> + Send>;
 
@@ -38,28 +35,24 @@ pub struct Client {
 
 impl Client {
     /// Connects to a world, on the current Tokio runtime.
-    pub async fn connect(config: Config, world: &str) -> Result<Self, Error> {
+    pub async fn connect(mut config: Config, world: &str) -> Result<Self, Error> {
         config.nodes.iter().try_for_each(|url| socket::check(url))?;
         let is_secure = |url: &String| Address::parse(url).is_some_and(|it| it.tls_name.is_some());
         let authority = config.authority.as_deref();
         let trust = Trust::new(authority.filter(|_| config.nodes.iter().any(is_secure)));
         let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
-        let nodes = config.nodes.join(", ");
+        let view = std::mem::take(&mut config.view);
         let (commands, inbox) = mpsc::unbounded_channel();
         let (connected, first_welcome) = oneshot::channel();
         tokio::spawn(Task::new(config, trust, world, connected).run(inbox));
 
         let client = Self { commands };
-        if let Ok(Ok(result)) = tokio::time::timeout(CONNECT_TIMEOUT, first_welcome).await {
-            return result.map(|()| client);
+        let loaded = (!view.is_empty()).then(|| client.set_view(view));
+        first_welcome.await.map_err(stopped)??;
+        if let Some(loaded) = loaded {
+            loaded.await?;
         }
-        let reason = client.ask(|task, answer| {
-            let refusal = task.core.last_refusal().map(|it| it.message.clone());
-            drop(answer.send(task.unopened.take().or(refusal)));
-        });
-        let reason = reason.await.ok().flatten();
-        let reason = reason.as_deref().unwrap_or("no node answered");
-        Err(ErrorCode::Unavailable.because(format!("`{world}` is not served at {nodes}: {reason}")))
+        Ok(client)
     }
 
     /// Runs a reducer once. Its arguments are a tuple, or a struct, in the order that it takes them.
@@ -216,9 +209,12 @@ impl Client {
     ) -> impl Future<Output = Result<T, Error>> + use<T, Ask> {
         let (answer, answered) = oneshot::channel();
         self.send(|task| ask(task, answer));
-        let stopped = |_| ErrorCode::Unknown.because("the client's task has stopped");
         async move { answered.await.map_err(stopped) }
     }
+}
+
+fn stopped(_: oneshot::error::RecvError) -> Error {
+    ErrorCode::Unknown.because("the client's task has stopped")
 }
 
 fn pack_json(

@@ -41,7 +41,6 @@ pub(super) enum News {
 }
 
 pub(super) struct Socket {
-    link: LinkId,
     frames: mpsc::UnboundedSender<Vec<u8>>,
     has_read: Arc<AtomicBool>,
     /// Dropping this starts the time that the task has left.
@@ -80,7 +79,6 @@ impl Socket {
             }
         });
         Self {
-            link,
             frames,
             has_read,
             _in_use,
@@ -93,9 +91,9 @@ impl Socket {
         drop(self.frames.send(frame));
     }
 
-    /// The link, if any byte has come since this was last asked.
-    pub(super) fn take_progress(&self) -> Option<LinkId> {
-        (self.has_read.swap(false, Ordering::Relaxed)).then_some(self.link)
+    /// Whether any byte has come since this was last asked.
+    pub(super) fn take_progress(&self) -> bool {
+        self.has_read.swap(false, Ordering::Relaxed)
     }
 
     pub(super) fn close(self) -> JoinHandle<()> {
@@ -121,7 +119,7 @@ struct Connection {
 impl Connection {
     async fn run(&self, outgoing: Outgoing) -> tungstenite::Result<()> {
         let address = Address::parse(&self.url).ok_or(io::Error::other("it is not a URL"))?;
-        let stream = match TcpStream::connect(&address.host_and_port).await {
+        let stream = match address.dial().await {
             Ok(stream) => stream,
             Err(error) => return self.give_up(error).await,
         };

@@ -6,15 +6,17 @@ use std::time::Duration;
 use reprise_tls::Trust;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{Error, Moment, Position, RequestId, Sequence};
+use reprise_types::{Error, ErrorCode, Moment, Position, RequestId, Sequence};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::call_back;
 use super::socket::{News, Socket};
-use crate::{Cache, Config, Core, Event, LinkId, Output, Verdict, ViewChange};
+use crate::{Cache, Config, Core, Event, LinkId, Output, Verdict, ViewChange, WaitingListener};
 
+/// How long the first welcome may take. Once connected, a client never stops looking for a node.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frames that may wait for the task, before the socket stops reading.
 const MAX_QUEUED_NEWS: usize = 64;
 
@@ -25,12 +27,12 @@ type Waiter<T> = oneshot::Sender<Result<T, Error>>;
 pub(super) struct Task {
     pub(super) core: Core,
     /// Why the last socket could not be opened, unless it could.
-    pub(super) unopened: Option<String>,
+    unopened: Option<String>,
     world: String,
     trust: Trust,
     started: Instant,
-    socket: Option<Socket>,
-    /// The last socket to be closed, which may still be sending.
+    sockets: BTreeMap<LinkId, Socket>,
+    /// The last socket to be closed with something to say, which it may still be sending.
     closing: Option<JoinHandle<()>>,
     news: mpsc::Receiver<(LinkId, News)>,
     /// Each socket gets a clone.
@@ -38,6 +40,10 @@ pub(super) struct Task {
 
     listeners: Vec<Listener>,
     connected: Option<Waiter<()>>,
+    /// When to stop looking for the first welcome.
+    give_up_at: Moment,
+    on_waiting: Option<WaitingListener>,
+    nodes: String,
     calls: BTreeMap<Sequence, oneshot::Sender<Verdict>>,
     view_changes: BTreeMap<RequestId, Waiter<Position>>,
     queries: BTreeMap<RequestId, Waiter<Rows>>,
@@ -47,12 +53,15 @@ impl Task {
     pub(super) fn new(config: Config, trust: Trust, world: &str, connected: Waiter<()>) -> Self {
         let (reporter, news) = mpsc::channel(MAX_QUEUED_NEWS);
         Self {
+            give_up_at: Moment(0) + CONNECT_TIMEOUT,
+            on_waiting: config.on_waiting.clone(),
+            nodes: config.nodes.join(", "),
             core: Core::new(config, rand::random(), Moment(0)),
             unopened: None,
             world: world.to_owned(),
             trust,
             started: Instant::now(),
-            socket: None,
+            sockets: BTreeMap::new(),
             closing: None,
             news,
             reporter,
@@ -68,7 +77,11 @@ impl Task {
     pub(super) async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         loop {
             self.carry_out();
-            let deadline = self.core.deadline();
+            if self.connected.is_some() && self.now() >= self.give_up_at {
+                self.give_up();
+            }
+            let give_up_at = self.connected.as_ref().map(|_| self.give_up_at);
+            let deadline = self.core.deadline().into_iter().chain(give_up_at).min();
             let wake_at = self.started + deadline.unwrap_or_default().since(Moment(0));
             tokio::select! {
                 Some((link, news)) = self.news.recv() => self.hear(link, news),
@@ -119,6 +132,17 @@ impl Task {
         self.closing.take()
     }
 
+    fn give_up(&mut self) {
+        let refusal = self.core.last_refusal().map(|it| it.message.clone());
+        let reason = self.unopened.take().or(refusal);
+        let reason = reason.as_deref().unwrap_or("no node answered");
+        let message = format!("`{}` is not served at {}: {reason}", self.world, self.nodes);
+        answer(
+            self.connected.take(),
+            Err(ErrorCode::Unavailable.because(message)),
+        );
+    }
+
     fn now(&self) -> Moment {
         Moment(0) + self.started.elapsed()
     }
@@ -138,21 +162,32 @@ impl Task {
     }
 
     fn carry_out(&mut self) {
-        if let Some(link) = self.socket.as_ref().and_then(Socket::take_progress) {
+        let link = self.core.link();
+        if let Some(link) =
+            link.filter(|it| self.sockets.get(it).is_some_and(Socket::take_progress))
+        {
             self.core.handle_progress(link, self.now());
         }
+        let mut last_sent_on = None;
         while let Some(output) = self.core.poll(self.now()) {
             match output {
                 Output::Open { link, url } => {
-                    let news = self.reporter.clone();
-                    self.socket = Some(Socket::open(link, &url, &self.world, &self.trust, news));
+                    let socket =
+                        Socket::open(link, &url, &self.world, &self.trust, self.reporter.clone());
+                    self.sockets.insert(link, socket);
                 }
-                Output::Send { frame, .. } => {
-                    if let Some(socket) = &self.socket {
+                Output::Send { link, frame } => {
+                    last_sent_on = Some(link);
+                    if let Some(socket) = self.sockets.get(&link) {
                         socket.send(frame);
                     }
                 }
-                Output::Close { .. } => self.closing = self.socket.take().map(Socket::close),
+                Output::Close { link } => {
+                    let closing = self.sockets.remove(&link).map(Socket::close);
+                    if last_sent_on == Some(link) {
+                        self.closing = closing;
+                    }
+                }
                 Output::Event(event) => self.announce(event),
             }
         }
@@ -164,6 +199,12 @@ impl Task {
         }
         match event {
             Event::Connected { .. } => answer(self.connected.take(), Ok(())),
+            Event::Waiting { reason, retry_in } => {
+                if let Some(listener) = &self.on_waiting {
+                    call_back(|| listener.0(&reason, retry_in));
+                    self.give_up_at = self.now() + retry_in + CONNECT_TIMEOUT;
+                }
+            }
             Event::Closed(Some(error)) => answer(self.connected.take(), Err(error)),
             Event::Settled { call, verdict } => answer(self.calls.remove(&call), verdict),
             Event::ViewChanged { request, result } => {

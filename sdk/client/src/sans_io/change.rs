@@ -22,7 +22,7 @@ pub enum ViewChange {
 }
 
 impl ViewChange {
-    fn wanted(&self) -> &[String] {
+    pub(super) fn wanted(&self) -> &[String] {
         let (Self::Replace(wanted) | Self::Amend { add: wanted, .. }) = self;
         wanted
     }

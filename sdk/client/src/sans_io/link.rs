@@ -1,21 +1,31 @@
-//! The life of a link: opening one, being welcomed, reading its messages and leaving it.
+//! The life of the link that has the session: saying hello, being welcomed, reading its messages and leaving it.
 
 use std::collections::VecDeque;
 use std::panic::{self, AssertUnwindSafe};
 
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, Rows, ServerMessage, Upgraded, VERSION, Welcome};
-use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, probe, wire};
+use reprise_types::protocol::{
+    ClientMessage, Rows, ServerMessage, Speaks, Standing, Upgraded, VERSION, Welcome,
+};
+use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, NodeId, probe, wire};
 
+use super::nodes::Failure;
 use super::watch::Alarm;
-use super::{Core, asked_pause, new_claim};
+use super::{Core, new_claim};
 use crate::limits::{TOKEN_FRESH, WORLD_AWAITED};
 use crate::{Event, LinkId, Output};
 
 #[derive(Debug)]
 pub(super) struct Link {
     pub(super) id: LinkId,
-    url: String,
+    pub(super) url: String,
+    pub(super) dialled_at: Moment,
+    pub(super) opened_at: Option<Moment>,
+    /// Which node it is, if that speaks minor version 3.
+    pub(super) node: Option<NodeId>,
+    /// What that node has said before the hello.
+    pub(super) standing: Standing,
+    pub(super) cut_off_at: Option<Moment>,
     phase: Phase,
     frames: VecDeque<Bytes>,
     /// How much of the first frame has been read.
@@ -26,19 +36,40 @@ pub(super) struct Link {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    Opening,
+    /// The socket is opening, or the client is holding its hello.
+    Attempted,
     Greeted,
     Welcomed,
 }
 
 impl Link {
+    pub(super) fn new(id: LinkId, url: String, now: Moment) -> Self {
+        Self {
+            id,
+            url,
+            dialled_at: now,
+            opened_at: None,
+            node: None,
+            standing: Standing::default(),
+            cut_off_at: None,
+            phase: Phase::Attempted,
+            frames: VecDeque::new(),
+            offset: 0,
+            is_broken: false,
+        }
+    }
+
+    pub(super) fn introduced(&mut self, speaks: Speaks) {
+        self.node = Some(speaks.node);
+    }
+
     pub(super) fn receive(&mut self, frame: Bytes) {
         if !frame.is_empty() {
             self.frames.push_back(frame);
         }
     }
 
-    fn next_message(&mut self) -> Option<Result<ServerMessage, Malformed>> {
+    pub(super) fn next_message(&mut self) -> Option<Result<ServerMessage, Malformed>> {
         let frame = self.frames.front()?;
         let mut rest = &frame[self.offset..];
         let message = wire::take(&mut rest);
@@ -59,80 +90,45 @@ impl Core {
         (link.phase == phase && !link.is_broken).then_some(link.id)
     }
 
-    /// Pings a quiet link, leaves a dead one, and opens one if there is none.
+    /// Pings a quiet link, and leaves a dead one.
     pub(super) fn tend_link(&mut self, now: Moment) {
-        match &self.link {
-            Some(link) if link.is_broken => {
-                let message = format!("the connection to {} failed", link.url);
-                self.leave(ErrorCode::Unavailable.because(message), false, now);
-            }
-            Some(_) => self.mind_silence(now),
-            None => {}
-        }
-        if self.link.is_none() {
-            self.open(now);
-        }
-    }
-
-    fn mind_silence(&mut self, now: Moment) {
         let Some(link) = &self.link else { return };
-        let is_owed = link.phase != Phase::Welcomed
-            || self.calls.are_waiting()
-            || self.view.is_waiting()
-            || self.queries.are_waiting();
-        self.watch.set_owed(is_owed, now);
+        if link.is_broken {
+            let message = format!("the connection to {} failed", link.url);
+            return self.leave(
+                ErrorCode::Unavailable.because(message),
+                Failure::Broken,
+                now,
+            );
+        }
+        let awaits_much = self.view.is_waiting() || self.queries.are_waiting();
+        let is_owed = link.phase != Phase::Welcomed || awaits_much || self.calls.are_waiting();
+        let is_catching_up = awaits_much || !self.view.is_live() || self.calls.are_in_doubt();
+        self.watch.set_owed(is_owed, is_catching_up, now);
 
         match self.watch.poll(now) {
-            Some(Alarm::Ping) if link.phase != Phase::Opening => {
-                self.outbox.send(link.id, &ClientMessage::Ping);
+            Some(Alarm::Ping) => {
+                let ping = self.watch.ping(link.node.is_some(), now);
+                self.outbox.send(link.id, &ping);
             }
             Some(Alarm::Leave) => {
-                probe::reached("client: silent node left");
                 let message = format!("{} went silent", link.url);
-                self.leave(ErrorCode::Unavailable.because(message), true, now);
-                if self.nodes.have_all_failed(self.watch.stretch(), now) {
-                    self.watch.be_more_patient();
-                }
+                self.watch.be_more_patient(now);
+                self.leave(
+                    ErrorCode::Unavailable.because(message),
+                    Failure::Silent,
+                    now,
+                );
             }
-            _ => {}
+            None => {}
         }
     }
 
-    /// Whether something is owed that may be large, or that an earlier link did not see through.
-    fn is_catching_up(&self) -> bool {
-        !self.view.is_live()
-            || self.view.is_waiting()
-            || self.queries.are_waiting()
-            || self.calls.are_in_doubt()
-    }
-
-    fn open(&mut self, now: Moment) {
-        let Some((url, rests_until)) = self.nodes.next() else {
-            let error = ErrorCode::Malformed.because("a client needs the URL of a node");
-            return self.end(Some(error));
-        };
-        if rests_until > Some(now) {
-            return;
-        }
-
-        self.links += 1;
-        let (link, url) = (LinkId(self.links), url.to_owned());
-        self.link = Some(Link {
-            id: link,
-            url: url.clone(),
-            phase: Phase::Opening,
-            frames: VecDeque::new(),
-            offset: 0,
-            is_broken: false,
-        });
-        self.watch
-            .restart(self.nodes.may_be_crowded(&url, now), now);
-        self.outbox.push(Output::Open { link, url });
-    }
-
-    pub(super) fn greet(&mut self) {
-        let Some(link) = &mut self.link else { return };
+    pub(super) fn greet(&mut self, mut link: Link, now: Moment) {
         link.phase = Phase::Greeted;
+        let opening = link.opened_at.unwrap_or(now).since(link.dialled_at);
+        self.watch.restart(opening, now);
+        self.watch.set_owed(true, true, now);
         let hello = ClientMessage::Hello {
             version: VERSION,
             token: self.config.token.clone(),
@@ -140,6 +136,15 @@ impl Core {
             attachment: link.id.0.into(),
         };
         self.outbox.send(link.id, &hello);
+        self.link = Some(link);
+        self.use_minor_3();
+    }
+
+    /// Once the hello is out and the node has sent `Speaks`, in either order.
+    fn use_minor_3(&mut self) {
+        if self.link.as_ref().is_some_and(|it| it.node.is_some()) {
+            self.view.vouching.is_offered = true;
+        }
     }
 
     /// Acts on the next message, if there is one.
@@ -188,17 +193,18 @@ impl Core {
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
             ServerMessage::Spoilt(query) => self.view.spoilt.named = Some(query),
-            ServerMessage::TakesHashes | ServerMessage::Speaks(_) => {
-                self.view.vouching.is_offered = true
-            }
+            ServerMessage::TakesHashes => self.view.vouching.is_offered = true,
             ServerMessage::Kept(kept) => self.view.vouching.kept = kept,
-            ServerMessage::Pong | ServerMessage::Probed { .. } => {
-                self.watch.ponged(self.is_catching_up(), now)
+            ServerMessage::Speaks(speaks) => {
+                self.link.iter_mut().for_each(|it| it.introduced(speaks));
+                self.use_minor_3();
             }
-            ServerMessage::CutOff(false) | ServerMessage::Standing(_) => {}
-            ServerMessage::CutOff(true) => {
-                let reason = ErrorCode::Unavailable.because("the node is cut off from the world");
-                self.leave(reason, false, now);
+            ServerMessage::Pong | ServerMessage::Standing(_) => {}
+            ServerMessage::Probed { number, .. } => self.watch.probed(number, now),
+            ServerMessage::CutOff(is_cut_off) => {
+                if let Some(link) = &mut self.link {
+                    link.cut_off_at = is_cut_off.then(|| link.cut_off_at.unwrap_or(now));
+                }
             }
             ServerMessage::Closing(error) => self.turned_away(error, now),
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
@@ -216,31 +222,28 @@ impl Core {
         let does_harm = self.calls.are_held() || self.view.refresh.is_hopeless();
         let must_go = does_harm && !self.view.is_set_aside;
         if self.view.is_live() && self.view.refresh.is_hopeless() {
-            self.leave(error, false, now);
+            self.leave_for(error, now);
         } else if must_go && self.view.refusals.call_for_losing(now) {
             self.view.set_aside(error, &mut self.outbox);
         } else if self.nodes.count() > 1 && self.view.refusals.call_for_moving(now) {
             probe::reached("client: a node without room for the view is left");
-            self.leave(error, false, now);
+            self.leave_for(error, now);
         }
     }
 
     fn told_of_nodes(&mut self, urls: &[String], now: Moment) {
         if self.config.discover {
-            self.nodes.learn(urls, &mut self.random);
+            self.nodes.learn(urls);
         }
         let Some(url) = ServerMessage::invited_to(urls) else {
             return;
         };
         let is_elsewhere = |link: &Link| link.phase == Phase::Welcomed && link.url != *url;
-        if self.link.as_ref().is_some_and(is_elsewhere) && self.nodes.accept_invitation(url, now) {
-            probe::reached("client: an invitation is taken up");
-            self.drop_link();
-            self.nodes.begin_search(now);
-            self.nodes.prefer(url);
-            let message = format!("moving to {url}, which has more room");
-            let reason = ErrorCode::Unavailable.because(message);
-            self.outbox.tell(Event::Disconnected(reason));
+        if self.link.as_ref().is_some_and(is_elsewhere)
+            && self.attempts.is_empty()
+            && self.nodes.accept_invitation(url, now)
+        {
+            self.invited_to = Some(url.clone());
         }
     }
 
@@ -251,6 +254,12 @@ impl Core {
             return Err(Malformed("a welcome is behind what the client has seen"));
         }
         (welcome.schema.check()).map_err(|_| Malformed("the schema is not valid"))?;
+
+        if self.view.has_resumed_in_vain(&welcome.schema) {
+            probe::reached("client: a view was resumed under another schema");
+            self.drop_link();
+            return Ok(());
+        }
 
         link.phase = Phase::Welcomed;
         if let Claim::Open { .. } = self.claim {
@@ -263,7 +272,7 @@ impl Core {
         self.config.token = welcome.token.or(self.config.token.take());
         self.nodes.welcomed(&link.url, &welcome.nodes);
         if self.config.discover {
-            self.nodes.learn(&welcome.nodes, &mut self.random);
+            self.nodes.learn(&welcome.nodes);
         }
 
         self.view.welcomed(welcome.schema, welcome.position, now);
@@ -300,32 +309,39 @@ impl Core {
     }
 
     fn turned_away(&mut self, error: Error, now: Moment) {
-        self.last_refusal = Some(error.clone());
+        let was_inside = self
+            .link
+            .as_ref()
+            .is_some_and(|it| it.phase == Phase::Welcomed);
+        let reason = self.last_refusal.insert(error.clone()).clone();
         match error.code {
             ErrorCode::SessionExpired => {
                 probe::reached("client: session expired");
                 self.claim = new_claim(&mut self.random);
                 self.view.session_expired();
                 self.calls.give_up_sent(&error, &mut self.outbox);
-                self.leave(error, false, now);
+                self.leave_for(error, now);
             }
             // One node may not have heard of a world that the others serve.
             ErrorCode::UnknownWorld => {
-                self.leave(error.clone(), false, now);
+                self.leave_for(error.clone(), now);
                 self.believe(error, false, now);
             }
-            ErrorCode::Unauthenticated if self.refresh_token(now) => self.leave(error, false, now),
+            ErrorCode::Unauthenticated if self.refresh_token(now) => self.leave_for(error, now),
             // One node's calendar may be wrong, and so take every pass for expired.
             ErrorCode::Unauthenticated => {
                 let is_seconded = self
                     .link
                     .as_ref()
                     .is_some_and(|it| self.nodes.denied(&it.url));
-                self.leave(error.clone(), false, now);
+                self.leave_for(error.clone(), now);
                 self.believe(error, is_seconded, now);
             }
-            code if code.is_transient() => self.leave(error, false, now),
+            code if code.is_transient() => self.leave_for(error, now),
             _ => self.end(Some(error)),
+        }
+        if !was_inside {
+            self.refused(reason, now);
         }
     }
 
@@ -355,23 +371,32 @@ impl Core {
         }
         // The last round of the nodes may be long, if some are silent. Earlier ones say nothing of now.
         let began = *self.last_round_began.get_or_insert(now);
-        if self.nodes.have_all_failed(1, began) {
+        if self.nodes.have_all_failed(began) {
             self.end(Some(error));
         }
     }
 
-    fn leave(&mut self, reason: Error, was_silent: bool, now: Moment) {
-        let Some(link) = self.drop_link() else { return };
-        let asked = asked_pause(&reason).unwrap_or_default();
-        (self.nodes).failed(&link.url, was_silent, asked, now, &mut self.random);
+    fn leave_for(&mut self, refusal: Error, now: Moment) {
+        self.leave(refusal.clone(), Failure::Refused(&refusal), now);
+    }
 
+    pub(super) fn leave(&mut self, reason: Error, failure: Failure<'_>, now: Moment) {
+        if let Some(link) = self.part(reason, now) {
+            self.nodes.failed(&link.url, failure, now);
+        }
         if probe::planted("retry-as-new-call") {
             self.claim = new_claim(&mut self.random);
         }
+    }
+
+    /// Leaves a link without holding that against its node.
+    pub(super) fn part(&mut self, reason: Error, now: Moment) -> Option<Link> {
+        let link = self.drop_link()?;
+        self.nodes.begin_search(now);
         if link.phase == Phase::Welcomed {
-            self.nodes.begin_search(now);
             self.outbox.tell(Event::Disconnected(reason));
         }
+        Some(link)
     }
 
     pub(super) fn drop_link(&mut self) -> Option<Link> {

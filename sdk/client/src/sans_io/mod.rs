@@ -9,6 +9,7 @@ mod outbox;
 mod queries;
 mod refresh;
 mod refusals;
+mod search;
 mod spoilt;
 mod verdicts;
 mod view;
@@ -27,7 +28,7 @@ use reprise_types::{
     Table,
 };
 
-use crate::limits::REFUSAL_PAUSE;
+use crate::limits::{MAX_EARLY_BYTES, REFUSAL_PAUSE};
 use crate::{Cache, Config, Event, LinkId, Output};
 use calls::Calls;
 pub use change::ViewChange;
@@ -40,7 +41,7 @@ use watch::Watch;
 
 /// One client of one world: everything that it decides, and none of its I/O.
 ///
-/// The user makes requests, and the driver reports on the link with the `handle_*` methods. After
+/// The user makes requests, and the driver reports on the links with the `handle_*` methods. After
 /// either, and at [`deadline`](Self::deadline), call [`poll`](Self::poll) until it returns `None`.
 /// Messages are read one at a time as their events are polled, so at each event the cache is as that
 /// event left it.
@@ -49,7 +50,14 @@ pub struct Core {
     config: Config,
     random: ChaCha8Rng,
     nodes: Nodes,
+    /// The one on which the client last said hello, unless it has left that.
     link: Option<Link>,
+    /// Those on which it has not, oldest first.
+    attempts: Vec<Link>,
+    /// Whether it has no link, or one that is in doubt or cut off.
+    needs_link: bool,
+    /// The node whose invitation it is taking up.
+    invited_to: Option<String>,
     /// How many links there have been. Each one's number is also its attachment to the session.
     links: u32,
     watch: Watch,
@@ -83,8 +91,11 @@ impl Core {
     pub fn new(config: Config, seed: u64, now: Moment) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         Self {
-            nodes: Nodes::new(&config.nodes, &mut random),
+            nodes: Nodes::new(&config.nodes, seed),
             link: None,
+            attempts: Vec::new(),
+            needs_link: false,
+            invited_to: None,
             links: 0,
             watch: Watch::new(config.patience, now),
             claim: new_claim(&mut random),
@@ -192,34 +203,48 @@ impl Core {
         self.config.token.as_deref()
     }
 
+    /// The link that has the session, or is asking for it.
+    pub fn link(&self) -> Option<LinkId> {
+        self.link.as_ref().map(|it| it.id)
+    }
+
     /// The link's WebSocket is open.
     pub fn handle_opened(&mut self, link: LinkId, now: Moment) {
-        if self.link_in(Phase::Opening) == Some(link) {
-            self.watch.heard(now);
-            self.greet();
+        let is_opening = |it: &Link| it.id == link && it.opened_at.is_none() && !it.is_broken;
+        if let Some(place) = self.attempts.iter().position(is_opening) {
+            self.attempts[place].opened_at = Some(now);
+            if self.link.is_none() {
+                self.move_to(place, now);
+            }
         }
     }
 
     /// A binary frame has arrived.
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now: Moment) {
-        if let Some(link) = self.link.as_mut().filter(|it| it.id == link) {
-            link.receive(frame);
+        if self.link() == Some(link) {
             self.watch.heard(now);
+        }
+        if let Some(link) = self.find_link(link) {
+            link.receive(frame);
         }
     }
 
     /// Part of a frame has arrived. A large one can take longer than the client would wait.
     pub fn handle_progress(&mut self, link: LinkId, now: Moment) {
-        if self.link.as_ref().is_some_and(|it| it.id == link) {
+        if self.link() == Some(link) {
             self.watch.heard_part(now);
         }
     }
 
     /// The link has closed, or could not be opened.
     pub fn handle_closed(&mut self, link: LinkId) {
-        if let Some(link) = self.link.as_mut().filter(|it| it.id == link) {
+        if let Some(link) = self.find_link(link) {
             link.is_broken = true;
         }
+    }
+
+    fn find_link(&mut self, id: LinkId) -> Option<&mut Link> {
+        (self.link.iter_mut().chain(&mut self.attempts)).find(|it| it.id == id)
     }
 
     /// The next thing to do or to tell.
@@ -228,17 +253,23 @@ impl Core {
             if let Some(output) = self.outbox.pop() {
                 return Some(output);
             }
-            if !self.read_message(now) {
+            if !self.read_message(now) && !self.read_attempt(now) {
                 break;
             }
         }
 
         match self.ended.clone() {
             Some(error) => self.give_up_all(&error),
+            None if self.nodes.count() == 0 => {
+                let error = ErrorCode::Malformed.because("a client needs the URL of a node");
+                self.end(Some(error));
+            }
             None => {
                 self.calls.expire(now, &mut self.view, &mut self.outbox);
                 self.send_requests(now);
                 self.tend_link(now);
+                self.tend_attempts(now);
+                self.ask_early(now);
             }
         }
         self.outbox.pop()
@@ -246,12 +277,16 @@ impl Core {
 
     /// When to poll if nothing else happens first.
     pub fn deadline(&self) -> Option<Moment> {
-        let link = match (&self.ended, &self.link) {
-            (Some(_), _) => return None,
-            (None, Some(_)) => Some(self.watch.deadline()),
-            (None, None) => self.nodes.next().and_then(|(_, rests_until)| rests_until),
-        };
-        let deadlines = [link, self.calls.deadline(), self.view.deadline()];
+        if self.ended.is_some() {
+            return None;
+        }
+        let link = self.link.as_ref().map(|_| self.watch.deadline());
+        let deadlines = [
+            link,
+            self.attempts_deadline(),
+            self.calls.deadline(),
+            self.view.deadline(),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
@@ -273,6 +308,21 @@ impl Core {
         }
     }
 
+    /// The view is asked for behind the hello, which saves a round trip.
+    fn ask_early(&mut self, now: Moment) {
+        let speaks = self.link.as_ref().is_some_and(|it| it.node.is_some());
+        let Some(link) = self.link_in(Phase::Greeted).filter(|_| speaks) else {
+            return;
+        };
+        let room = MAX_EARLY_BYTES.saturating_sub(self.token().map_or(0, str::len));
+        if let Some(message) = self
+            .view
+            .early_message(&self.schema, room, now, &mut self.outbox)
+        {
+            self.outbox.send(link, &message);
+        }
+    }
+
     fn end(&mut self, reason: Option<Error>) {
         if self.ended.is_some() {
             return;
@@ -280,6 +330,7 @@ impl Core {
         let closed = || ErrorCode::SessionExpired.because("the client was closed");
         let error = reason.clone().unwrap_or_else(closed);
         self.drop_link();
+        self.close_attempts();
         self.give_up_all(&error);
         self.ended = Some(error);
         self.outbox.tell(Event::Closed(reason));

@@ -1,17 +1,21 @@
 //! Which node to try next, and when.
+//!
+//! There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and each
+//! attempt adds to it. But a node that serves the world and has not been tried yet is tried at once.
 
 use std::time::Duration;
 
-use rand::Rng;
-use rand::seq::SliceRandom;
-use reprise_types::Moment;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use reprise_types::{Error, ErrorCode, Moment};
 
+use super::asked_pause;
 use crate::limits::{
-    FAILURE_REMEMBERED, FIRST_BACKOFF, FIRST_DECLINE, FRONT_DOOR_TRIES, MAX_BACKOFF,
-    MAX_DECLINE_DOUBLINGS, SILENCE_REMEMBERED, SILENT_NODE_SHUNNED,
+    BACKOFF, BACKOFF_DIVISOR, FAILURE_REMEMBERED, FIRST_DECLINE, FRONT_DOOR_TRIES,
+    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, PRESENCE, SHUNNED,
 };
 
-/// Every node that the client knows of, in an order of its own, so that clients spread out.
+/// Every node that the client knows of.
 #[derive(Debug)]
 pub(super) struct Nodes {
     known: Vec<Node>,
@@ -21,9 +25,42 @@ pub(super) struct Nodes {
     denier: Option<String>,
     /// The given URL that last welcomed the client, if it is no node's own: a load balancer, most likely.
     front_door: Option<String>,
+    has_been_welcomed: bool,
+    search: Option<Search>,
+    random: ChaCha8Rng,
 }
 
+/// The time from when the client needs a node until it has one.
 #[derive(Debug)]
+struct Search {
+    began: Moment,
+    backoff_until: Option<Moment>,
+    /// Which of the untried nodes need not wait for that.
+    exempt: Exempt,
+    /// When a node that is not said to serve the world last failed.
+    stranger_tried_at: Moment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Exempt {
+    /// A newcomer has been told to wait.
+    None,
+    Serving,
+    /// A node has denied the world or the token, and all must be asked before it is believed.
+    All,
+}
+
+/// What went wrong with a node.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Failure<'a> {
+    /// It has cost a wait already.
+    Silent,
+    /// The socket closed without a word, or did not open.
+    Broken,
+    Refused(&'a Error),
+}
+
+#[derive(Debug, Default)]
 struct Node {
     url: String,
     /// Given by the user, and so never forgotten.
@@ -31,74 +68,63 @@ struct Node {
     has_welcomed: bool,
     /// Since it last welcomed the client.
     failures: u32,
-    last_failure: Option<Setback>,
-    went_silent_at: Option<Moment>,
+    failed_at: Option<Moment>,
+    /// Whether it has failed in this search.
+    is_tried: bool,
+    /// It has asked to be left alone until then.
+    rests_until: Option<Moment>,
     /// Of all the nodes, the one whose turn comes first is tried.
     turn: Option<Moment>,
+    /// Settles a tie, so that clients spread out.
+    lot: f64,
     /// Its invitations that were taken up since it last welcomed the client.
     invitations: u32,
     declined_until: Option<Moment>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Setback {
-    at: Moment,
-    /// It is not tried before this.
-    rests_until: Moment,
-}
-
-impl Node {
-    fn new(url: &str, is_given: bool) -> Self {
-        Self {
-            url: url.to_owned(),
-            is_given,
-            has_welcomed: false,
-            failures: 0,
-            last_failure: None,
-            went_silent_at: None,
-            turn: None,
-            invitations: 0,
-            declined_until: None,
-        }
-    }
-}
-
 impl Nodes {
-    pub(super) fn new(urls: &[String], random: &mut impl Rng) -> Self {
-        let mut nodes: Vec<_> = urls.iter().map(|url| Node::new(url, true)).collect();
-        nodes.shuffle(random);
-        Self {
-            known: nodes,
+    pub(super) fn new(urls: &[String], seed: u64) -> Self {
+        let mut nodes = Self {
+            known: Vec::new(),
             serving: Vec::new(),
             denier: None,
             front_door: None,
-        }
+            has_been_welcomed: false,
+            search: None,
+            random: ChaCha8Rng::seed_from_u64(!seed),
+        };
+        nodes.add(urls, true);
+        nodes
     }
 
     /// Replaces the nodes that were learned before.
-    pub(super) fn learn(&mut self, urls: &[String], random: &mut impl Rng) {
-        self.known
-            .retain(|node| node.is_given || urls.contains(&node.url));
-        for url in urls {
-            if self.find(url).is_none() {
-                self.known.push(Node::new(url, false));
-            }
-        }
-        self.known.shuffle(random);
+    pub(super) fn learn(&mut self, urls: &[String]) {
+        (self.known).retain(|node| node.is_given || urls.contains(&node.url));
+        self.add(urls, false);
         self.serving = urls.to_vec();
     }
 
-    /// Whether to take up an invitation. One to a node that this client cannot reach would cost it
-    /// a time-out each time.
-    pub(super) fn accept_invitation(&mut self, url: &str, now: Moment) -> bool {
-        if !self.open().any(|node| node.url == url) {
-            return false;
+    fn add(&mut self, urls: &[String], is_given: bool) {
+        for url in urls {
+            if self.find(url).is_none() {
+                self.known.push(Node {
+                    url: url.clone(),
+                    is_given,
+                    lot: self.random.random(),
+                    ..Node::default()
+                });
+            }
         }
-        let Some(node) = self.find(url) else {
+    }
+
+    /// Whether to take up an invitation. One to a node that this client cannot reach would cost it
+    /// a socket each time.
+    pub(super) fn accept_invitation(&mut self, url: &str, now: Moment) -> bool {
+        let is_open = self.open().any(|node| node.url == url);
+        let Some(node) = self.find(url).filter(|_| is_open) else {
             return false;
         };
-        let rests_until = node.last_failure.map(|it| it.rests_until);
-        if node.declined_until.max(rests_until) > Some(now) {
+        if node.declined_until.max(node.rests_until) > Some(now) {
             return false;
         }
         let doublings = node.invitations.min(MAX_DECLINE_DOUBLINGS);
@@ -107,30 +133,49 @@ impl Nodes {
         true
     }
 
-    /// Makes a node the next to be tried.
-    pub(super) fn prefer(&mut self, url: &str) {
-        self.known.sort_by_key(|node| node.url != url);
-        self.known[0].turn = None;
-    }
-
-    /// Begins a search for another node. Old failures are forgotten, or all the clients that share a
-    /// past would choose alike. Nodes that do not serve the world come after those that do.
+    /// Unless one is going on. Old failures are forgotten, or all the clients that share a past would choose alike.
     pub(super) fn begin_search(&mut self, now: Moment) {
+        if self.search.is_some() {
+            return;
+        }
+        self.search = Some(Search {
+            began: now,
+            backoff_until: None,
+            exempt: Exempt::Serving,
+            stranger_tried_at: now,
+        });
         for node in &mut self.known {
-            if !self.serving.is_empty() && !self.serving.contains(&node.url) {
-                node.turn = node.turn.max(Some(now));
-            } else if (node.last_failure)
-                .is_none_or(|it| now >= it.rests_until + FAILURE_REMEMBERED)
-            {
-                node.turn = None;
-            }
+            (node.is_tried, node.lot) = (false, self.random.random());
+            node.turn = node.turn.filter(|&turn| now < turn + FAILURE_REMEMBERED);
         }
     }
 
-    /// The node to try next, and the time before which it should be left alone.
-    pub(super) fn next(&self) -> Option<(&str, Option<Moment>)> {
-        let node = self.open().min_by_key(|node| node.turn)?;
-        Some((&node.url, node.last_failure.map(|it| it.rests_until)))
+    pub(super) fn end_search(&mut self) {
+        self.search = None;
+    }
+
+    /// For how long the client had been searching by then.
+    pub(super) fn searched_for(&self, at: Moment) -> Duration {
+        (self.search.as_ref()).map_or(Duration::ZERO, |it| at.since(it.began))
+    }
+
+    /// The node to try next, and the time before which it should be left alone. It is one that
+    /// the client has a socket to only if there is no other.
+    pub(super) fn next(&self, is_in_use: impl Fn(&str) -> bool) -> Option<(&str, Option<Moment>)> {
+        let search = self.search.as_ref()?;
+        let is_stranger = |node: &Node| search.exempt != Exempt::All && self.is_stranger(&node.url);
+        let rank = |node: &Node| {
+            let least = is_stranger(node).then(|| search.stranger_tried_at + SHUNNED);
+            (
+                is_in_use(&node.url),
+                node.turn.max(least),
+                node.lot.to_bits(),
+            )
+        };
+        let node = self.open().min_by_key(|node| rank(node))?;
+        let must_wait = node.is_tried || is_stranger(node) || search.exempt == Exempt::None;
+        let backoff_until = search.backoff_until.filter(|_| must_wait);
+        Some((&node.url, node.rests_until.max(backoff_until)))
     }
 
     pub(super) fn count(&self) -> usize {
@@ -144,6 +189,7 @@ impl Nodes {
 
     pub(super) fn welcomed(&mut self, url: &str, serving: &[String]) {
         (self.denier, self.front_door) = (None, None);
+        (self.search, self.has_been_welcomed) = (None, true);
         let has_one_name = self.known.iter().filter(|it| it.is_given).count() == 1;
         if let Some(node) = self.find(url) {
             node.has_welcomed = true;
@@ -153,44 +199,56 @@ impl Nodes {
         }
     }
 
-    /// Rests a node for longer at each failure, and for at least as long as it `asked`.
-    pub(super) fn failed(
-        &mut self,
-        url: &str,
-        was_silent: bool,
-        asked: Duration,
-        now: Moment,
-        random: &mut impl Rng,
-    ) {
-        let Some(node) = self.find(url) else { return };
-        let backoff = (FIRST_BACKOFF * (1 << node.failures.min(16))).min(MAX_BACKOFF);
-        let rests_until = now + asked + random.random_range(backoff / 2..=backoff);
+    pub(super) fn failed(&mut self, url: &str, failure: Failure<'_>, now: Moment) {
+        let (searched, is_stranger) = (self.searched_for(now), self.is_stranger(url));
+        let is_present = self.has_been_welcomed && searched < PRESENCE;
+        let longest = match is_present {
+            true => MAX_BACKOFF_WHILE_PRESENT,
+            false => BACKOFF.1,
+        };
+        let backoff = (searched / BACKOFF_DIVISOR).clamp(BACKOFF.0, longest);
+        let backoff = backoff.mul_f64((1.0 + self.random.random::<f64>()) / 2.0);
 
-        node.went_silent_at = was_silent.then_some(now);
-        node.failures = node.failures.saturating_add(1);
-        node.last_failure = Some(Setback {
-            at: now,
-            rests_until,
-        });
-        node.turn = Some(match was_silent {
-            true => rests_until + SILENT_NODE_SHUNNED,
-            false => rests_until,
-        });
+        let (mut asked, mut exempt, mut shunned) = (Duration::ZERO, Exempt::Serving, SHUNNED);
+        if let Failure::Refused(error) = failure {
+            (asked, shunned) = (asked_pause(error).unwrap_or_default(), Duration::ZERO);
+            match error.code {
+                ErrorCode::Overloaded if is_present => asked = asked.min(longest),
+                ErrorCode::Overloaded => exempt = Exempt::None,
+                ErrorCode::UnknownWorld | ErrorCode::Unauthenticated => exempt = Exempt::All,
+                _ => {}
+            }
+        }
+        if let Some(node) = self.find(url) {
+            node.failures = node.failures.saturating_add(1);
+            (node.failed_at, node.is_tried) = (Some(now), true);
+            (node.rests_until, node.turn) = (Some(now + asked), Some(now + asked + shunned));
+        }
+
+        let Some(search) = &mut self.search else {
+            return;
+        };
+        if is_stranger {
+            search.stranger_tried_at = now;
+        }
+        if !matches!(failure, Failure::Silent) {
+            let all_wait = if exempt == Exempt::None {
+                asked
+            } else {
+                Duration::ZERO
+            };
+            (search.backoff_until, search.exempt) = (Some(now + all_wait + backoff), exempt);
+        }
     }
 
-    /// Nodes seldom die together. So if another has just been silent, one that is known to be within reach is more
-    /// likely slow than dead, and giving up on it too would only add to the load.
-    pub(super) fn may_be_crowded(&self, url: &str, now: Moment) -> bool {
-        let is_recent = |at| now.since(at) < SILENCE_REMEMBERED;
-        (self.known.iter()).any(|it| it.url == url && (it.is_given || it.has_welcomed))
-            && (self.known.iter())
-                .any(|it| it.url != url && it.went_silent_at.is_some_and(is_recent))
+    /// Whether every node has failed since then, or shortly before.
+    pub(super) fn have_all_failed(&self, since: Moment) -> bool {
+        let is_recent = |at| since < at + FAILURE_REMEMBERED;
+        (self.known.iter()).all(|node| node.failed_at.is_some_and(is_recent))
     }
 
-    /// Whether every node has failed of late, when time-outs are `stretch` times as long as usual.
-    pub(super) fn have_all_failed(&self, stretch: u32, now: Moment) -> bool {
-        let is_recent = |setback: Setback| now.since(setback.at) < FAILURE_REMEMBERED * stretch;
-        (self.known.iter()).all(|node| node.last_failure.is_some_and(is_recent))
+    fn is_stranger(&self, url: &str) -> bool {
+        !self.serving.is_empty() && !self.serving.iter().any(|it| it == url)
     }
 
     /// Those that are worth trying. Behind a load balancer the nodes' own URLs are usually out of reach, and each

@@ -35,7 +35,7 @@ impl Outbox {
     /// Adds a message to the frame that is waiting, or starts one.
     pub(super) fn send(&mut self, link: LinkId, message: &ClientMessage) {
         let frame = match self.outputs.back_mut() {
-            Some(Output::Send { frame, .. }) => {
+            Some(Output::Send { link: to, frame }) if *to == link => {
                 let start = frame.len();
                 wire::write(frame, message);
                 if frame.len() <= MAX_CLIENT_FRAME_BYTES {

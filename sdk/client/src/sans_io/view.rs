@@ -181,12 +181,50 @@ impl View {
                 .or_else(|| self.retry_spoilt(now))
                 .or_else(|| self.next_change(outbox)),
             State::Restoring { schema, ask_at, .. } if *ask_at <= now => {
-                let has_rows = !self.is_stale && !self.is_set_aside && !self.refresh.is_hopeless();
-                let may_resume = has_rows && schema == self.cache.schema();
-                Some(self.restoration(may_resume, now, outbox))
+                Some(self.restoration(self.may_resume(schema), now, outbox))
             }
             _ => None,
         };
+        self.message_in_flight()
+    }
+
+    /// What to ask for before the welcome, if it takes no more than `room`. The schema is the last that a node sent.
+    pub(super) fn early_message(
+        &mut self,
+        schema: &Arc<Schema>,
+        room: usize,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) -> Option<ClientMessage> {
+        /// For its number, its length and its hash.
+        const FRAMING_BYTES: usize = 24;
+
+        let wanted = self.changes.front().map_or(&[][..], |(_, it)| it.wanted());
+        let texts = self.queries.values().chain(wanted);
+        if self.in_flight.is_some()
+            || texts.map(|it| it.len() + FRAMING_BYTES).sum::<usize>() > room
+        {
+            return None;
+        }
+        self.in_flight = match self.queries.is_empty() {
+            true => self.next_change(outbox),
+            false => Some(self.restoration(self.may_resume(schema), now, outbox)),
+        };
+        self.message_in_flight()
+    }
+
+    /// Whether it has asked to carry on from rows that turn out to be of another schema.
+    pub(super) fn has_resumed_in_vain(&self, schema: &Arc<Schema>) -> bool {
+        (self.in_flight.as_ref()).is_some_and(|it| it.resume_from.is_some())
+            && !self.may_resume(schema)
+    }
+
+    fn may_resume(&self, schema: &Arc<Schema>) -> bool {
+        let has_rows = !self.is_stale && !self.is_set_aside && !self.refresh.is_hopeless();
+        has_rows && schema == self.cache.schema()
+    }
+
+    fn message_in_flight(&mut self) -> Option<ClientMessage> {
         let asked = self.in_flight.clone()?;
         let is_refresh = asked.request == RESTORATION && !asked.remove.is_empty();
         Some(match is_refresh || asked.resume_from.is_some() {

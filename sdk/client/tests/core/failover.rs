@@ -3,43 +3,205 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use reprise_client::{Config, Event};
-use reprise_types::ErrorCode;
+use reprise_client::{Config, Event, LinkId};
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, Freshness, ServerMessage, VERSION};
+use reprise_types::protocol::{ClientMessage, Freshness, ServerMessage, Standing, VERSION};
+use reprise_types::{ErrorCode, Position};
 
-use crate::stage::{SESSION, Stage};
+use crate::stage::{Op, SESSION, Stage, node_id, ran, table};
 
-/// How many milliseconds of silence the client now puts up with while it is owed an answer.
+/// A client with a view, that node `a` has welcomed over a link with this round trip.
+fn playing(round_trip_ms: u64) -> Stage {
+    let mut stage = Stage::dialling(Config::new(["a"]));
+    stage.set_view(&["first"]);
+    stage.wait(3 * round_trip_ms);
+    stage.introduce(LinkId(1), Standing::default());
+    stage.wait(round_trip_ms);
+    stage.welcome(10);
+    stage.swap(10, false, &[(0, Op::Put(1, 1))]);
+    stage.forget();
+    stage
+}
+
+/// How many milliseconds pass in silence before the client opens another socket.
 fn patience(stage: &mut Stage) -> u64 {
-    let link = stage.link;
+    let dialled = stage.dialled.len();
+    time_until(stage, |stage| stage.dialled.len() > dialled)
+}
+
+fn time_until(stage: &mut Stage, is_done: impl Fn(&Stage) -> bool) -> u64 {
     let mut waited = 0;
-    while stage.link == link {
+    while !is_done(stage) {
         stage.wait(1);
         waited += 1;
+        assert!(waited < 60_000);
     }
     waited
 }
 
+/// The node answers each ping after this long.
+fn answer_pings(stage: &mut Stage, delay_ms: u64, for_ms: u64) {
+    let end = stage.now + Duration::from_millis(for_ms);
+    while stage.now < end {
+        stage.wait(1);
+        let pong = match stage.sent.pop() {
+            Some(ClientMessage::Ping) => ServerMessage::Pong,
+            Some(ClientMessage::Probe { number }) => ServerMessage::Probed { number, time: 0 },
+            _ => continue,
+        };
+        stage.wait(delay_ms);
+        stage.hear(pong);
+    }
+}
+
+fn spare(stage: &Stage) -> LinkId {
+    let newest = stage.sockets.last().copied();
+    newest.filter(|&it| Some(it) != stage.core.link()).unwrap()
+}
+
+fn has_lost(url: &str) -> Standing {
+    Standing {
+        is_refusing: false,
+        unreachable: vec![node_id(url)],
+    }
+}
+
+fn refusing() -> Standing {
+    Standing {
+        is_refusing: true,
+        ..has_lost("a")
+    }
+}
+
 #[test]
-fn a_silent_node_is_pinged_and_then_left_for_one_that_it_named() {
-    let mut stage = Stage::connected();
+fn a_silent_node_is_left_as_soon_as_another_says_that_it_has_lost_it_too() {
+    let mut stage = playing(0);
     stage.wait(500);
     stage.call();
     stage.wait(80);
-    assert_eq!(stage.sent.last(), Some(&ClientMessage::Ping));
-
+    assert_eq!(stage.sent.last(), Some(&ClientMessage::Probe { number: 1 }));
     assert_eq!(patience(&mut stage), 120);
     assert_ne!(stage.dialled[1], "a");
 
-    stage.open();
+    stage.introduce(spare(&stage), Standing::default());
+    stage.wait(30);
+    assert_eq!((stage.link, &stage.events[..]), (Some(LinkId(1)), &[][..]));
+
+    stage.forget();
+    stage.hear_on(LinkId(2), &[ServerMessage::Standing(has_lost("a"))]);
     let hello = ClientMessage::Hello {
         version: VERSION,
         token: Some("guest".to_owned()),
         claim: Claim::Resume(SESSION),
         attachment: 2,
     };
-    assert_eq!(stage.sent.last(), Some(&hello));
+    assert_eq!(
+        (&stage.sent[0], &stage.sockets[..]),
+        (&hello, &[LinkId(2)][..])
+    );
+    assert_eq!(stage.last_subscribe().resume_from, Some(Position(10)));
+}
+
+#[test]
+fn a_link_that_recovers_is_kept_and_the_game_hears_nothing() {
+    let mut stage = playing(0);
+    let call = stage.call();
+    patience(&mut stage);
+    stage.introduce(spare(&stage), Standing::default());
+    stage.wait(599);
+
+    stage.reply(call, ran(11));
+
+    assert_eq!(stage.sockets, [LinkId(1)]);
+    assert!(matches!(stage.events[..], [Event::Settled { .. }]));
+}
+
+/// As when the player's address has changed.
+#[test]
+fn a_link_that_stays_silent_is_left_though_its_node_is_alive() {
+    let mut stage = playing(100);
+    stage.call();
+    assert_eq!(patience(&mut stage), 500);
+    stage.wait(300);
+    stage.introduce(spare(&stage), Standing::default());
+
+    assert_eq!(time_until(&mut stage, |it| it.link == Some(LinkId(2))), 600);
+}
+
+#[test]
+fn a_node_that_would_do_no_better_is_not_moved_to_and_the_next_is_asked() {
+    let mut stage = playing(0);
+    stage.call();
+    patience(&mut stage);
+    stage.introduce(spare(&stage), refusing());
+
+    assert_eq!(patience(&mut stage), 200);
+    assert_eq!(stage.link, Some(LinkId(1)));
+    stage.introduce(spare(&stage), has_lost("a"));
+    assert_eq!(stage.sockets, [LinkId(3)]);
+}
+
+#[test]
+fn a_link_is_given_up_after_five_seconds_of_doubt_if_no_node_can_be_asked() {
+    let mut stage = playing(0);
+    stage.call();
+
+    assert_eq!(
+        time_until(&mut stage, |it| !it.events.is_empty()),
+        200 + 5000
+    );
+    assert!(matches!(stage.events[..], [Event::Disconnected(_)]));
+    assert!(stage.dialled.len() <= 8, "{:?}", stage.dialled);
+}
+
+#[test]
+fn an_older_node_is_left_once_another_socket_is_open() {
+    let mut stage = Stage::connected();
+    stage.call();
+    assert_eq!(patience(&mut stage), 200);
+    assert_eq!(stage.sent.last(), Some(&ClientMessage::Ping));
+
+    stage.core.handle_opened(spare(&stage), stage.now);
+    stage.poll();
+    assert_eq!(stage.sockets, [LinkId(2)]);
+}
+
+#[test]
+fn an_older_node_is_moved_to_once_it_has_had_time_to_speak() {
+    let mut stage = playing(0);
+    stage.call();
+    patience(&mut stage);
+    stage.core.handle_opened(spare(&stage), stage.now);
+
+    assert_eq!(time_until(&mut stage, |it| it.sockets == [LinkId(2)]), 120);
+}
+
+#[test]
+fn a_node_that_is_cut_off_is_left_for_the_first_that_serves() {
+    let mut stage = playing(0);
+    stage.hear(ServerMessage::CutOff(true));
+    stage.introduce(spare(&stage), refusing());
+    answer_pings(&mut stage, 0, 2000);
+    assert_eq!(stage.link, Some(LinkId(1)));
+
+    stage.hear_on(LinkId(2), &[ServerMessage::Standing(Standing::default())]);
+    assert_eq!(stage.sockets, [LinkId(2)]);
+}
+
+#[test]
+fn a_node_that_keeps_being_cut_off_for_a_moment_costs_one_socket() {
+    let mut stage = playing(0);
+    for _ in 0..5 {
+        stage.hear(ServerMessage::CutOff(true));
+        stage.wait(150);
+        stage.hear(ServerMessage::CutOff(false));
+        stage.wait(150);
+    }
+    assert_eq!(
+        (stage.dialled.len(), &stage.sockets[..]),
+        (2, &[LinkId(1)][..])
+    );
+    assert_eq!(stage.events, []);
 }
 
 #[test]
@@ -56,8 +218,8 @@ fn a_node_that_answers_pings_or_is_sending_a_large_frame_is_kept() {
 }
 
 #[test]
-fn an_idle_client_is_slower_to_leave() {
-    assert_eq!(patience(&mut Stage::connected()), 2000);
+fn a_client_that_only_watches_asks_another_node_within_a_second() {
+    assert_eq!(patience(&mut playing(0)), 820);
 }
 
 #[test]
@@ -73,56 +235,57 @@ fn a_client_does_not_blame_the_node_for_its_own_pause() {
 }
 
 #[test]
-fn patience_grows_while_every_node_seems_slow_and_shrinks_when_pongs_are_quick() {
-    let mut stage = Stage::dialling(Config::new(["a", "b", "c"]));
-    let waits = [(); 7].map(|()| patience(&mut stage));
-    assert_eq!(waits, [200, 1460, 1460, 1460, 1460, 1460, 2420]);
-
-    stage.welcome(10);
-    for _ in 0..3000 {
-        stage.wait(1);
-        if stage.sent.pop() == Some(ClientMessage::Ping) {
+fn waits_follow_the_round_trip_but_not_one_late_answer_or_a_pong_that_came_unasked() {
+    let wait_after = |delays_ms: &[u64]| {
+        let mut stage = playing(40);
+        for (number, &delay_ms) in (1..).zip(delays_ms) {
+            time_until(&mut stage, |it| {
+                it.sent.contains(&ClientMessage::Probe { number })
+            });
             stage.hear(ServerMessage::Pong);
+            stage.wait(delay_ms);
+            stage.hear(ServerMessage::Probed { number, time: 0 });
         }
-    }
-    stage.hear(ServerMessage::Pong);
-    stage.call();
-    assert_eq!(patience(&mut stage), 200);
+        stage.call();
+        patience(&mut stage)
+    };
+    assert_eq!(wait_after(&[]), 200 + 3 * 40);
+    assert_eq!(wait_after(&[40, 300]), 200 + 3 * 40);
+    assert_eq!(wait_after(&[300, 200]), 200 + 3 * 200);
+    assert_eq!(wait_after(&[300, 200, 10]), 200 + 3 * 10);
 }
 
 #[test]
-fn one_silent_node_of_many_makes_the_client_patient_with_the_others_but_not_with_that_one() {
-    let mut stage = Stage::dialling(Config::new(["a", "b", "c", "d", "e", "f"]));
-    assert_eq!(patience(&mut stage), 200);
+fn patience_grows_with_each_false_alarm_and_is_back_within_seconds_of_calm() {
+    let mut stage = playing(0);
+    let alarm = |stage: &mut Stage| {
+        let call = stage.call();
+        let waited = patience(stage);
+        stage.reply(call, ran(11));
+        waited
+    };
+    assert_eq!([(); 4].map(|()| alarm(&mut stage)), [200, 800, 3200, 3200]);
 
-    (0..1400).for_each(|_| stage.wait(1));
-    assert_eq!(stage.dialled.len(), 2);
-
-    while stage.dialled.last() != stage.dialled.first() {
-        stage.open();
-        stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
-        while stage.link.is_none() {
-            stage.wait(1);
-        }
-    }
-    assert_eq!(patience(&mut stage), 200);
+    stage
+        .sent
+        .retain(|it| matches!(it, ClientMessage::Probe { .. }));
+    answer_pings(&mut stage, 0, 10_000);
+    stage.hear(ServerMessage::Pong);
+    assert_eq!(alarm(&mut stage), 200);
 }
 
 #[test]
 fn patience_does_not_shrink_while_the_call_that_ran_out_of_it_is_unanswered() {
     let mut stage = Stage::connected();
     stage.call();
-    while patience(&mut stage) < 400 {}
+    patience(&mut stage);
+    stage.core.handle_opened(spare(&stage), stage.now);
+    stage.poll();
 
     stage.welcome(10);
-    for _ in 0..2000 {
-        stage.wait(1);
-        if stage.sent.pop() == Some(ClientMessage::Ping) {
-            stage.hear(ServerMessage::Pong);
-        }
-    }
+    answer_pings(&mut stage, 0, 6000);
     stage.hear(ServerMessage::Pong);
-    assert!(patience(&mut stage) >= 400);
+    assert_eq!(patience(&mut stage), 800);
 }
 
 #[test]
@@ -138,15 +301,118 @@ fn a_frame_that_stalls_is_awaited_for_as_long_as_it_had_been_arriving() {
 }
 
 #[test]
-fn nodes_that_say_they_cannot_serve_yet_are_tried_again_before_the_silent_one() {
+fn a_first_connection_is_never_given_up_for_being_slow() {
+    let mut stage = Stage::dialling(Config::new(["a", "b", "c", "d", "e", "f"]));
+    assert_eq!(
+        [(); 4].map(|()| patience(&mut stage)),
+        [1000, 1000, 2000, 4000]
+    );
+
+    stage.introduce(LinkId(1), Standing::default());
+    assert_eq!(stage.sockets, [LinkId(1)]);
+}
+
+#[test]
+fn the_view_is_asked_for_behind_the_hello_unless_it_is_long() {
+    for (length, is_early) in [(100, true), (16_000, false)] {
+        let mut stage = Stage::dialling(Config::new(["a"]));
+        stage.set_view(&[&"q".repeat(length)]);
+        stage.introduce(LinkId(1), Standing::default());
+        assert_eq!(stage.sent.len(), 1 + usize::from(is_early));
+
+        stage.welcome(10);
+        stage.swap(10, false, &[(0, Op::Put(1, 1))]);
+        assert_eq!((stage.sent.len(), stage.ships()), (2, vec![(1, 1)]));
+    }
+}
+
+#[test]
+fn a_view_that_was_asked_for_early_is_not_resumed_under_another_schema() {
+    let mut stage = playing(0);
+    stage.core.handle_closed(LinkId(1));
+    stage.poll();
+    stage.introduce(LinkId(2), Standing::default());
+    assert!(stage.last_subscribe().resume_from.is_some());
+
+    stage.schema.tables.insert(0, table("dock"));
+    stage.welcome(20);
+    stage.introduce(LinkId(3), Standing::default());
+    assert_eq!(stage.last_subscribe().resume_from, None);
+
+    stage.welcome(20);
+    stage.swap(20, false, &[(0, Op::Put(2, 2))]);
+    assert_eq!(stage.ships(), [(2, 2)]);
+}
+
+#[test]
+fn nodes_that_say_they_cannot_serve_yet_are_tried_again_before_the_dead_one() {
     let mut stage = Stage::connected();
-    stage.call();
-    patience(&mut stage);
+    stage.core.handle_closed(LinkId(1));
+    stage.poll();
     for _ in 0..6 {
         stage.open();
         stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
     }
     assert!(stage.dialled[1..].iter().all(|url| url != "a"));
+}
+
+/// Every node refuses for this long. Returns the wait before each attempt.
+fn waits_while_refused(stage: &mut Stage, refusal: &reprise_types::Error, millis: u64) -> Vec<u64> {
+    let mut waits = Vec::new();
+    while waits.iter().sum::<u64>() < millis {
+        stage.open();
+        stage.hear(ServerMessage::Closing(refusal.clone()));
+        waits.push(time_until(stage, |it| it.link.is_some()));
+    }
+    waits
+}
+
+#[test]
+fn one_back_off_serves_for_all_nodes_and_is_under_a_second_while_the_player_is_present() {
+    let mut stage = Stage::dialling(Config::new((0..30).map(|it| format!("stranger {it}"))));
+    stage.welcome(10);
+    let full = ErrorCode::Overloaded
+        .because("full")
+        .retry_after(Duration::from_secs(30));
+
+    let present = waits_while_refused(&mut stage, &full, 19_000);
+    assert!(
+        present.iter().all(|&it| it <= 1000) && present.len() < 60,
+        "{present:?}"
+    );
+
+    waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 20_000);
+    let later = waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 60_000);
+    assert!(
+        later.iter().all(|it| (4000..=8000).contains(it)),
+        "{later:?}"
+    );
+}
+
+#[test]
+fn a_newcomer_who_is_told_to_wait_leaves_every_node_alone_and_the_game_is_told() {
+    let mut stage = Stage::dialling(Config::new(["a", "b", "c"]));
+    let full = ErrorCode::Overloaded
+        .because("full")
+        .retry_after(Duration::from_secs(6));
+
+    let waits = waits_while_refused(&mut stage, &full, 15_000);
+
+    assert!(waits.iter().all(|&it| it >= 6000), "{waits:?}");
+    let shown = stage.events.iter().map(|event| match event {
+        Event::Waiting { retry_in, .. } => retry_in.as_micros().div_ceil(1000) as u64,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(shown), waits);
+}
+
+#[test]
+fn a_newcomer_goes_straight_to_a_node_that_it_is_told_of() {
+    let mut stage = Stage::dialling(Config::new((0..30).map(|it| format!("stranger {it}"))));
+    stage.open();
+    stage.hear(ServerMessage::Nodes(vec!["a".into()]));
+    stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+    assert_eq!(stage.dialled[1..], ["a"]);
 }
 
 #[test]
@@ -213,14 +479,11 @@ fn a_revoked_token_stops_the_client_however_many_other_nodes_are_silent() {
     stage.wait(60_000);
 
     for _ in 0..3000 {
-        if stage.link.is_some()
-            && stage
-                .dialled
-                .last()
-                .is_some_and(|it| it == "a" || it == "b")
-        {
-            stage.open();
-            stage.hear(ServerMessage::Closing(revoked.clone()));
+        let is_up = |link: &LinkId| ["a", "b"].contains(&stage.url_of(*link));
+        if let Some(link) = stage.sockets.iter().copied().find(is_up) {
+            stage.core.handle_opened(link, stage.now);
+            stage.poll();
+            stage.hear_on(link, &[ServerMessage::Closing(revoked.clone())]);
         }
         stage.wait(100);
     }
@@ -260,12 +523,12 @@ fn a_client_that_has_slept_asks_every_node_again_before_it_believes_one() {
 fn a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops() {
     let (mut stage, unknown) = (Stage::connected(), ErrorCode::UnknownWorld.because("no"));
     let refuse_for = |stage: &mut Stage, seconds| {
-        for _ in 0..seconds {
+        let end = stage.now + Duration::from_secs(seconds);
+        while stage.now < end {
             stage.hear(ServerMessage::Closing(unknown.clone()));
             if stage.events.contains(&Event::Closed(Some(unknown.clone()))) {
                 return true;
             }
-            stage.wait(1000);
             stage.open();
         }
         false
@@ -276,9 +539,8 @@ fn a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops(
     assert!(!refuse_for(&mut stage, 590));
     // A node that cannot tell just now does not start the wait again.
     stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("no")));
-    stage.wait(1000);
     stage.open();
-    assert!(refuse_for(&mut stage, 20));
+    assert!(refuse_for(&mut stage, 60));
 }
 
 #[test]
@@ -314,16 +576,33 @@ fn an_invitation_is_taken_up_and_a_plain_list_of_nodes_moves_no_one() {
 }
 
 #[test]
-fn invitations_to_a_node_that_cannot_be_reached_are_taken_up_ever_more_seldom() {
+fn an_invited_player_plays_on_until_the_new_socket_is_open() {
+    let mut stage = playing(100);
+    invite(&mut stage, "b");
+    let call = stage.call();
+    stage.wait(100);
+    stage.update(11, &[(0, Op::Move(1, 2))]);
+    stage.reply(call, ran(11));
+    assert_eq!(stage.verdicts().len(), 1);
+
+    stage.wait(200);
+    stage.introduce(spare(&stage), Standing::default());
+    assert_eq!(stage.sockets, [LinkId(2)]);
+    assert_eq!(stage.last_subscribe().resume_from, Some(Position(11)));
+}
+
+#[test]
+fn invitations_to_a_node_that_cannot_be_reached_cost_nothing_and_are_taken_up_ever_more_seldom() {
     let mut stage = Stage::connected();
     for _ in 0..120 {
-        let link = stage.link;
         invite(&mut stage, "b");
-        if stage.link != link {
-            stage.reconnect(10);
+        if stage.sockets.len() > 1 {
+            stage.core.handle_closed(spare(&stage));
+            stage.poll();
         }
         stage.wait(500);
     }
+    assert_eq!(stage.events, []);
     let attempts = stage.dialled.iter().filter(|it| *it == "b").count();
     assert_eq!(attempts, 6);
 }

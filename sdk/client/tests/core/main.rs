@@ -1,7 +1,13 @@
 //! The client's core against a scripted node, on a clock that only the test moves.
+//!
+//! `tests/replay` runs the same scenarios, and holds the TypeScript and C# clients to what the core did.
 
 mod calls;
 mod conversions;
 mod failover;
+mod mischief;
+mod recorder;
 mod stage;
 mod views;
+
+fn replay(_: &recorder::Recording) {}

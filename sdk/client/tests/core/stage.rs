@@ -4,14 +4,18 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_client::{Config, Core, Event, LinkId, Output, RowChange, Verdict, ViewChange};
+use reprise_client::{Config, Event, LinkId, Output, RowChange, Verdict};
 use reprise_types::input::Invocation;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, Swap, Welcome};
-use reprise_types::{
-    Answer, Bytes, Data, ErrorCode, Field, Identity, Index, Moment, Outcome, Position, QueryId,
-    Schema, Sequence, SessionId, Table, TableId, TableKind, Type, Visibility, wire,
+use reprise_types::protocol::{
+    ClientMessage, ServerMessage, Speaks, Standing, Subscribe, Swap, Welcome,
 };
+use reprise_types::{
+    Answer, Bytes, Data, ErrorCode, Field, Identity, Index, Moment, NodeId, Outcome, Position,
+    QueryId, Schema, Sequence, SessionId, Table, TableId, TableKind, Type, Visibility, wire,
+};
+
+use crate::recorder::Recorder;
 
 /// A row of the `ship` table: its id and its harbour.
 pub(crate) type Ship = (u8, u8);
@@ -19,10 +23,13 @@ pub(crate) type Ship = (u8, u8);
 pub(crate) const SESSION: SessionId = SessionId(7);
 
 pub(crate) struct Stage {
-    pub(crate) core: Core,
+    pub(crate) core: Recorder,
     pub(crate) now: Moment,
     pub(crate) schema: Schema,
+    /// The one that has had the hello, or else the newest.
     pub(crate) link: Option<LinkId>,
+    /// All that the client has not closed, oldest first.
+    pub(crate) sockets: Vec<LinkId>,
     pub(crate) dialled: Vec<String>,
     pub(crate) sent: Vec<ClientMessage>,
     pub(crate) events: Vec<Event>,
@@ -33,13 +40,14 @@ impl Stage {
     /// A client that has dialled its first node.
     pub(crate) fn dialling(config: Config) -> Self {
         let mut stage = Self {
-            core: Core::new(config, 1, Moment(0)),
+            core: Recorder::new(config),
             now: Moment(0),
             schema: Schema {
                 tables: vec![table("ship")],
                 reducers: Vec::new(),
             },
             link: None,
+            sockets: Vec::new(),
             dialled: Vec::new(),
             sent: Vec::new(),
             events: Vec::new(),
@@ -76,12 +84,15 @@ impl Stage {
         while let Some(output) = self.core.poll(self.now) {
             match output {
                 Output::Open { link, url } => {
-                    assert_eq!(self.link.replace(link), None);
+                    self.sockets.push(link);
+                    assert!(self.sockets.len() <= 3);
                     self.dialled.push(url);
                 }
-                Output::Close { link } => assert_eq!(self.link.take(), Some(link)),
+                Output::Close { link } => {
+                    assert_eq!(self.sockets.extract_if(.., |it| *it == link).count(), 1)
+                }
                 Output::Send { link, frame } => {
-                    assert_eq!(self.link, Some(link));
+                    assert!(self.sockets.contains(&link));
                     let mut rest = &frame[..];
                     while !rest.is_empty() {
                         self.sent.push(wire::take(&mut rest).unwrap());
@@ -96,22 +107,51 @@ impl Stage {
                 }
             }
         }
+        self.link = self.core.link().or(self.sockets.last().copied());
+        assert!(
+            self.core.deadline().is_none_or(|at| at > self.now),
+            "it spins"
+        );
     }
 
-    /// Lets time pass, waking the core whenever it asked to be woken.
+    /// Lets time pass, waking the core in whichever millisecond it asked to be woken.
     pub(crate) fn wait(&mut self, millis: u64) {
         let end = self.now + Duration::from_millis(millis);
         while let Some(deadline) = self.core.deadline().filter(|at| *at <= end) {
-            self.now = self.now.max(deadline);
+            self.now = self.now.max(Moment((deadline.0 + 999) / 1000 * 1000));
+            self.core.waited_until(self.now);
             self.poll();
         }
         self.now = end;
+        self.core.waited_until(end);
     }
 
     pub(crate) fn hear(&mut self, message: ServerMessage) {
-        let frame = wire::encode(&message).into();
-        (self.core).handle_frame(self.link.unwrap(), frame, self.now);
+        self.hear_on(self.link.unwrap(), &[message]);
+    }
+
+    pub(crate) fn hear_on(&mut self, link: LinkId, messages: &[ServerMessage]) {
+        let frame = Bytes::from_iter(messages.iter().flat_map(wire::encode));
+        self.core.handle_frame(link, frame, self.now);
         self.poll();
+    }
+
+    pub(crate) fn url_of(&self, link: LinkId) -> &str {
+        &self.dialled[link.0 as usize - 1]
+    }
+
+    /// A socket opens, to a node of minor version 3.
+    pub(crate) fn introduce(&mut self, link: LinkId, standing: Standing) {
+        let speaks = Speaks::plain(node_id(self.url_of(link)));
+        self.core.handle_opened(link, self.now);
+        self.poll();
+        self.hear_on(
+            link,
+            &[
+                ServerMessage::Speaks(speaks),
+                ServerMessage::Standing(standing),
+            ],
+        );
     }
 
     pub(crate) fn open(&mut self) {
@@ -123,6 +163,10 @@ impl Stage {
     }
 
     pub(crate) fn welcome(&mut self, position: u64) {
+        // The other clients pack a call for its reducer, which the replay adds to the schema.
+        if !self.schema.reducers.is_empty() {
+            self.core.stop_recording();
+        }
         self.open();
         self.hear(ServerMessage::Welcome(Box::new(Welcome {
             identity: Identity(99),
@@ -155,13 +199,15 @@ impl Stage {
 
     pub(crate) fn set_view(&mut self, queries: &[&str]) {
         let queries = queries.iter().map(|sql| sql.to_string()).collect();
-        self.core.change_view(ViewChange::Replace(queries));
+        self.core.set_view(queries);
         self.poll();
     }
 
     pub(crate) fn last_subscribe(&self) -> Subscribe {
         let subscribe = self.sent.iter().rev().find_map(|message| match message {
-            ClientMessage::Subscribe(subscribe) => Some(subscribe.clone()),
+            ClientMessage::Subscribe(subscribe) | ClientMessage::Resubscribe(subscribe, _) => {
+                Some(subscribe.clone())
+            }
             _ => None,
         });
         subscribe.expect("the client has subscribed")
@@ -206,6 +252,10 @@ impl Stage {
         ships.sort_unstable();
         ships
     }
+}
+
+pub(crate) fn node_id(url: &str) -> NodeId {
+    NodeId(u64::MAX - u64::from(url.as_bytes()[0]))
 }
 
 pub(crate) fn table(name: &str) -> Table {

@@ -1,4 +1,7 @@
 // Which node to try next, and when.
+//
+// There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and
+// each attempt adds to it. But a node that serves the world and has not been tried yet is tried at once.
 
 using System;
 using System.Collections.Generic;
@@ -11,11 +14,14 @@ namespace Reprise
     {
         public string Url;
         /// <summary>Of all the nodes, the one whose turn comes first is tried.</summary>
-        public double Turn;
-        /// <summary>It is not tried before this.</summary>
+        public double Turn = double.NegativeInfinity;
+        /// <summary>Settles a tie, so that clients spread out.</summary>
+        public double Lot;
+        /// <summary>It has asked to be left alone until then.</summary>
         public double RestsUntil = double.NegativeInfinity;
         public double FailedAt = double.NegativeInfinity;
-        public double WentSilentAt = double.NegativeInfinity;
+        /// <summary>Whether it has failed in this search.</summary>
+        public bool IsTried;
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
         public bool HasWelcomed;
@@ -25,7 +31,7 @@ namespace Reprise
 
         public void Welcomed() => declinedUntil = invitations = Failures = 0;
 
-        /// <summary>Whether to move here. If this client cannot reach it, each attempt would cost a time-out.</summary>
+        /// <summary>Whether to move here. If this client cannot reach it, each attempt would cost a socket.</summary>
         public bool AcceptInvitation(double now)
         {
             if (now < Math.Max(declinedUntil, RestsUntil)) return false;
@@ -43,46 +49,75 @@ namespace Reprise
         }
     }
 
+    /// <summary>A node that was silent has cost a wait already. A broken socket closed without a word, or did not open.</summary>
+    internal enum Failure { None, Silent, Broken, Refused }
+
     internal sealed class Nodes
     {
+        /// <summary>
+        /// Which of the untried nodes need not wait for the back-off: none once a newcomer has been told to wait, and
+        /// all once a node has denied the world or the token, since all must be asked before it is believed.
+        /// </summary>
+        private enum Exempt { Serving, None, All }
+
         /// <summary>Given by the user, and so never forgotten.</summary>
         private readonly IReadOnlyList<string> given;
-        private readonly Random random = new Random(Guid.NewGuid().GetHashCode());
-        private List<Node> known = new List<Node>();
+        private readonly Func<double> random;
+        private readonly List<Node> known = new List<Node>();
         /// <summary>Those that were last said to serve the world.</summary>
         private IReadOnlyList<string> serving;
         /// <summary>The first to turn the token down since the client was last welcomed.</summary>
         private Node denier;
         /// <summary>The given URL that last welcomed the client, if it is no node's own: a load balancer, most likely.</summary>
         private Node frontDoor;
+        private bool hasBeenWelcomed;
+        /// <summary>Since when the client has needed a node, if it does.</summary>
+        private double? searchBegan;
+        private double backoffUntil;
+        private Exempt exempt;
+        /// <summary>When a node that is not said to serve the world last failed.</summary>
+        private double strangerTriedAt;
 
-        public Nodes(IReadOnlyList<string> urls)
+        public Nodes(IReadOnlyList<string> urls, Func<double> random)
         {
             var wrong = urls.FirstOrDefault(url => !Node.IsUrl(url));
             if (wrong != null) throw new ArgumentException($"`{wrong}` is not a URL like http://127.0.0.1:7001");
             given = urls;
+            this.random = random;
             Learn(new string[0]);
         }
 
-        public Node Next => known.Where(node => !IsHidden(node)).OrderBy(node => node.Turn).First();
         public int Count => known.Count;
+
+        /// <summary>The node to try next. It is one that the client has a socket to only if there is no other.</summary>
+        public Node Next(Func<string, bool> isInUse) => known.Where(node => !IsHidden(node))
+            .OrderBy(node => isInUse(node.Url))
+            .ThenBy(node => MustComeLate(node) ? Math.Max(node.Turn, strangerTriedAt + Limits.Shunned) : node.Turn)
+            .ThenBy(node => node.Lot)
+            .First();
+
+        /// <summary>The time before which a node should be left alone.</summary>
+        public double RestsUntil(Node node) =>
+            node.IsTried || MustComeLate(node) || exempt == Exempt.None ? Math.Max(node.RestsUntil, backoffUntil) : node.RestsUntil;
 
         public void Welcomed(Node node, IReadOnlyList<string> urls)
         {
             frontDoor = given.All(url => url == node.Url) && !urls.Contains(node.Url) ? node : null;
-            node.HasWelcomed = true;
+            hasBeenWelcomed = node.HasWelcomed = true;
             denier = null;
+            EndSearch();
             node.Welcomed();
         }
 
         /// <summary>A node has turned the token down. Says whether another has too, or there is no other.</summary>
         public bool Denied(Node node) => (denier = denier ?? node) != node || Count == 1;
 
-        /// <summary>Replaces the nodes that were learned before. Chance spreads clients over them.</summary>
+        /// <summary>Replaces the nodes that were learned before.</summary>
         public void Learn(IReadOnlyList<string> urls)
         {
-            var all = given.Union(urls.Where(Node.IsUrl));
-            known = all.Select(url => Find(url) ?? new Node { Url = url, Turn = -random.NextDouble() }).ToList();
+            var all = given.Union(urls.Where(Node.IsUrl)).ToList();
+            known.RemoveAll(node => !all.Contains(node.Url));
+            foreach (var url in all.Where(url => Find(url) == null)) known.Add(new Node { Url = url, Lot = random() });
             serving = urls;
         }
 
@@ -90,41 +125,55 @@ namespace Reprise
         public Node InvitedBy(IReadOnlyList<string> urls) =>
             urls.Skip(1).Contains(urls.FirstOrDefault()) ? known.Find(node => node.Url == urls[0] && !IsHidden(node)) : null;
 
-        /// <summary>
-        /// Begins a search for another node. Old failures are forgotten, or all the clients that share a
-        /// past would choose alike. Nodes that do not serve the world come after those that do.
-        /// </summary>
-        public void BeginSearch(double now, Node preferred = null)
+        /// <summary>Unless one is going on. Old failures are forgotten, or all the clients that share a past would choose alike.</summary>
+        public void BeginSearch(double now)
         {
+            if (searchBegan.HasValue) return;
+            searchBegan = strangerTriedAt = now;
+            backoffUntil = double.NegativeInfinity;
+            exempt = Exempt.Serving;
             foreach (var node in known)
             {
-                if (node == preferred) node.Turn = -1;
-                else if (serving.Count > 0 && !serving.Contains(node.Url)) node.Turn = Math.Max(node.Turn, now);
-                else if (now >= node.RestsUntil + Limits.FailureRemembered) node.Turn = -random.NextDouble();
+                node.IsTried = false;
+                node.Lot = random();
+                if (now >= node.Turn + Limits.FailureRemembered) node.Turn = double.NegativeInfinity;
             }
         }
 
-        /// <summary>Rests a node for longer at each failure, and for at least as long as it asked.</summary>
-        public void Failed(Node node, bool wasSilent, double asked, double now)
+        public void EndSearch() => searchBegan = null;
+
+        /// <summary>For how long the client had been searching by then.</summary>
+        public double SearchedFor(double at) => Math.Max(at - (searchBegan ?? at), 0);
+
+        public void Failed(Node node, Failure failure, RepriseException refusal, double now)
         {
-            var backoff = Math.Min(Limits.FirstBackoff * Math.Pow(2, node.Failures++), Limits.MaxBackoff);
+            var isPresent = hasBeenWelcomed && SearchedFor(now) < Limits.Presence;
+            var longest = isPresent ? Limits.MaxBackoffWhilePresent : Limits.MaxBackoff;
+            var most = Math.Min(Math.Max(SearchedFor(now) / Limits.BackoffDivisor, Limits.LeastBackoff), longest);
+            var backoff = most * (1 + random()) / 2;
+
+            var code = failure == Failure.Refused ? refusal.Code : (ErrorCode?)null;
+            double asked = failure == Failure.Refused ? refusal.RetryAfterMs ?? 0 : 0;
+            if (code == ErrorCode.Overloaded && isPresent) asked = Math.Min(asked, longest);
+            node.Failures++;
             node.FailedAt = now;
-            node.WentSilentAt = wasSilent ? now : double.NegativeInfinity;
-            node.RestsUntil = now + asked + backoff * (1 + random.NextDouble()) / 2;
-            node.Turn = node.RestsUntil + (wasSilent ? Limits.SilentNodeShunned : 0);
+            node.IsTried = true;
+            node.RestsUntil = now + asked;
+            node.Turn = node.RestsUntil + (failure == Failure.Refused ? 0 : Limits.Shunned);
+
+            if (IsStranger(node)) strangerTriedAt = now;
+            if (failure == Failure.Silent) return;
+            if (code == ErrorCode.Overloaded && !isPresent) exempt = Exempt.None;
+            else exempt = code == ErrorCode.UnknownWorld || code == ErrorCode.Unauthenticated ? Exempt.All : Exempt.Serving;
+            backoffUntil = now + (exempt == Exempt.None ? asked : 0) + backoff;
         }
 
-        /// <summary>
-        /// Nodes seldom die together. So if another has just been silent, one that is known to be within reach is more
-        /// likely slow than dead, and giving up on it too would only add to the load.
-        /// </summary>
-        public bool MayBeCrowded(Node node, double now) =>
-            (node.HasWelcomed || given.Contains(node.Url))
-            && known.Any(it => it != node && now - it.WentSilentAt < Limits.SilenceRemembered);
+        /// <summary>Whether every node has failed since then, or shortly before.</summary>
+        public bool HaveAllFailed(double since) => known.All(node => since < node.FailedAt + Limits.FailureRemembered);
 
-        /// <summary>Whether every node has failed of late, when time-outs are stretched this much.</summary>
-        public bool HaveAllFailed(int stretch, double now) =>
-            known.All(node => now - node.FailedAt < Limits.FailureRemembered * stretch);
+        private bool IsStranger(Node node) => serving.Count > 0 && !serving.Contains(node.Url);
+
+        private bool MustComeLate(Node node) => exempt != Exempt.All && IsStranger(node);
 
         /// <summary>Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out.</summary>
         private bool IsHidden(Node node) =>

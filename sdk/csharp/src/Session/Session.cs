@@ -1,48 +1,36 @@
-// A client's session, carried from one link to the next: opening a link, being welcomed, reading
+// A client's session, carried from one link to the next: saying hello, being welcomed, reading
 // its messages and leaving it.
 
 using System;
 using System.Collections.Generic;
-using System.Diagnostics;
 
 namespace Reprise
 {
     internal sealed class Session
     {
-        private enum Phase { Opening, Greeted, Welcomed }
-
-        private sealed class Link
-        {
-            public Node Node;
-            public ISocket Socket;
-            public Phase Phase;
-            public long BytesReceived;
-            public readonly Pieces Pieces = new Pieces();
-
-            public string DescribeFailure() => Phase == Phase.Opening
-                ? $"no WebSocket could be opened to {Node.Url}; it may be down, or behind a proxy that drops the Upgrade header"
-                : $"the connection to {Node.Url} failed";
-        }
-
         public readonly Calls Calls = new Calls();
         public readonly Queries Queries = new Queries();
         public readonly View View;
         public Action<string> Connected;
         public Action<RepriseException> Disconnected;
+        /// <summary>Takes how soon the client will ask again, and says whether the game is listening.</summary>
+        public Func<RepriseException, double, bool> Waiting;
         public Action<RepriseException> Closed;
 
-        private readonly Stopwatch clock = new Stopwatch();
+        private readonly Surroundings surroundings;
         private readonly Options options;
         private readonly Callbacks callbacks;
         private readonly Nodes nodes;
         private readonly Watch watch;
         private readonly Renewal renewal;
+        private readonly Search search;
+        /// <summary>The one on which the client last said hello, unless it has left that.</summary>
         private Link link;
-        /// <summary>How many links there have been. Each one's number is its attachment to the session.</summary>
+        /// <summary>How many there have been.</summary>
         private int links;
         private double pumpedAt;
-        /// <summary>For how long the game has not pumped, as while it loads a scene.</summary>
-        private double stalled;
+        /// <summary>When to stop looking for the first welcome.</summary>
+        private double giveUpAt = Limits.ConnectTimeout;
         /// <summary>Claims a new session, until the client knows that session's number.</summary>
         private long nonce = NewNonce();
         private long? number;
@@ -57,14 +45,16 @@ namespace Reprise
         /// <summary>Why the last link was left.</summary>
         private string lastFailure = "no node answered";
 
-        public Session(Options options, Cache cache, Callbacks callbacks)
+        public Session(Options options, Cache cache, Callbacks callbacks, Surroundings surroundings)
         {
+            this.surroundings = surroundings;
             this.options = options;
             this.callbacks = callbacks;
-            nodes = new Nodes(options.Nodes);
+            nodes = new Nodes(options.Nodes, surroundings.Lot);
             watch = new Watch(options);
+            search = new Search(nodes, watch, Open);
             renewal = new Renewal(options.RefreshToken);
-            View = new View(cache);
+            View = new View(cache, surroundings.RefreshSpread);
             Token = string.IsNullOrEmpty(options.Token) ? null : options.Token;
         }
 
@@ -74,17 +64,16 @@ namespace Reprise
         public string Node => link?.Phase == Phase.Welcomed ? link.Node.Url : null;
 
         /// <summary>Milliseconds since the first pump.</summary>
-        public double Now => clock.Elapsed.TotalMilliseconds;
-
-        /// <summary>Whether something is owed that may be large, or that an earlier link did not see through.</summary>
-        private bool IsCatchingUp => !View.IsLive || View.IsWaiting || Queries.AreWaiting || Calls.AreInDoubt;
+        public double Now => surroundings.Now;
 
         public void Pump()
         {
-            clock.Start();
-            if (Now - pumpedAt > Limits.Stall) stalled += Now - pumpedAt - Limits.Stall;
+            surroundings.StartClock();
+            // Stalls do not count, so that a game that stops pumping to load a level loses nothing.
+            giveUpAt += Math.Max(Now - pumpedAt - Limits.Stall, 0);
             pumpedAt = Now;
             if (link != null) Hear(link);
+            if (search.Attempts.Count > 0) Array.ForEach(search.Attempts.ToArray(), HearAttempt);
             if (ended != null)
             {
                 GiveUpAll();
@@ -93,7 +82,9 @@ namespace Reprise
             Calls.Expire(Now, View);
             SendRequests();
             Calls.Release(View);
-            TendLink();
+            if (link != null) MindSilence();
+            TendAttempts();
+            AskEarly();
         }
 
         /// <summary>The view goes first, so that it is restored by the time that repeated calls are answered.</summary>
@@ -112,6 +103,7 @@ namespace Reprise
             if (link?.Phase == Phase.Welcomed) link.Socket.Send(Encode.Goodbye);
             ended = reason ?? new RepriseException(ErrorCode.SessionExpired, "the client was closed");
             DropLink();
+            search.CloseAll();
             GiveUpAll();
             Closed(reason);
         }
@@ -141,19 +133,71 @@ namespace Reprise
                 watch.Heard(Now);
                 Read(heard, new Reader(frame));
             }
-            if (link != heard) return;
-            if (state == SocketState.Closed) Leave(Unavailable(heard.DescribeFailure()));
-            else if (state == SocketState.Open && heard.Phase == Phase.Opening) Greet();
+            if (link == heard && state == SocketState.Closed) Leave(Unavailable(heard.DescribeFailure()), Failure.Broken);
         }
 
-        /// <summary>The ping finds out how far away the node is.</summary>
-        private void Greet()
+        private void HearAttempt(Link attempt)
         {
-            watch.Heard(Now);
-            watch.Time(Now);
+            if (!search.Attempts.Contains(attempt)) return;
+            var state = attempt.Socket.State;
+            if (state == SocketState.Open && attempt.Phase == Phase.Opening)
+            {
+                attempt.Phase = Phase.Open;
+                attempt.OpenedAt = Now;
+            }
+            if (state == SocketState.Open && link == null)
+            {
+                MoveTo(attempt);
+                Hear(attempt);
+                return;
+            }
+
+            RepriseException refusal;
+            var failure = attempt.ReadStanding(out refusal);
+            if (failure == Failure.None && state != SocketState.Closed) return;
+            lastFailure = attempt.DescribeFailure();
+            search.GiveUp(attempt, refusal == null ? Failure.Broken : failure, refusal, Now);
+            if (refusal != null) Refused(refusal);
+        }
+
+        /// <summary>Tells the game if a refusal at the door means a wait outside.</summary>
+        private void Refused(RepriseException reason)
+        {
+            lastFailure = reason.Message;
+            if (reason.Code != ErrorCode.Overloaded || link != null) return;
+            var retryIn = Math.Max(nodes.RestsUntil(search.NextNode(null)) - Now, 0);
+            if (Waiting(reason, retryIn)) giveUpAt = Now + retryIn + Limits.ConnectTimeout;
+        }
+
+        /// <summary>Gives up every other socket for this one, and says hello on it.</summary>
+        private void MoveTo(Link attempt)
+        {
+            var isInvited = search.IsInvited(attempt);
+            search.Take(attempt, Now);
+            if (link != null && !search.HasReasonToMove(link, attempt)) watch.BeMorePatient(Now);
+            search.CloseAll();
+            if (link != null && isInvited) Leave(Unavailable($"moving to {attempt.Node.Url}, which has more room"), Failure.None);
+            else if (link?.CutOffAt != null) Leave(Unavailable($"{link.Node.Url} is cut off from the world"), Failure.Silent);
+            else if (link != null) Leave(Unavailable($"{link.Node.Url} went silent"), Failure.Silent);
+
+            link = attempt;
             link.Phase = Phase.Greeted;
-            link.Socket.Send(Encode.Hello(Token, nonce, number, links));
-            link.Socket.Send(Encode.Ping);
+            watch.Restart(link.OpenedAt - link.DialledAt, Now);
+            link.Socket.Send(Encode.Hello(Token, nonce, number, link.Number));
+            UseMinor3();
+        }
+
+        /// <summary>Once the hello is out and the node has sent <c>Speaks</c>, in either order.</summary>
+        private void UseMinor3()
+        {
+            if (link.Speaks != null) View.MayVouch = true;
+        }
+
+        /// <summary>The view is asked for behind the hello, which saves a round trip.</summary>
+        private void AskEarly()
+        {
+            if (link?.Phase != Phase.Greeted || link.Speaks == null) return;
+            View.SendEarly(link.Socket, schema, Limits.MaxEarlyBytes - (Token?.Length ?? 0), Now);
         }
 
         private void Read(Link heard, Reader frame)
@@ -178,16 +222,16 @@ namespace Reprise
                 case NodeMessage.Reply: Calls.Answered(reader.Long(), Answer.Read(reader), Now); break;
                 case NodeMessage.Subscribed: Subscribed(reader.Long(), Result.Read(reader, Swap.Read)); break;
                 case NodeMessage.Rows: Queries.Answered(reader.Long(), Result.Read(reader, PackedRows.Read)); break;
-                case NodeMessage.Pong: watch.Ponged(IsCatchingUp, Now); break;
+                case NodeMessage.Pong: break;
                 case NodeMessage.Closing: TurnedAway(Result.ReadError(reader)); break;
                 case NodeMessage.Nodes: ToldOfNodes(reader.List(it => it.String())); break;
                 case NodeMessage.Upgraded: Upgraded(Upgrade.Read(reader)); break;
                 case NodeMessage.Spoilt: View.Spoilt.Named = reader.Int(); break;
                 case NodeMessage.TakesHashes: View.MayVouch = true; break;
                 case NodeMessage.Kept: View.Kept = Kept.Read(reader); break;
-                case NodeMessage.Speaks: Speaks.Read(reader); View.MayVouch = true; break;
-                case NodeMessage.Probed: Probed.Read(reader); watch.Ponged(IsCatchingUp, Now); break;
-                case NodeMessage.CutOff: if (reader.Bool()) Leave(Unavailable("the node is cut off from the world")); break;
+                case NodeMessage.Speaks: link.Speaks = Speaks.Read(reader); UseMinor3(); break;
+                case NodeMessage.Probed: watch.Probed(Probed.Read(reader).Number, Now); break;
+                case NodeMessage.CutOff: link.CutOffAt = reader.Bool() ? link.CutOffAt ?? Now : (double?)null; break;
                 case NodeMessage.Standing: Standing.Read(reader); break;
                 default: throw RepriseException.Malformed("a message is of an unknown kind");
             }
@@ -196,12 +240,17 @@ namespace Reprise
         private void Welcomed(Welcome welcome)
         {
             if (link.Phase != Phase.Greeted) throw RepriseException.Malformed("a welcome came out of turn");
+            schema = welcome.Schema;
+            if (View.HasResumedInVain(schema))
+            {
+                DropLink();
+                return;
+            }
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
             nodes.Welcomed(link.Node, welcome.Nodes);
             if (number == null) Calls.SessionBegan();
             number = welcome.Session;
-            schema = welcome.Schema;
             Identity = welcome.Identity;
             shutOutSince = lastRoundBegan = null;
             renewal.Welcomed();
@@ -238,17 +287,15 @@ namespace Reprise
         {
             if (options.Discover) nodes.Learn(urls);
             var node = nodes.InvitedBy(urls);
-            if (link.Phase != Phase.Welcomed || node == null || node == link.Node) return;
-            if (!node.AcceptInvitation(Now)) return;
-            DropLink();
-            nodes.BeginSearch(Now, node);
-            Disconnected(Unavailable($"moving to {node.Url}, which has more room"));
+            if (link.Phase == Phase.Welcomed && node != null && node.Url != link.Node.Url) search.Invite(node, Now);
         }
 
         private void TurnedAway(RepriseException error)
         {
             var node = link.Node;
+            var wasInside = link.Phase == Phase.Welcomed;
             Leave(error);
+            if (!wasInside) Refused(error);
             if (error.Code == ErrorCode.SessionExpired)
             {
                 nonce = NewNonce();
@@ -283,52 +330,60 @@ namespace Reprise
             if (!isSure && !hasWaited) return;
             // The last round of the nodes may be long, if some are silent. Earlier ones say nothing of now.
             lastRoundBegan = lastRoundBegan ?? Now;
-            if (nodes.HaveAllFailed(1, lastRoundBegan.Value)) Close(error);
+            if (nodes.HaveAllFailed(lastRoundBegan.Value)) Close(error);
         }
 
-        private void TendLink()
+        private void TendAttempts()
         {
-            if (link != null) MindSilence();
             Token = renewal.Poll(Now) ?? Token;
-            if (link != null || renewal.IsAwaited || Now < nodes.Next.RestsUntil) return;
-
-            // Stalls do not count, so that a game that stops pumping to load a level loses nothing.
-            if (Identity != null || Now - stalled < Limits.ConnectTimeout) Open(nodes.Next);
-            else Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}: {lastFailure}"));
+            if (renewal.IsAwaited)
+            {
+                search.CloseAll();
+            }
+            else if (Identity == null && link == null && Now >= giveUpAt)
+            {
+                Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}: {lastFailure}"));
+            }
+            else
+            {
+                var attempt = search.Tend(link, Now);
+                if (attempt != null) MoveTo(attempt);
+            }
         }
 
         private void MindSilence()
         {
-            var isWaiting = Calls.AreWaiting || View.IsWaiting || Queries.AreWaiting;
-            var alarm = watch.Poll(link.Phase == Phase.Welcomed && isWaiting, Now);
-            if (alarm == Alarm.Ping && link.Phase != Phase.Opening)
+            var awaitsMuch = View.IsWaiting || Queries.AreWaiting;
+            var isOwed = link.Phase != Phase.Welcomed || awaitsMuch || Calls.AreWaiting;
+            watch.SetOwed(isOwed, awaitsMuch || !View.IsLive || Calls.AreInDoubt, Now);
+            var alarm = watch.Poll(Now);
+            if (alarm == Alarm.Ping)
             {
-                watch.Time(Now);
-                link.Socket.Send(Encode.Ping);
+                link.Socket.Send(watch.Ping(link.Speaks != null, Now));
             }
             else if (alarm == Alarm.Leave)
             {
-                Leave(Unavailable($"{link.Node.Url} went silent"), wasSilent: true);
-                if (nodes.HaveAllFailed(watch.Stretch, Now)) watch.BeMorePatient();
+                watch.BeMorePatient(Now);
+                Leave(Unavailable($"{link.Node.Url} went silent"), Failure.Silent);
             }
         }
 
-        private void Open(Node node)
+        private Link Open(Node node) => new Link
         {
-            links++;
-            link = new Link { Node = node, Socket = options.OpenSocket(node.SocketUrl(options.World)) };
-            watch.Restart(nodes.MayBeCrowded(node, Now), Now);
-        }
+            Node = node,
+            Number = ++links,
+            DialledAt = Now,
+            Socket = options.OpenSocket(node.SocketUrl(options.World)),
+        };
 
-        private void Leave(RepriseException reason, bool wasSilent = false)
+        private void Leave(RepriseException reason, Failure failure = Failure.Refused)
         {
             var left = link;
             lastFailure = reason.Message;
             DropLink();
-            nodes.Failed(left.Node, wasSilent, reason.RetryAfterMs ?? 0, Now);
-            if (left.Phase != Phase.Welcomed) return;
             nodes.BeginSearch(Now);
-            Disconnected(reason);
+            if (failure != Failure.None) nodes.Failed(left.Node, failure, reason, Now);
+            if (left.Phase == Phase.Welcomed) Disconnected(reason);
         }
 
         private void DropLink()

@@ -67,9 +67,10 @@ namespace Reprise
 
         private async Task Run(Uri url)
         {
-            using (var socket = new ClientWebSocket())
+            var opening = Dialling.Open(url, stop.Token);
+            if (await Succeeds(opening))
             {
-                if (await Succeeds(socket.ConnectAsync(url, stop.Token)))
+                using (var socket = opening.Result)
                 {
                     state = SocketState.Open;
                     // A failed write does not end the reading: the node's last words may say why.
@@ -78,8 +79,8 @@ namespace Reprise
                     state = SocketState.Closed;
                     await writing;
                 }
-                state = SocketState.Closed;
             }
+            state = SocketState.Closed;
         }
 
         /// <summary>However a socket fails, the remedy is another node.</summary>

@@ -30,8 +30,6 @@ namespace Reprise
             public Schema Schema;
             public long WelcomedAt;
             public double AskAt;
-            /// <summary>Whether the attempt that is on its way also makes the next change.</summary>
-            public bool IsChanging;
         }
 
         /// <summary>Takes whether events were missed.</summary>
@@ -50,6 +48,8 @@ namespace Reprise
         private bool isStale;
         private Restoration restoration;
         private Subscribe inFlight;
+        /// <summary>Whether the restoration that is on its way also makes the next change.</summary>
+        private bool isChanging;
         /// <summary>Retries of spoilt queries that have followed it without waiting.</summary>
         private readonly Queue<Subscribe> following = new Queue<Subscribe>();
         private long requests;
@@ -62,10 +62,13 @@ namespace Reprise
         private long refreshRequest;
         private int refreshAttempts;
         private long retryRequest;
-        private readonly double refreshDelay =
-            Limits.RefreshDelay * (1 + new Random(Guid.NewGuid().GetHashCode()).NextDouble());
+        private readonly double refreshDelay;
 
-        public View(Cache cache) { this.cache = cache; }
+        public View(Cache cache, double refreshSpread)
+        {
+            this.cache = cache;
+            refreshDelay = Limits.RefreshDelay * (1 + refreshSpread);
+        }
 
         public long Position { get; private set; }
         public bool IsLive { get; private set; }
@@ -96,7 +99,6 @@ namespace Reprise
         public void Welcomed(Schema schema, long position, double now)
         {
             CheckRising(position);
-            LinkLost();
             restoration = new Restoration { Schema = schema, WelcomedAt = position, AskAt = now };
             if (queries.Count > 0) return;
             GoLive();
@@ -109,6 +111,7 @@ namespace Reprise
             if (upgrade.Kept == null)
             {
                 socket.Send(Encode.Noted);
+                LinkLost();
                 Welcomed(upgrade.Schema, upgrade.Position, now);
             }
             else if (restoration != null)
@@ -147,11 +150,30 @@ namespace Reprise
             }
             else if (restoration?.AskAt <= now)
             {
-                inFlight = NextAttempt(now);
+                inFlight = NextAttempt(restoration.Schema, now);
             }
             if (inFlight != null) socket.Send(Encoded(inFlight));
             foreach (var asked in following) socket.Send(Encoded(asked));
         }
+
+        /// <summary>Asks before the welcome, if that takes no more than <c>room</c>. The schema is the last that a node sent.</summary>
+        public void SendEarly(ISocket socket, Schema schema, int room, double now)
+        {
+            // For a query's number, its length and its hash.
+            const int FramingBytes = 24;
+
+            if (inFlight != null) return;
+            var texts = queries.Values.Concat(changes.Take(1).SelectMany(it => it.Add));
+            if (texts.Sum(sql => System.Text.Encoding.UTF8.GetByteCount(sql) + FramingBytes) > room) return;
+            inFlight = queries.Count == 0 ? NextChange() : NextAttempt(schema, now);
+            if (inFlight != null) socket.Send(Encoded(inFlight));
+        }
+
+        /// <summary>Whether it has asked to carry on from rows that turn out to be of another schema.</summary>
+        public bool HasResumedInVain(Schema schema) => inFlight?.ResumeFrom != null && !MayResume(schema);
+
+        private bool MayResume(Schema schema) =>
+            !isStale && !IsSetAside && !NeedsReload && schema.Encoded.Equals(cache.Schema.Encoded);
 
         /// <summary>Vouches for the rows that the cache has, unless the view nearly fills a frame without that.</summary>
         private byte[] Encoded(Subscribe asked)
@@ -164,16 +186,14 @@ namespace Reprise
         }
 
         /// <summary>If the view keeps being refused, this asks for what the next change would make of it.</summary>
-        private Subscribe NextAttempt(double now)
+        private Subscribe NextAttempt(Schema schema, double now)
         {
             var change = now >= RefusedSince + Limits.RefusedBeforeChanging ? NextChange() : null;
-            restoration.IsChanging = change != null;
+            isChanging = change != null;
             var asked = change ?? new Subscribe { Request = ++requests };
             asked.Add.AddRange(queries.Where(it => !asked.Remove.Contains(it.Key) && !Spoilt.Omitted.ContainsKey(it.Key)));
             asked.Remove.Clear();
-            var hasRows = !isStale && !IsSetAside && !NeedsReload;
-            var mayResume = hasRows && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
-            if (mayResume && change == null) asked.ResumeFrom = Position;
+            if (MayResume(schema) && change == null) asked.ResumeFrom = Position;
             return asked;
         }
 
@@ -290,7 +310,7 @@ namespace Reprise
             }
             else if (result.Error == null) Restore(asked, result.Value, kept, now);
             else if (named != null && queries.ContainsKey(named.Value)) Spoilt.Omitted[named.Value] = result.Error;
-            else if (result.Error.IsTransient || restoration.IsChanging) Refused(result.Error, now);
+            else if (result.Error.IsTransient || isChanging) Refused(result.Error, now);
             else Abandon(result.Error);
         }
 
@@ -314,7 +334,7 @@ namespace Reprise
             RefusedSince = RefusedSince + Math.Max(now - refusedAt - Limits.RefusedBeforeMoving, 0) ?? now;
             refusedAt = now;
             RefusedHereSince = RefusedHereSince ?? now;
-            if (restoration.IsChanging) changes.Dequeue().Finish(error);
+            if (isChanging) changes.Dequeue().Finish(error);
         }
 
         private void Restore(Subscribe asked, Swap swap, Kept kept, double now)
@@ -322,7 +342,6 @@ namespace Reprise
             var isResumed = swap.IsResumed && asked.ResumeFrom.HasValue;
             if (isResumed) refreshAt = refreshAt ?? now + refreshDelay;
             else Loaded();
-            var isChanging = restoration.IsChanging;
             GoLive();
             var omitted = Spoilt.Omitted.ToDictionary(it => queries[it.Key], it => it.Value);
             var dropped = isResumed ? Spoilt.Omitted.Keys : queries.Keys.Except(kept.Queries);

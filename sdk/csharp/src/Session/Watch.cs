@@ -1,7 +1,8 @@
-// Telling a node that is gone from one that is busy, or far away.
+// Timing a link's silences.
 //
-// A paused or cut-off node closes no socket, so silence is the only sign. Any byte counts as life:
-// a node that answers pings will see its calls through, or say that it cannot.
+// A paused or cut-off node closes no socket, so silence is the only sign. It is also what a lost
+// packet or a full network looks like, so it only puts the link in doubt, and another node is asked.
+// Any byte counts as life: a node that answers pings will see its calls through, or say that it cannot.
 
 using System;
 
@@ -12,36 +13,58 @@ namespace Reprise
     internal sealed class Watch
     {
         private readonly Options patience;
+        /// <summary>What the waits are multiplied by, after false alarms.</summary>
+        private int stretch = 1;
+        private double calmSince;
+        /// <summary>The lower of the last two measurements, so that one lost packet does not count.</summary>
+        private double? roundTrip;
+        private double lastMeasurement;
+        /// <summary>How many probes there have been, and when the last was sent if it is unanswered.</summary>
+        private int probes;
+        private double? probedAt;
+
         private double heardAt;
         /// <summary>When the first part came of a frame that is not yet whole.</summary>
         private double? arrivingSince;
-        /// <summary>Since when the node has owed an answer.</summary>
-        private double owedSince;
+        /// <summary>Since when the node has owed an answer, if it does.</summary>
+        private double? owedSince;
+        /// <summary>Whether something is owed that may be large, or that an earlier link did not see through.</summary>
+        private bool isCatchingUp;
         /// <summary>When the client pinged, if it has heard nothing since.</summary>
         private double? pingedAt;
-        /// <summary>When the oldest unanswered ping was sent.</summary>
-        private double? timingSince;
-        private double roundTrip;
-        private double timedAt;
+        /// <summary>Since when that ping has been overdue.</summary>
+        private double? doubtedAt;
         /// <summary>Own pauses during this silence.</summary>
         private int excuses;
+        private double keepAliveAt;
 
         public Watch(Options patience) { this.patience = patience; }
 
-        private int stretch = 1;
-        /// <summary>The least that it is on this link.</summary>
-        private int leastStretch = 1;
+        public bool IsInDoubt => doubtedAt.HasValue;
 
-        /// <summary>What patience is multiplied by.</summary>
-        public int Stretch => Math.Max(stretch, leastStretch);
+        /// <summary>How long a node that is alive may take to answer a ping.</summary>
+        public double AnswerWait => Stretched(Usual(patience.LeaveAfterMs));
 
-        /// <summary>Starts on a new link.</summary>
-        public void Restart(bool mayBeCrowded, double now)
+        /// <summary>How long a socket has to itself, before another is opened beside it.</summary>
+        public double OpeningWait => roundTrip.HasValue
+            ? Stretched(patience.PingAfterMs + patience.LeaveAfterMs + roundTrip.Value * 4)
+            : Math.Max(patience.PingAfterMs + patience.LeaveAfterMs, Limits.FirstOpeningWait);
+
+        /// <summary>How long a node that says it is cut off is given to come back: no time at all, unless there have been false alarms.</summary>
+        public double CutOffWait => AnswerWait - Usual(patience.LeaveAfterMs);
+
+        /// <summary>How long a link in doubt may yet recover, if its node is alive. Where a socket is slow to open, so is TCP to repair one.</summary>
+        public double RecoveryWait(double opening) => Stretched(Math.Max(opening, Limits.RecoveryWait));
+
+        /// <summary>Starts on a new link, whose node owes a welcome. Opening it took two round trips, or more.</summary>
+        public void Restart(double opening, double now)
         {
-            leastStretch = mayBeCrowded ? Limits.CrowdedStretch : 1;
-            Heard(now);
-            owedSince = double.PositiveInfinity;
-            timingSince = null;
+            roundTrip = lastMeasurement = opening / 2;
+            owedSince = calmSince = heardAt = now;
+            probedAt = arrivingSince = pingedAt = doubtedAt = null;
+            probes = excuses = 0;
+            isCatchingUp = true;
+            keepAliveAt = now + Limits.KeepAlive;
         }
 
         public void Heard(double now)
@@ -52,59 +75,95 @@ namespace Reprise
 
         public void HeardPart(double now)
         {
+            if (stretch > 1) ReviewStretch(now);
             arrivingSince = arrivingSince ?? now;
             heardAt = now;
-            pingedAt = null;
+            pingedAt = doubtedAt = null;
             excuses = 0;
         }
 
-        /// <summary>A ping has been sent.</summary>
-        public void Time(double now)
+        /// <summary>Patience does not shrink while whatever needed it may still be unanswered.</summary>
+        private void ReviewStretch(double now)
         {
-            timingSince = timingSince ?? now;
-            timedAt = now;
+            var expectedSince = Math.Max(owedSince ?? pingedAt ?? now, heardAt);
+            if (now - expectedSince >= Usual(patience.PingAfterMs) + Usual(patience.LeaveAfterMs))
+            {
+                calmSince = now;
+            }
+            else if (now >= calmSince + Limits.Calm && !isCatchingUp)
+            {
+                stretch /= 2;
+                calmSince = now;
+            }
         }
 
-        /// <summary>
-        /// A pong that would have come in good time with half the patience halves it, but not while
-        /// whatever needed that patience may still be unanswered.
-        /// </summary>
-        public void Ponged(bool isCatchingUp, double now)
+        public void BeMorePatient(double now)
         {
-            if (timingSince == null) return;
-            roundTrip = Math.Min(now - timingSince.Value, patience.IdleMs);
-            timingSince = null;
-            var isQuick = roundTrip * 4 < patience.LeaveAfterMs * Stretch;
-            if (!isQuick || isCatchingUp) return;
-            stretch = Math.Max(stretch / 2, 1);
-            leastStretch = Math.Max(leastStretch / 2, 1);
+            stretch = Math.Min(stretch * Limits.StretchFactor, Limits.MaxStretch);
+            calmSince = now;
         }
 
-        public void BeMorePatient() => stretch = Math.Min(stretch * 2, Limits.MaxStretch);
+        /// <summary>A pong may come unasked, so only a probe is timed.</summary>
+        public byte[] Ping(bool mayProbe, double now)
+        {
+            if (!mayProbe || probedAt.HasValue) return Encode.Ping;
+            probedAt = now;
+            return Encode.Probe(++probes);
+        }
+
+        public void Probed(long number, double now)
+        {
+            if (probedAt == null || number != probes) return;
+            roundTrip = Math.Min(lastMeasurement, now - probedAt.Value);
+            lastMeasurement = now - probedAt.Value;
+            probedAt = null;
+        }
+
+        /// <summary>An answer takes a round trip or more, so a prompt one shows at once that a queue has gone.</summary>
+        public void SetOwed(bool isOwed, bool isCatchingUp, double now)
+        {
+            this.isCatchingUp = isCatchingUp;
+            if (!isOwed && owedSince.HasValue) roundTrip = Math.Min(roundTrip ?? 0, now - owedSince.Value);
+            owedSince = isOwed ? owedSince ?? now : (double?)null;
+        }
 
         /// <summary>What the silence calls for.</summary>
-        public Alarm Poll(bool isOwed, double now)
+        public Alarm Poll(double now)
         {
-            owedSince = isOwed ? Math.Min(owedSince, now) : double.PositiveInfinity;
-            var lateness = now - Deadline();
-            var interval = Stretch > 1 ? Limits.StretchReview : Limits.KeepAlive;
-            if (lateness < 0) return now >= timedAt + interval ? Alarm.Ping : Alarm.None;
-            var hasPinged = pingedAt.HasValue;
-            pingedAt = now;
-            if (!hasPinged) return Alarm.Ping;
+            var wasInDoubt = IsInDoubt;
+            var deadline = doubtedAt + Limits.MaxDoubt ?? Math.Min(EndOfSilence(), keepAliveAt);
+            if (now < deadline) return Alarm.None;
+            var isOver = now >= EndOfSilence();
+            if (!wasInDoubt && (!isOver || pingedAt == null))
+            {
+                keepAliveAt = now + Limits.KeepAlive;
+                if (isOver) pingedAt = now;
+                return Alarm.Ping;
+            }
 
             // The ping may not have left, or its answer may lie unread, so the wait starts again.
-            return lateness > Limits.OwnPause && excuses++ < Limits.MaxExcuses ? Alarm.None : Alarm.Leave;
+            if (now - deadline > Limits.OwnPause && excuses++ < Limits.MaxExcuses)
+            {
+                pingedAt = now;
+                keepAliveAt = now + Limits.KeepAlive;
+                if (wasInDoubt) doubtedAt = now;
+                return Alarm.None;
+            }
+            doubtedAt = now;
+            return wasInDoubt ? Alarm.Leave : Alarm.None;
         }
 
-        private double Deadline()
+        private double EndOfSilence()
         {
-            var start = pingedAt ?? heardAt;
-            var whenOwed = pingedAt.HasValue ? patience.LeaveAfterMs + roundTrip : patience.PingAfterMs;
-            var owed = Math.Max(owedSince, start) + whenOwed * Stretch;
-            var usual = Math.Min(owed, start + Math.Max(patience.IdleMs, whenOwed) * Stretch);
-            var stall = Math.Min(heardAt - (arrivingSince ?? heardAt), Limits.MaxStall);
-            return pingedAt.HasValue ? Math.Max(usual, start + stall) : usual;
+            var spent = heardAt - (arrivingSince ?? heardAt);
+            if (pingedAt.HasValue) return pingedAt.Value + Math.Max(AnswerWait, Math.Min(spent, Limits.MaxStall));
+            var wait = Stretched(Usual(patience.PingAfterMs));
+            var idle = heardAt + Math.Max(patience.IdleMs, wait);
+            return Math.Min(Math.Max(owedSince ?? double.PositiveInfinity, heardAt) + wait, idle);
         }
+
+        private double Usual(double least) => least + (roundTrip ?? 0) * 1.5;
+
+        private double Stretched(double wait) => Math.Max(Math.Min(wait * stretch, Limits.MaxStretchedWait), wait);
     }
 }

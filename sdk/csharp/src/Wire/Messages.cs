@@ -22,6 +22,8 @@ namespace Reprise
         public static readonly byte[] Goodbye = { 6 };
         public static readonly byte[] Noted = { 7 };
 
+        public static byte[] Probe(long number) => new Writer().Uint(10).Uint(number).ToArray();
+
         public static byte[] Adopted(long position) => new Writer().Uint(8).Uint(position).ToArray();
 
         public static byte[] Hello(string token, long nonce, long? session, int attachment) =>

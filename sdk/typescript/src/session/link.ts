@@ -2,8 +2,9 @@
 
 import { RepriseError } from "../errors.js";
 import { MAX_FRAME_BYTES } from "../limits.js";
-import { Writer } from "../wire/bytes.js";
-import type { Node } from "./nodes.js";
+import { Reader, Writer } from "../wire/bytes.js";
+import { type NodeMessage, readMessage } from "../wire/messages.js";
+import type { Failure, Node } from "./nodes.js";
 import { noteFailedOpening, probeBeforeOpening } from "./probes.js";
 
 /** As much of a WebSocket as the client uses. A browser's fits, and so does the `ws` package's. */
@@ -40,13 +41,23 @@ export function socketUrl(node: string, world: string): string {
 
 export class Link {
   readonly node: Node;
-  phase: "opening" | "greeted" | "welcomed" = "opening";
+  /** Higher for each link. It is also its attachment to the session. */
+  readonly number: number;
+  phase: "opening" | "open" | "greeted" | "welcomed" = "opening";
+  readonly dialledAt = performance.now();
+  openedAt = Infinity;
+  /** Which node it is, if that speaks minor version 3. */
+  nodeId: bigint | undefined;
+  /** What that node has said before the hello: whether it turns clients away, and whom it has lost. */
+  isRefusing = false;
+  unreachable: bigint[] = [];
+  cutOffAt = Infinity;
   #socket: Socket | undefined;
   #owner: LinkOwner | undefined;
   #pieces: Uint8Array[] = [];
 
-  constructor(node: Node, connect: () => Socket, owner: LinkOwner) {
-    this.node = node;
+  constructor(node: Node, number: number, connect: () => Socket, owner: LinkOwner) {
+    [this.node, this.number] = [node, number];
     this.#owner = owner;
     const probe = probeBeforeOpening(node);
     if (!probe) this.#open(connect);
@@ -81,6 +92,27 @@ export class Link {
     const frame = new Writer();
     for (const piece of this.#pieces.splice(0)) frame.raw(piece);
     this.#owner?.received(frame.finish());
+  }
+
+  introduced(speaks: NodeMessage & { kind: "speaks" }): void {
+    this.nodeId = speaks.node;
+  }
+
+  /** Reads a frame that has come before the hello. Returns why the link is of no use, if it is not. */
+  readStanding(frame: Uint8Array): Failure | undefined {
+    try {
+      for (const reader = new Reader(frame); reader.remaining > 0; ) {
+        const message = readMessage(reader);
+        if (message.kind === "speaks") this.introduced(message);
+        else if (message.kind === "cutOff") this.isRefusing = message.isCutOff;
+        else if (message.kind === "closing") return message.error;
+        else if (message.kind !== "standing") return "broken";
+        else [this.isRefusing, this.unreachable] = [message.isRefusing, message.unreachable];
+      }
+    } catch {
+      return "broken";
+    }
+    return undefined;
   }
 
   /** Sends messages in as few frames as will hold them. */

@@ -1,24 +1,49 @@
 // Which node to try next, and when.
+//
+// There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and
+// each attempt adds to it. But a node that serves the world and has not been tried yet is tried at once.
 
+import type { RepriseError } from "../errors.js";
 import {
+  BACKOFF_DIVISOR,
   FAILURE_REMEMBERED_MS,
-  FIRST_BACKOFF_MS,
   FIRST_DECLINE_MS,
   FRONT_DOOR_TRIES,
+  LEAST_BACKOFF_MS,
   MAX_BACKOFF_MS,
+  MAX_BACKOFF_WHILE_PRESENT_MS,
   MAX_DECLINE_MS,
-  SILENCE_REMEMBERED_MS,
-  SILENT_NODE_SHUNNED_MS,
+  PRESENCE_MS,
+  SHUNNED_MS,
 } from "../limits.js";
+
+/** A node that was silent has cost a wait already. A broken socket closed without a word, or did not open. */
+export type Failure = "silent" | "broken" | RepriseError;
+
+/** The time from when the client needs a node until it has one. */
+interface Search {
+  began: number;
+  backoffUntil: number;
+  /**
+   * Which of the untried nodes need not wait for that: none once a newcomer has been told to wait, and
+   * all once a node has denied the world or the token, since all must be asked before it is believed.
+   */
+  exempt: "none" | "serving" | "all";
+  /** When a node that is not said to serve the world last failed. */
+  strangerTriedAt: number;
+}
 
 export class Node {
   readonly url: string;
-  /** Of all the nodes, the one whose turn comes first is tried. Chance spreads clients out. */
-  turn = -Math.random();
-  wentSilentAt = -Infinity;
-  /** It is not tried before this. */
+  /** Of all the nodes, the one whose turn comes first is tried. */
+  turn = -Infinity;
+  /** Settles a tie, so that clients spread out. */
+  lot: number;
+  /** It has asked to be left alone until then. */
   restsUntil = -Infinity;
   failedAt = -Infinity;
+  /** Whether it has failed in this search. */
+  isTried = false;
   /** Since it last welcomed the client. */
   failures = 0;
   hasWelcomed = false;
@@ -26,8 +51,8 @@ export class Node {
   #invitations = 0;
   #declinedUntil = -Infinity;
 
-  constructor(url: string) {
-    this.url = url;
+  constructor(url: string, lot: number) {
+    [this.url, this.lot] = [url, lot];
   }
 
   welcomed(): void {
@@ -36,27 +61,19 @@ export class Node {
     this.#declinedUntil = -Infinity;
   }
 
-  /** Whether to move here. If this client cannot reach it, each attempt would cost a time-out. */
+  /** Whether to move here. If this client cannot reach it, each attempt would cost a socket. */
   acceptInvitation(now: number): boolean {
     if (now < Math.max(this.#declinedUntil, this.restsUntil)) return false;
     const decline = FIRST_DECLINE_MS * 2 ** this.#invitations++;
     this.#declinedUntil = now + Math.min(decline, MAX_DECLINE_MS);
     return true;
   }
-
-  /** Rests it for longer at each failure, and for at least as long as it `asked`. */
-  failed(wasSilent: boolean, asked: number, now: number): void {
-    const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.failures++, MAX_BACKOFF_MS);
-    this.failedAt = now;
-    this.wentSilentAt = wasSilent ? now : -Infinity;
-    this.restsUntil = now + asked + (backoff * (1 + Math.random())) / 2;
-    this.turn = this.restsUntil + (wasSilent ? SILENT_NODE_SHUNNED_MS : 0);
-  }
 }
 
 export class Nodes {
   /** Given by the user, and so never forgotten. */
   readonly #given: string[];
+  readonly #random: () => number;
   #known: Node[] = [];
   /** Those that were last said to serve the world. */
   #serving: string[] = [];
@@ -64,18 +81,20 @@ export class Nodes {
   #denier: Node | undefined;
   /** The given URL that last welcomed the client, if it is no node's own: a load balancer, most likely. */
   #frontDoor: Node | undefined;
+  #hasBeenWelcomed = false;
+  #search: Search | undefined;
 
-  constructor(urls: string[]) {
-    this.#given = urls;
+  constructor(urls: string[], random: () => number) {
+    [this.#given, this.#random] = [urls, random];
     this.learn([]);
   }
 
   /** Replaces the nodes that were learned before. */
   learn(urls: string[]): void {
     const all = new Set([...this.#given, ...urls]);
-    this.#known = Array.from(all, (url) => this.#find(url) ?? new Node(url));
+    this.#known = this.#known.filter((node) => all.has(node.url));
+    for (const url of all) if (!this.#find(url)) this.#known.push(new Node(url, this.#random()));
     this.#serving = urls;
-    if (this.#frontDoor && urls.includes(this.#frontDoor.url)) this.#frontDoor = undefined;
   }
 
   /** The node that a list invites the client to: its first, if that is named again. */
@@ -84,17 +103,42 @@ export class Nodes {
     return node && !this.#isHidden(node) ? node : undefined;
   }
 
-  /**
-   * Begins a search for another node. Old failures are forgotten, or all the clients that share a
-   * past would choose alike. Nodes that do not serve the world come after those that do.
-   */
-  beginSearch(now: number, preferred?: Node): void {
+  /** Unless one is going on. Old failures are forgotten, or all the clients that share a past would choose alike. */
+  beginSearch(now: number): void {
+    if (this.#search) return;
     for (const node of this.#known) {
-      if (node === preferred) node.turn = -1;
-      else if (this.#serving.length > 0 && !this.#serving.includes(node.url)) {
-        node.turn = Math.max(node.turn, now);
-      } else if (now >= node.restsUntil + FAILURE_REMEMBERED_MS) node.turn = -Math.random();
+      [node.isTried, node.lot] = [false, this.#random()];
+      if (now >= node.turn + FAILURE_REMEMBERED_MS) node.turn = -Infinity;
     }
+    this.#search = { began: now, backoffUntil: -Infinity, exempt: "serving", strangerTriedAt: now };
+  }
+
+  endSearch(): void {
+    this.#search = undefined;
+  }
+
+  /** For how long the client had been searching by then. */
+  searchedFor(at: number): number {
+    return Math.max(at - (this.#search?.began ?? at), 0);
+  }
+
+  /**
+   * The node to try next, and the time before which it should be left alone. It is one that the client
+   * has a socket to only if there is no other.
+   */
+  next(inUse: string[]): [Node, number] | undefined {
+    if (!this.#search) return undefined;
+    const { backoffUntil, exempt, strangerTriedAt } = this.#search;
+    const isStranger = (node: Node) => exempt !== "all" && this.#isStranger(node);
+    const turn = (node: Node) =>
+      isStranger(node) ? Math.max(node.turn, strangerTriedAt + SHUNNED_MS) : node.turn;
+    const isEarlier = (a: Node, b: Node) => (turn(a) === turn(b) ? a.lot < b.lot : turn(a) < turn(b));
+
+    const open = this.#known.filter((node) => !this.#isHidden(node));
+    const free = open.filter((node) => !inUse.includes(node.url));
+    const node = (free.length > 0 ? free : open).reduce((a, b) => (isEarlier(b, a) ? b : a));
+    const mustWait = node.isTried || isStranger(node) || exempt === "none";
+    return [node, Math.max(node.restsUntil, mustWait ? backoffUntil : -Infinity)];
   }
 
   get count(): number {
@@ -104,7 +148,8 @@ export class Nodes {
   welcomed(node: Node, serving: string[]): void {
     const isFrontDoor = this.#given.every((url) => url === node.url) && !serving.includes(node.url);
     this.#frontDoor = isFrontDoor ? node : undefined;
-    this.#denier = undefined;
+    this.#denier = this.#search = undefined;
+    this.#hasBeenWelcomed = true;
     node.welcomed();
   }
 
@@ -113,29 +158,45 @@ export class Nodes {
     return (this.#denier ??= node) !== node || this.count === 1;
   }
 
-  get next(): Node {
-    const open = this.#known.filter((node) => !this.#isHidden(node));
-    return open.reduce((best, node) => (node.turn < best.turn ? node : best));
+  failed(node: Node, failure: Failure, now: number): void {
+    const searched = this.searchedFor(now);
+    const isPresent = this.#hasBeenWelcomed && searched < PRESENCE_MS;
+    const longest = isPresent ? MAX_BACKOFF_WHILE_PRESENT_MS : MAX_BACKOFF_MS;
+    const most = Math.min(Math.max(searched / BACKOFF_DIVISOR, LEAST_BACKOFF_MS), longest);
+    const backoff = (most * (1 + this.#random())) / 2;
+
+    const refusal = typeof failure === "string" ? undefined : failure;
+    let asked = refusal?.retryAfterMs ?? 0;
+    let exempt: Search["exempt"] = "serving";
+    if (refusal?.code === "overloaded" && isPresent) asked = Math.min(asked, longest);
+    else if (refusal?.code === "overloaded") exempt = "none";
+    else if (refusal?.code === "unknown_world" || refusal?.code === "unauthenticated") exempt = "all";
+
+    node.failures++;
+    [node.failedAt, node.isTried, node.restsUntil] = [now, true, now + asked];
+    node.turn = node.restsUntil + (refusal ? 0 : SHUNNED_MS);
+
+    if (!this.#search) return;
+    if (this.#isStranger(node)) this.#search.strangerTriedAt = now;
+    if (failure === "silent") return;
+    this.#search.backoffUntil = now + (exempt === "none" ? asked : 0) + backoff;
+    this.#search.exempt = exempt;
   }
 
-  /**
-   * Nodes seldom die together. So if another has just been silent, one that is known to be within reach is more
-   * likely slow than dead, and giving up on it too would only add to the load.
-   */
-  mayBeCrowded(node: Node, now: number): boolean {
-    const wasSilent = (it: Node) => it !== node && now - it.wentSilentAt < SILENCE_REMEMBERED_MS;
-    return (node.hasWelcomed || this.#given.includes(node.url)) && this.#known.some(wasSilent);
+  /** Whether every node has failed since then, or shortly before. */
+  haveAllFailed(since: number): boolean {
+    return this.#known.every((node) => since < node.failedAt + FAILURE_REMEMBERED_MS);
   }
 
-  /** Whether every node has failed of late, when time-outs are `stretch` times as long as usual. */
-  haveAllFailed(stretch: number, now: number): boolean {
-    return this.#known.every((node) => now - node.failedAt < FAILURE_REMEMBERED_MS * stretch);
+  #isStranger(node: Node): boolean {
+    return this.#serving.length > 0 && !this.#serving.includes(node.url);
   }
 
   /** Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out. */
   #isHidden(node: Node): boolean {
-    const isDoorOpen = this.#frontDoor !== undefined && this.#frontDoor.failures < FRONT_DOOR_TRIES;
-    return isDoorOpen && !node.hasWelcomed && !this.#given.includes(node.url);
+    const door = this.#frontDoor;
+    if (!door || door.failures >= FRONT_DOOR_TRIES || this.#serving.includes(door.url)) return false;
+    return !node.hasWelcomed && !this.#given.includes(node.url);
   }
 
   #find(url: string): Node | undefined {

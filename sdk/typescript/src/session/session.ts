@@ -1,9 +1,9 @@
-// A client's session, carried from one link to the next: opening a link, being welcomed, reading
+// A client's session, carried from one link to the next: saying hello, being welcomed, reading
 // its messages and leaving it.
 
 import type { Cache } from "../cache.js";
 import { malformed, RepriseError } from "../errors.js";
-import { REFUSED_BEFORE_LOSING_MS, REFUSED_BEFORE_MOVING_MS, WORLD_AWAITED_MS } from "../limits.js";
+import { MAX_EARLY_BYTES, REFUSED_BEFORE_LOSING_MS, REFUSED_BEFORE_MOVING_MS, WORLD_AWAITED_MS } from "../limits.js";
 import { Signal } from "../signal.js";
 import { Reader } from "../wire/bytes.js";
 import {
@@ -16,9 +16,10 @@ import {
 import { changesAReducer, type Schema } from "../wire/schema.js";
 import { Calls } from "./calls.js";
 import { Link, type SocketClass, socketUrl } from "./link.js";
-import { Nodes } from "./nodes.js";
+import { type Failure, type Node, Nodes } from "./nodes.js";
 import { Queries } from "./queries.js";
 import { Renewal } from "./renewal.js";
+import { Search } from "./search.js";
 import { View } from "./view.js";
 import { type Patience, Watch } from "./watch.js";
 
@@ -33,6 +34,13 @@ export interface Options {
   refreshToken?: (() => string | Promise<string>) | undefined;
   /** Whether to use the other nodes that these name, too. It does unless told not to. */
   discover?: boolean;
+  /** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
+  view?: { toString(): string }[] | undefined;
+  /**
+   * Is called whenever a node has no room for the player, with how soon the client will ask again.
+   * `connect` then goes on for as long as the nodes keep saying so.
+   */
+  onWaiting?: ((reason: RepriseError, retryInMs: number) => void) | undefined;
   patience?: Partial<Patience>;
   /** For where there is no global one, as before Node 22: pass the `ws` package's. */
   WebSocket?: SocketClass;
@@ -44,10 +52,11 @@ export class Session {
   readonly view: View;
   readonly connected = new Signal<[url: string]>();
   readonly disconnected = new Signal<[RepriseError]>();
+  readonly waiting = new Signal<[reason: RepriseError, retryInMs: number]>();
   readonly closed = new Signal<[RepriseError | undefined]>();
   identity: string | undefined;
   token: string | undefined;
-  /** Why the last link was left. */
+  /** Why the last link was left, or came to nothing. */
   lastFailure = "no node answered";
   /** The newest that a node has sent. The cache's follows it once the view is restored. */
   schema: Schema = { tables: [], reducers: [] };
@@ -56,9 +65,11 @@ export class Session {
   readonly #Socket: SocketClass;
   readonly #nodes: Nodes;
   readonly #watch: Watch;
+  readonly #search: Search;
   readonly #renewal = new Renewal();
+  /** The one on which the client last said hello, unless it has left that. */
   #link: Link | undefined;
-  /** How many links there have been. Each one's number is its attachment to the session. */
+  /** How many there have been. */
   #links = 0;
   #claim = newClaim();
   /** When a node first denied the world or the token, if none has welcomed the client since. */
@@ -70,15 +81,16 @@ export class Session {
   #alarm: ReturnType<typeof setTimeout> | undefined;
   #isTurnDue = false;
 
-  constructor(options: Options, cache: Cache) {
+  constructor(options: Options, cache: Cache, random: () => number = Math.random) {
     if (options.nodes.length === 0) throw new TypeError("a client needs the URL of a node");
     for (const node of options.nodes) socketUrl(node, options.world);
     this.#Socket = options.WebSocket ?? globalThis.WebSocket;
     if (!this.#Socket) throw new TypeError("there is no WebSocket here: pass one in the options");
 
     this.#options = options;
-    this.#nodes = new Nodes(options.nodes);
+    this.#nodes = new Nodes(options.nodes, random);
     this.#watch = new Watch(options.patience);
+    this.#search = new Search(this.#nodes, this.#watch, (node) => this.#open(node));
     this.token = options.token || undefined;
     this.view = new View(cache);
     this.wake();
@@ -106,6 +118,7 @@ export class Session {
     this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
     this.#renewal.isAwaited = false;
     this.#dropLink();
+    this.#search.closeAll();
     this.wake();
     this.closed.emit(reason);
   }
@@ -116,15 +129,17 @@ export class Session {
       this.calls.expire(now, this.view);
       this.#sendRequests(now);
       this.calls.release(this.view);
-      this.#tendLink(now);
+      if (this.#link) this.#mindSilence(this.#link, now);
+      this.#tendAttempts(now);
+      this.#askEarly(now);
     }
     this.#isTurnDue = false;
     clearTimeout(this.#alarm);
 
     if (this.#ended) return this.#giveUpAll(this.#ended);
-    const opening = this.#renewal.isAwaited ? now + WORLD_AWAITED_MS : this.#nodes.next.restsUntil;
-    const link = this.#link ? this.#watch.deadline : opening;
-    const deadline = Math.min(link, this.calls.deadline, this.view.deadline);
+    const link = this.#link ? this.#watch.deadline : now + WORLD_AWAITED_MS;
+    const search = this.#search.deadline(this.#link);
+    const deadline = Math.min(link, search, this.calls.deadline, this.view.deadline);
     this.#alarm = setTimeout(() => this.wake(), Math.max(Math.ceil(deadline - now), 0));
   }
 
@@ -145,53 +160,95 @@ export class Session {
     this.#link.send([...view.messages(now), ...calls.messages(now), ...queries.messages()]);
   }
 
-  #tendLink(now: number): void {
-    if (this.#link) this.#mindSilence(this.#link, now);
-    if (this.#renewal.isAwaited) return;
-    if (!this.#link && !this.#ended && this.#nodes.next.restsUntil <= now) this.#open(now);
-  }
-
-  /** An older node sends a large frame whole, and it shows only then, so it must not be hurried. */
-  #awaitsMuch(link: Link): boolean {
-    return link.phase !== "welcomed" || this.view.isWaiting || this.queries.areWaiting;
+  /** The view is asked for behind the hello, which saves a round trip. */
+  #askEarly(now: number): void {
+    if (this.#link?.phase !== "greeted" || this.#link.nodeId === undefined) return;
+    const room = MAX_EARLY_BYTES - (this.token?.length ?? 0);
+    this.#link.send(this.view.earlyMessages(this.schema, room, now));
   }
 
   #mindSilence(link: Link, now: number): void {
-    this.#watch.setOwed(this.calls.areWaiting && !this.#awaitsMuch(link), now);
+    const { view, calls, queries } = this;
+    const awaitsMuch = view.isWaiting || queries.areWaiting;
+    const isOwed = link.phase !== "welcomed" || awaitsMuch || calls.areWaiting;
+    this.#watch.setOwed(isOwed, awaitsMuch || !view.isLive || calls.areInDoubt, now);
 
     const alarm = this.#watch.poll(now);
-    if (alarm === "ping" && link.phase !== "opening") {
-      this.#watch.time(now);
-      link.send([encode.ping()]);
+    if (alarm === "ping") {
+      link.send([this.#watch.ping(link.nodeId !== undefined, now)]);
     } else if (alarm === "leave") {
-      this.#leave(unavailable(`${link.node.url} went silent`), true);
-      if (this.#nodes.haveAllFailed(this.#watch.stretch, now)) this.#watch.beMorePatient();
+      this.#watch.beMorePatient(now);
+      this.#leave(unavailable(`${link.node.url} went silent`), "silent");
     }
   }
 
-  #open(now: number): void {
-    const [node, attachment] = [this.#nodes.next, ++this.#links];
-    const connect = () => new this.#Socket(socketUrl(node.url, this.#options.world));
-    const link: Link = new Link(node, connect, {
-      opened: () => this.#greet(link, attachment),
-      progressed: () => {
-        this.#watch.heardPart(performance.now());
-        this.wake();
-      },
-      received: (frame) => this.#read(link, frame),
-      broke: () => this.#leave(unavailable(link.describeFailure())),
-    });
-    this.#link = link;
-    this.#watch.restart(this.#nodes.mayBeCrowded(node, now), now);
+  #tendAttempts(now: number): void {
+    if (this.#ended || this.#renewal.isAwaited) return this.#search.closeAll();
+    const attempt = this.#search.tend(this.#link, now);
+    if (attempt) this.#moveTo(attempt, now);
   }
 
-  /** The ping finds out how far away the node is. */
-  #greet(link: Link, attachment: number): void {
-    const now = performance.now();
-    this.#watch.heard(now);
-    this.#watch.time(now);
-    link.phase = "greeted";
-    link.send([encode.hello(this.token, this.#claim, attachment), encode.ping()]);
+  #open(node: Node): Link {
+    const connect = () => new this.#Socket(socketUrl(node.url, this.#options.world));
+    const link: Link = new Link(node, ++this.#links, connect, {
+      opened: () => {
+        [link.phase, link.openedAt] = ["open", performance.now()];
+        if (!this.#link) this.#moveTo(link, link.openedAt);
+        this.wake();
+      },
+      progressed: () => {
+        if (link === this.#link) this.#watch.heardPart(performance.now());
+        this.wake();
+      },
+      received: (frame) => (link === this.#link ? this.#read(link, frame) : this.#readAttempt(link, frame)),
+      broke: () => {
+        if (link === this.#link) return this.#leave(unavailable(link.describeFailure()), "broken");
+        this.lastFailure = link.describeFailure();
+        this.#search.giveUp(link, "broken", performance.now());
+        this.wake();
+      },
+    });
+    return link;
+  }
+
+  /** Gives up every other socket for this one, and says hello on it. */
+  #moveTo(attempt: Link, now: number): void {
+    const [link, isInvited] = [this.#link, this.#search.isInvited(attempt)];
+    this.#search.take(attempt, now);
+    if (link && !this.#search.hasReasonToMove(link, attempt)) this.#watch.beMorePatient(now);
+    this.#search.closeAll();
+    if (link && isInvited) {
+      this.#leave(unavailable(`moving to ${attempt.node.url}, which has more room`), "none");
+    } else if (link) {
+      const trouble = link.cutOffAt === Infinity ? "went silent" : "is cut off from the world";
+      this.#leave(unavailable(`${link.node.url} ${trouble}`), "silent");
+    }
+    // The game may have closed the client on hearing of that.
+    if (this.#ended) return attempt.close();
+
+    [this.#link, attempt.phase] = [attempt, "greeted"];
+    this.#watch.restart(attempt.openedAt - attempt.dialledAt, now);
+    attempt.send([encode.hello(this.token, this.#claim, attempt.number)]);
+    this.#useMinor3(attempt);
+  }
+
+  /** Once the hello is out and the node has sent `Speaks`, in either order. */
+  #useMinor3(link: Link): void {
+    if (link.nodeId !== undefined) this.view.mayVouch = true;
+  }
+
+  #readAttempt(attempt: Link, frame: Uint8Array): void {
+    const [failure, now] = [attempt.readStanding(frame), performance.now()];
+    if (failure) this.#search.giveUp(attempt, failure, now);
+    if (failure instanceof RepriseError) this.#refused(failure, now);
+    this.wake();
+  }
+
+  /** Tells the game if a refusal at the door means a wait outside. */
+  #refused(reason: RepriseError, now: number): void {
+    this.lastFailure = reason.message;
+    if (reason.code !== "overloaded" || this.#link) return;
+    this.waiting.emit(reason, Math.max((this.#search.nextNode()?.[1] ?? now) - now, 0));
   }
 
   #read(link: Link, frame: Uint8Array): void {
@@ -225,20 +282,21 @@ export class Session {
         this.view.spoilt.named = message.query;
         return;
       case "takesHashes":
-      case "speaks":
         this.view.mayVouch = true;
         return;
+      case "speaks":
+        link.introduced(message);
+        return this.#useMinor3(link);
       case "kept":
         this.view.kept = message.kept;
         return;
       case "rows":
         return this.queries.answered(message.request, message.result);
       case "cutOff":
-        if (message.isCutOff) this.#leave(unavailable("the node is cut off from the world"));
+        link.cutOffAt = message.isCutOff ? Math.min(link.cutOffAt, now) : Infinity;
         return;
-      case "pong":
       case "probed":
-        return this.#watch.ponged(this.#awaitsMuch(link) || this.calls.areInDoubt, now);
+        return this.#watch.probed(message.number, now);
       case "closing":
         return this.#turnedAway(link, message.error, now);
       case "upgraded":
@@ -274,14 +332,13 @@ export class Session {
   #toldOfNodes(link: Link, urls: string[], now: number): void {
     if (this.#options.discover !== false) this.#nodes.learn(urls);
     const node = this.#nodes.invitedBy(urls);
-    if (link.phase !== "welcomed" || node === link.node || !node?.acceptInvitation(now)) return;
-    this.#dropLink();
-    this.#nodes.beginSearch(now, node);
-    this.disconnected.emit(unavailable(`moving to ${node.url}, which has more room`));
+    if (link.phase === "welcomed" && node && node.url !== link.node.url) this.#search.invite(node, now);
   }
 
   #welcomed(link: Link, welcome: Welcome, now: number): void {
     if (link.phase !== "greeted") throw malformed("a welcome came out of turn");
+    this.schema = welcome.schema;
+    if (this.view.hasResumedInVain(welcome.schema)) return void this.#dropLink();
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
     this.#nodes.welcomed(link.node, welcome.nodes);
@@ -291,7 +348,6 @@ export class Session {
     this.#shutOutSince = this.#lastRoundBegan = undefined;
     this.#renewal.welcomed();
     this.token = welcome.token ?? this.token;
-    this.schema = welcome.schema;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
     this.connected.emit(link.node.url);
   }
@@ -299,6 +355,7 @@ export class Session {
   #turnedAway(link: Link, error: RepriseError, now: number): void {
     const { refreshToken } = this.#options;
     this.#leave(error);
+    if (link.phase !== "welcomed") this.#refused(error, now);
     if (error.code === "session_expired") {
       this.#claim = newClaim();
       this.view.sessionExpired();
@@ -329,17 +386,16 @@ export class Session {
     if (!isSure && !hasWaited) return;
     // The last round of the nodes may be long, if some are silent. Earlier ones say nothing of now.
     this.#lastRoundBegan ??= now;
-    if (this.#nodes.haveAllFailed(1, this.#lastRoundBegan)) this.close(error);
+    if (this.#nodes.haveAllFailed(this.#lastRoundBegan)) this.close(error);
   }
 
-  #leave(reason: RepriseError, wasSilent = false): void {
-    const link = this.#dropLink();
+  #leave(reason: RepriseError, failure: Failure | "none" = reason): void {
+    const [link, now] = [this.#dropLink(), performance.now()];
     this.lastFailure = reason.message;
-    link?.node.failed(wasSilent, reason.retryAfterMs ?? 0, performance.now());
+    this.#nodes.beginSearch(now);
+    if (link && failure !== "none") this.#nodes.failed(link.node, failure, now);
     this.wake();
-    if (link?.phase !== "welcomed") return;
-    this.#nodes.beginSearch(performance.now());
-    this.disconnected.emit(reason);
+    if (link?.phase === "welcomed") this.disconnected.emit(reason);
   }
 
   #dropLink(): Link | undefined {

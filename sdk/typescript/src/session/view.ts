@@ -37,6 +37,9 @@ type State =
   /** The link's node does not have the view yet. */
   | { name: "restoring"; schema: Schema; welcomedAt: number; askAt: number };
 
+/** For a query's number, its length and its hash. */
+const QUERY_FRAMING_BYTES = 24;
+
 /** The view has moved, and every row's callback has been called. */
 export interface Update {
   position: number;
@@ -164,12 +167,31 @@ export class View {
       this.#inFlight = this.#refresh(now) ?? this.#retrySpoilt(now) ?? this.#nextChange();
     }
     if (state.name === "restoring" && state.askAt <= now) {
-      const hasRows = !this.#isStale && !this.isSetAside && !this.needsReload;
-      const mayResume = hasRows && isSame(state.schema, this.#cache.schema);
-      this.#inFlight = this.#restoration(mayResume, now);
+      this.#inFlight = this.#restoration(this.#mayResume(state.schema), now);
     }
     if (this.#inFlight) yield this.#encode(this.#inFlight);
     for (const asked of this.#following) yield this.#encode(asked);
+  }
+
+  /** What to ask for before the welcome, if it takes no more than `room`. The schema is the last that a node sent. */
+  *earlyMessages(schema: Schema, room: number, now: number): Generator<Uint8Array> {
+    if (this.#inFlight) return;
+    const texts = [...this.#queries.values(), ...(this.#changes[0]?.add ?? [])];
+    const size = (sql: string) => new TextEncoder().encode(sql).length + QUERY_FRAMING_BYTES;
+    if (texts.reduce((sum, sql) => sum + size(sql), 0) > room) return;
+    if (this.#queries.size === 0) this.#inFlight = this.#nextChange();
+    else this.#inFlight = this.#restoration(this.#mayResume(schema), now);
+    if (this.#inFlight) yield this.#encode(this.#inFlight);
+  }
+
+  /** Whether it has asked to carry on from rows that turn out to be of another schema. */
+  hasResumedInVain(schema: Schema): boolean {
+    return this.#inFlight?.resumeFrom !== undefined && !this.#mayResume(schema);
+  }
+
+  #mayResume(schema: Schema): boolean {
+    const hasRows = !this.#isStale && !this.isSetAside && !this.needsReload;
+    return hasRows && isSame(schema, this.#cache.schema);
   }
 
   /** Vouches for the rows that the cache has, unless the view nearly fills a frame without that. */

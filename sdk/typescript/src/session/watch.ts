@@ -1,126 +1,198 @@
-// Telling a node that is gone from one that is busy, or far away.
+// Timing a link's silences.
 //
-// A paused or cut-off node closes no socket, so silence is the only sign. Any frame counts as life:
-// a node that answers pings will see its calls through, or say that it cannot.
+// A paused or cut-off node closes no socket, so silence is the only sign. It is also what a lost
+// packet or a full network looks like, so it only puts the link in doubt, and another node is asked.
+// Any frame counts as life: a node that answers pings will see its calls through, or say that it cannot.
 
 import {
-  CROWDED_STRETCH,
+  CALM_MS,
+  FIRST_OPENING_WAIT_MS,
   KEEPALIVE_MS,
+  MAX_DOUBT_MS,
   MAX_EXCUSES,
   MAX_STALL_MS,
   MAX_STRETCH,
+  MAX_STRETCHED_WAIT_MS,
   OWN_PAUSE_MS,
-  STRETCH_REVIEW_MS,
+  RECOVERY_WAIT_MS,
+  STRETCH_FACTOR,
 } from "../limits.js";
+import { encode } from "../wire/messages.js";
 
-/** How long a node may be silent. The client stretches these while every node seems slow. */
+/**
+ * How long a node may be silent. The client adds its round trip and a half to the first two, and
+ * stretches them after a false alarm.
+ */
 export interface Patience {
   /** While a reply is owed, the silence after which the client pings. */
   pingAfterMs: number;
-  /** While a reply is owed, the further silence, besides a round trip, after which it leaves. */
+  /** The further silence after which it asks another node, and leaves if that has lost this one too. */
   leaveAfterMs: number;
-  /** Takes the place of each of those at other times. */
+  /** Takes the place of the first while nothing is owed. */
   idleMs: number;
 }
 
-const USUAL_PATIENCE: Patience = { pingAfterMs: 80, leaveAfterMs: 120, idleMs: 1000 };
+const USUAL_PATIENCE: Patience = { pingAfterMs: 80, leaveAfterMs: 120, idleMs: 700 };
 
 export class Watch {
-  #stretch = 1;
-  /** The least that it is on this link. */
-  #leastStretch = 1;
   readonly #patience: Patience;
+  /** What the waits are multiplied by, after false alarms. */
+  #stretch = 1;
+  #calmSince = 0;
+  /** The lower of the last two measurements, so that one lost packet does not count. */
+  #roundTrip: number | undefined;
+  #lastMeasurement = 0;
+  /** How many probes there have been, and when the last was sent if it is unanswered. */
+  #probes = 0;
+  #probedAt: number | undefined;
+
   #heardAt = 0;
   /** When the first part came of a frame that is not yet whole. */
-  #arrivingSince = Infinity;
-  /** Since when the node has owed a prompt answer. */
-  #owedSince = Infinity;
+  #arrivingSince: number | undefined;
+  /** Since when the node has owed an answer, if it does. */
+  #owedSince: number | undefined;
+  /** Whether something is owed that may be large, or that an earlier link did not see through. */
+  #isCatchingUp = true;
   /** When the client pinged, if it has heard nothing since. */
   #pingedAt: number | undefined;
-  /** When the oldest unanswered ping was sent. */
-  #timingSince: number | undefined;
-  #roundTrip = 0;
-  #timedAt = 0;
+  /** Since when that ping has been overdue. */
+  #doubtedAt: number | undefined;
   /** Own pauses during this silence. */
   #excuses = 0;
+  #keepaliveAt = 0;
 
   constructor(patience: Partial<Patience> = {}) {
     this.#patience = { ...USUAL_PATIENCE, ...patience };
   }
 
-  /** What patience is multiplied by. */
-  get stretch(): number {
-    return Math.max(this.#stretch, this.#leastStretch);
-  }
-
-  /** Starts on a new link. */
-  restart(mayBeCrowded: boolean, now: number): void {
-    this.#leastStretch = mayBeCrowded ? CROWDED_STRETCH : 1;
-    this.heard(now);
-    this.#owedSince = Infinity;
-    this.#timingSince = undefined;
+  /** Starts on a new link, whose node owes a welcome. Opening it took two round trips, or more. */
+  restart(openingMs: number, now: number): void {
+    this.#roundTrip = this.#lastMeasurement = openingMs / 2;
+    this.#calmSince = this.#heardAt = this.#owedSince = now;
+    this.#probedAt = this.#arrivingSince = this.#pingedAt = this.#doubtedAt = undefined;
+    this.#probes = this.#excuses = 0;
+    this.#isCatchingUp = true;
+    this.#keepaliveAt = now + KEEPALIVE_MS;
   }
 
   heard(now: number): void {
     this.heardPart(now);
-    this.#arrivingSince = Infinity;
+    this.#arrivingSince = undefined;
   }
 
   heardPart(now: number): void {
-    this.#arrivingSince = Math.min(this.#arrivingSince, now);
+    if (this.#stretch > 1) this.#reviewStretch(now);
+    this.#arrivingSince ??= now;
     this.#heardAt = now;
-    this.#pingedAt = undefined;
+    this.#pingedAt = this.#doubtedAt = undefined;
     this.#excuses = 0;
   }
 
-  /** A ping has been sent. */
-  time(now: number): void {
-    this.#timingSince ??= now;
-    this.#timedAt = now;
-  }
-
-  /**
-   * A pong that would have come in good time with half the patience halves it, but not while
-   * whatever needed that patience may still be unanswered.
-   */
-  ponged(isCatchingUp: boolean, now: number): void {
-    if (this.#timingSince === undefined) return;
-    this.#roundTrip = Math.min(now - this.#timingSince, this.#patience.idleMs);
-    this.#timingSince = undefined;
-    if (!isCatchingUp && this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
-      this.#stretch = Math.max(this.#stretch / 2, 1);
-      this.#leastStretch = Math.max(this.#leastStretch / 2, 1);
+  /** Patience does not shrink while whatever needed it may still be unanswered. */
+  #reviewStretch(now: number): void {
+    const { pingAfterMs, leaveAfterMs } = this.#patience;
+    const expectedSince = Math.max(this.#owedSince ?? this.#pingedAt ?? now, this.#heardAt);
+    if (now - expectedSince >= this.#usual(pingAfterMs) + this.#usual(leaveAfterMs)) {
+      this.#calmSince = now;
+    } else if (now >= this.#calmSince + CALM_MS && !this.#isCatchingUp) {
+      [this.#stretch, this.#calmSince] = [this.#stretch / 2, now];
     }
   }
 
-  setOwed(isOwed: boolean, now: number): void {
-    this.#owedSince = isOwed ? Math.min(this.#owedSince, now) : Infinity;
+  beMorePatient(now: number): void {
+    this.#stretch = Math.min(this.#stretch * STRETCH_FACTOR, MAX_STRETCH);
+    this.#calmSince = now;
   }
 
-  beMorePatient(): void {
-    this.#stretch = Math.min(this.#stretch * 2, MAX_STRETCH);
+  /** A pong may come unasked, so only a probe is timed. */
+  ping(mayProbe: boolean, now: number): Uint8Array {
+    if (!mayProbe || this.#probedAt !== undefined) return encode.ping();
+    this.#probedAt = now;
+    return encode.probe(++this.#probes);
+  }
+
+  probed(number: number, now: number): void {
+    if (this.#probedAt === undefined || number !== this.#probes) return;
+    this.#roundTrip = Math.min(this.#lastMeasurement, now - this.#probedAt);
+    [this.#lastMeasurement, this.#probedAt] = [now - this.#probedAt, undefined];
+  }
+
+  /** An answer takes a round trip or more, so a prompt one shows at once that a queue has gone. */
+  setOwed(isOwed: boolean, isCatchingUp: boolean, now: number): void {
+    this.#isCatchingUp = isCatchingUp;
+    if (!isOwed && this.#owedSince !== undefined) {
+      this.#roundTrip = Math.min(this.#roundTrip ?? 0, now - this.#owedSince);
+    }
+    this.#owedSince = isOwed ? (this.#owedSince ?? now) : undefined;
+  }
+
+  get isInDoubt(): boolean {
+    return this.#doubtedAt !== undefined;
   }
 
   get deadline(): number {
-    const { pingAfterMs, leaveAfterMs, idleMs } = this.#patience;
-    const start = this.#pingedAt ?? this.#heardAt;
-    const whenOwed = this.#pingedAt === undefined ? pingAfterMs : leaveAfterMs + this.#roundTrip;
-    const owed = Math.max(this.#owedSince, start) + whenOwed * this.stretch;
-    const usual = Math.min(owed, start + Math.max(idleMs, whenOwed) * this.stretch);
-    const stall = Math.min(this.#heardAt - this.#arrivingSince, MAX_STALL_MS);
-    return this.#pingedAt === undefined ? usual : Math.max(usual, start + stall);
+    if (this.#doubtedAt !== undefined) return this.#doubtedAt + MAX_DOUBT_MS;
+    return Math.min(this.#endOfSilence, this.#keepaliveAt);
+  }
+
+  get #endOfSilence(): number {
+    if (this.#pingedAt !== undefined) {
+      const spent = this.#heardAt - (this.#arrivingSince ?? this.#heardAt);
+      return this.#pingedAt + Math.max(this.answerWait, Math.min(spent, MAX_STALL_MS));
+    }
+    const wait = this.#stretched(this.#usual(this.#patience.pingAfterMs));
+    const idle = this.#heardAt + Math.max(this.#patience.idleMs, wait);
+    return Math.min(Math.max(this.#owedSince ?? Infinity, this.#heardAt) + wait, idle);
   }
 
   /** What the silence calls for. */
   poll(now: number): "ping" | "leave" | undefined {
-    const { deadline } = this;
-    const interval = this.stretch > 1 ? STRETCH_REVIEW_MS : KEEPALIVE_MS;
-    if (now < deadline) return now >= this.#timedAt + interval ? "ping" : undefined;
-    const hasPinged = this.#pingedAt !== undefined;
-    this.#pingedAt = now;
-    if (!hasPinged) return "ping";
+    const { deadline, isInDoubt } = this;
+    if (now < deadline) return undefined;
+    const isOver = now >= this.#endOfSilence;
+    if (!isInDoubt && (!isOver || this.#pingedAt === undefined)) {
+      this.#keepaliveAt = now + KEEPALIVE_MS;
+      if (isOver) this.#pingedAt = now;
+      return "ping";
+    }
 
     // The ping may not have left, or its answer may lie unread, so the wait starts again.
-    return now - deadline > OWN_PAUSE_MS && this.#excuses++ < MAX_EXCUSES ? undefined : "leave";
+    if (now - deadline > OWN_PAUSE_MS && this.#excuses++ < MAX_EXCUSES) {
+      [this.#pingedAt, this.#doubtedAt] = [now, isInDoubt ? now : undefined];
+      this.#keepaliveAt = now + KEEPALIVE_MS;
+      return undefined;
+    }
+    this.#doubtedAt = now;
+    return isInDoubt ? "leave" : undefined;
+  }
+
+  /** How long a node that is alive may take to answer a ping. */
+  get answerWait(): number {
+    return this.#stretched(this.#usual(this.#patience.leaveAfterMs));
+  }
+
+  /** How long a socket has to itself, before another is opened beside it. */
+  get openingWait(): number {
+    const least = this.#patience.pingAfterMs + this.#patience.leaveAfterMs;
+    if (this.#roundTrip !== undefined) return this.#stretched(least + this.#roundTrip * 4);
+    return Math.max(least, FIRST_OPENING_WAIT_MS);
+  }
+
+  /** How long a link in doubt may yet recover, if its node is alive. Where a socket is slow to open, so is TCP to repair one. */
+  recoveryWait(openingMs: number): number {
+    return this.#stretched(Math.max(openingMs, RECOVERY_WAIT_MS));
+  }
+
+  /** How long a node that says it is cut off is given to come back: no time at all, unless there have been false alarms. */
+  get cutOffWait(): number {
+    return this.answerWait - this.#usual(this.#patience.leaveAfterMs);
+  }
+
+  #usual(least: number): number {
+    return least + (this.#roundTrip ?? 0) * 1.5;
+  }
+
+  #stretched(wait: number): number {
+    return Math.max(Math.min(wait * this.#stretch, MAX_STRETCHED_WAIT_MS), wait);
   }
 }

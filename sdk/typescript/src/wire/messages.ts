@@ -66,6 +66,7 @@ export const encode = {
   },
 
   ping: (): Uint8Array => Uint8Array.of(5),
+  probe: (number: number): Uint8Array => new Writer().uint(10).uint(number).finish(),
   goodbye: (): Uint8Array => Uint8Array.of(6),
   noted: (): Uint8Array => Uint8Array.of(7),
   adopted: (position: number): Uint8Array => new Writer().uint(8).uint(position).finish(),

@@ -15,7 +15,6 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use reprise_tls::{Address, Trust};
 use reprise_types::Bytes;
-use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -111,7 +110,7 @@ impl NodeLinks {
         address: &Address,
         socket: Arc<OwnedSemaphorePermit>,
     ) -> io::Result<Link> {
-        let stream = TcpStream::connect(&address.host_and_port).await?;
+        let stream = address.dial().await?;
         stream.set_nodelay(true)?;
         // A tunnel to a machine that has lost power would otherwise stay open for ever.
         let probes = socket2::TcpKeepalive::new()

@@ -48,16 +48,17 @@ const FILES: &[(&str, &str)] = files![
 const POLICY: &str = "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'";
 
+/// Ours, and those that pages and their libraries commonly add. Those of proxies and peers are left out.
+const ALLOWED_HEADERS: &str = "Authorization, Idempotency-Key, Reprise-Nonce, Content-Type, Cache-Control, \
+                               Pragma, X-Requested-With, Traceparent, Tracestate, Baggage, Sentry-Trace";
+
 /// Answers a browser's request for one of the files, or for leave to read from this node.
 pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     let builder = hyper::Response::builder();
     let response = match (request.method(), request.uri().path()) {
         (&Method::OPTIONS, _) => (builder.status(204))
             .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT")
-            .header(
-                header::ACCESS_CONTROL_ALLOW_HEADERS,
-                "Authorization, Idempotency-Key, Reprise-Nonce",
-            )
+            .header(header::ACCESS_CONTROL_ALLOW_HEADERS, ALLOWED_HEADERS)
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
         // The location is relative, since a proxy may serve the node under a path.

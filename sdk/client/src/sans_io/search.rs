@@ -1,0 +1,216 @@
+//! Opening sockets, and choosing the one to say hello on.
+//!
+//! A hello takes the session from whichever link has it, and opening a socket takes nothing. So a client whose
+//! link is in doubt keeps it, and opens another to a node that says how things stand. It moves only if that is
+//! better, and a link that recovers meanwhile has cost no view and no call.
+
+use reprise_types::protocol::ServerMessage;
+use reprise_types::{Error, ErrorCode, Moment, probe};
+
+use super::Core;
+use super::link::{Link, Phase};
+use super::nodes::Failure;
+use crate::limits::{MAX_ATTEMPTS, MAX_STRETCHED_WAIT, OPENING_TIMEOUT};
+use crate::{Event, LinkId, Output};
+
+impl Core {
+    pub(super) fn tend_attempts(&mut self, now: Moment) {
+        while let Some(place) = (self.attempts.iter()).position(|it| self.is_spent(it, now)) {
+            let failure = match self.attempts[place].is_broken {
+                true => Failure::Broken,
+                false => Failure::Silent,
+            };
+            self.give_up_attempt(place, failure, now);
+        }
+
+        let needs_link = self.link.is_none()
+            || self.watch.is_in_doubt()
+            || self.cut_off_until().is_some_and(|at| at <= now);
+        match (
+            std::mem::replace(&mut self.needs_link, needs_link),
+            needs_link,
+        ) {
+            (_, true) => self.nodes.begin_search(now),
+            (true, false) => return self.call_off_search(now),
+            (false, false) => {}
+        }
+        let ready = (0..self.attempts.len())
+            .filter(|&it| {
+                self.ready_at(&self.attempts[it])
+                    .is_some_and(|at| at <= now)
+            })
+            .min_by_key(|&it| self.attempts[it].standing.is_refusing);
+        if let Some(place) = ready {
+            return self.move_to(place, now);
+        }
+        let due = self.next_dial().filter(|&(_, at)| at <= Some(now));
+        if let Some(url) = due.map(|(url, _)| url.to_owned()) {
+            self.dial(url, now);
+        }
+    }
+
+    pub(super) fn attempts_deadline(&self) -> Option<Moment> {
+        let each = self.attempts.iter().filter_map(|it| match it.opened_at {
+            Some(_) => self.ready_at(it),
+            None => Some(it.dialled_at + OPENING_TIMEOUT),
+        });
+        let cut_off = self.cut_off_until().filter(|_| !self.needs_link);
+        (each.chain(cut_off))
+            .chain(self.next_dial().and_then(|(_, at)| at))
+            .min()
+    }
+
+    fn is_spent(&self, attempt: &Link, now: Moment) -> bool {
+        let is_invited = self.invited_to.as_ref() == Some(&attempt.url);
+        attempt.is_broken
+            || attempt.opened_at.is_none() && now >= attempt.dialled_at + OPENING_TIMEOUT
+            || is_invited && attempt.standing.is_refusing
+    }
+
+    fn cut_off_until(&self) -> Option<Moment> {
+        Some(self.link.as_ref()?.cut_off_at? + self.watch.cut_off_wait())
+    }
+
+    /// From when a socket is better than the link that the client has, if it is going to be.
+    fn ready_at(&self, attempt: &Link) -> Option<Moment> {
+        let opened_at = attempt.opened_at?;
+        let Some(link) = self.link.as_ref().filter(|it| it.node.is_some()) else {
+            // Nobody can be asked about a node that has not said which it is.
+            return (self.link.is_none() || !attempt.standing.is_refusing).then_some(opened_at);
+        };
+        let opening = opened_at.since(attempt.dialled_at);
+        match attempt.node {
+            None => Some(opened_at + self.watch.answer_wait()),
+            Some(_) if attempt.standing.is_refusing => None,
+            Some(_) if self.has_reason_to_move(link, attempt) => Some(opened_at),
+            Some(_) => {
+                (self.watch.is_in_doubt()).then(|| opened_at + self.watch.recovery_wait(opening))
+            }
+        }
+    }
+
+    /// Whether there is more to go by than silence.
+    fn has_reason_to_move(&self, link: &Link, attempt: &Link) -> bool {
+        link.cut_off_at.is_some()
+            || self.invited_to.as_ref() == Some(&attempt.url)
+            || (link.node).is_some_and(|it| attempt.standing.unreachable.contains(&it))
+    }
+
+    /// Where to open a socket next, and the time before which not to.
+    fn next_dial(&self) -> Option<(&str, Option<Moment>)> {
+        let Some(newest) = self.attempts.last() else {
+            let invited = self.invited_to.as_deref().map(|url| (url, None));
+            return invited.or_else(|| self.needs_link.then(|| self.next_node())?);
+        };
+        let is_usable = |it: &Link| it.opened_at.is_some() && !it.standing.is_refusing;
+        let is_full = self.attempts.len() == MAX_ATTEMPTS && newest.opened_at.is_some();
+        if !self.needs_link || is_full || self.attempts.iter().any(is_usable) {
+            return None;
+        }
+        let searched = self.nodes.searched_for(newest.dialled_at);
+        let wait = (self.watch.opening_wait()).max(searched.min(MAX_STRETCHED_WAIT));
+        let (url, rests_until) = self.next_node()?;
+        Some((url, rests_until.max(Some(newest.dialled_at + wait))))
+    }
+
+    fn next_node(&self) -> Option<(&str, Option<Moment>)> {
+        let links = || self.link.iter().chain(&self.attempts);
+        self.nodes.next(|url| links().any(|it| it.url == url))
+    }
+
+    /// It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is.
+    fn dial(&mut self, url: String, now: Moment) {
+        if self.attempts.len() == MAX_ATTEMPTS {
+            self.give_up_attempt(MAX_ATTEMPTS - 1, Failure::Silent, now);
+        }
+        self.links += 1;
+        let link = LinkId(self.links);
+        self.attempts.push(Link::new(link, url.clone(), now));
+        self.outbox.push(Output::Open { link, url });
+    }
+
+    /// Acts on the next message that has come on a socket without a hello, if there is one.
+    pub(super) fn read_attempt(&mut self, now: Moment) -> bool {
+        let mut messages = self.attempts.iter_mut().map(Link::next_message).enumerate();
+        let Some((place, message)) = messages.find_map(|(place, it)| Some((place, it?))) else {
+            return false;
+        };
+        let attempt = &mut self.attempts[place];
+        match message {
+            Ok(ServerMessage::Speaks(speaks)) => attempt.introduced(speaks),
+            Ok(ServerMessage::Standing(standing)) => attempt.standing = standing,
+            Ok(ServerMessage::CutOff(is_cut_off)) => attempt.standing.is_refusing = is_cut_off,
+            Ok(ServerMessage::Closing(error)) => {
+                self.give_up_attempt(place, Failure::Refused(&error), now);
+                self.refused(error, now);
+            }
+            _ => self.give_up_attempt(place, Failure::Broken, now),
+        }
+        true
+    }
+
+    /// Remembers why a node has turned the client away, and tells the game if that means a wait outside.
+    pub(super) fn refused(&mut self, reason: Error, now: Moment) {
+        if reason.code == ErrorCode::Overloaded && self.link.is_none() {
+            let retry_at = self.next_node().and_then(|(_, at)| at).unwrap_or(now);
+            self.outbox.tell(Event::Waiting {
+                reason: reason.clone(),
+                retry_in: retry_at.since(now),
+            });
+        }
+        self.last_refusal = Some(reason);
+    }
+
+    fn give_up_attempt(&mut self, place: usize, failure: Failure<'_>, now: Moment) {
+        let attempt = self.attempts.remove(place);
+        self.outbox.push(Output::Close { link: attempt.id });
+        self.invited_to.take_if(|url| *url == attempt.url);
+        self.nodes.failed(&attempt.url, failure, now);
+    }
+
+    pub(super) fn close_attempts(&mut self) {
+        (self.invited_to, self.needs_link) = (None, false);
+        for attempt in self.attempts.drain(..) {
+            self.outbox.push(Output::Close { link: attempt.id });
+        }
+    }
+
+    /// The link has recovered. A search for a welcome goes on until there is one.
+    fn call_off_search(&mut self, now: Moment) {
+        self.close_attempts();
+        self.watch.be_more_patient(now);
+        if self.link_in(Phase::Welcomed).is_some() {
+            self.nodes.end_search();
+        }
+    }
+
+    /// Gives up every other socket for this one, and says hello on it.
+    pub(super) fn move_to(&mut self, place: usize, now: Moment) {
+        // Those that were dialled earlier and have yet to open are the slower for it.
+        let attempt = self.attempts.remove(place);
+        if place > 0 && self.attempts[0].opened_at.is_none() {
+            self.give_up_attempt(0, Failure::Silent, now);
+        }
+        if let Some(link) = &self.link {
+            let is_invited = self.invited_to.as_ref() == Some(&attempt.url);
+            let message = match (is_invited, link.cut_off_at) {
+                (true, _) => format!("moving to {}, which has more room", attempt.url),
+                (false, Some(_)) => format!("{} is cut off from the world", link.url),
+                (false, None) => format!("{} went silent", link.url),
+            };
+            if !self.has_reason_to_move(link, &attempt) {
+                self.watch.be_more_patient(now);
+            }
+            let reason = ErrorCode::Unavailable.because(message);
+            if is_invited {
+                probe::reached("client: an invitation is taken up");
+                self.part(reason, now);
+            } else {
+                probe::reached("client: silent node left");
+                self.leave(reason, Failure::Silent, now);
+            }
+        }
+        self.close_attempts();
+        self.greet(attempt, now);
+    }
+}
