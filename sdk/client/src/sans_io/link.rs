@@ -153,21 +153,29 @@ impl Core {
             return false;
         };
         if let Ok(Err(misfit)) = message.as_ref().map(|message| self.check_fit(message)) {
-            self.end(Some(misfit));
+            self.quit(misfit);
             return true;
         }
         // Trying another node would hide the fault, and the cache may already be wrong.
         if let Err(problem) = message.and_then(|message| self.handle_message(message, now)) {
             let message = format!("the node broke the protocol: {problem}");
-            self.end(Some(ErrorCode::Malformed.because(message)));
+            self.quit(ErrorCode::Malformed.because(message));
         } else if let Err(overflow) = self.check_numbers() {
             self.outbox.retract_update(&overflow);
-            self.end(Some(overflow));
+            self.quit(overflow);
         } else if let Some(overflow) = self.calls.overflow.take() {
-            self.end(Some(overflow));
+            self.quit(overflow);
         }
         self.calls.release(&mut self.view, &mut self.outbox);
         true
+    }
+
+    /// Ends the client for a reason of its own. The goodbye spares the world from waiting for the player.
+    fn quit(&mut self, reason: Error) {
+        if let Some(link) = self.link_in(Phase::Welcomed) {
+            self.outbox.send(link, &ClientMessage::Goodbye);
+        }
+        self.end(Some(reason));
     }
 
     fn handle_message(&mut self, message: ServerMessage, now: Moment) -> Result<(), Malformed> {

@@ -207,7 +207,8 @@ impl Nodes {
             false => BACKOFF.1,
         };
         let backoff = (searched / BACKOFF_DIVISOR).clamp(BACKOFF.0, longest);
-        let backoff = backoff.mul_f64((1.0 + self.random.random::<f64>()) / 2.0);
+        let share = (1.0 + self.random.random::<f64>()) / 2.0;
+        let backoff = Duration::from_millis((backoff.as_millis() as f64 * share) as u64);
 
         let (mut asked, mut exempt, mut shunned) = (Duration::ZERO, Exempt::Serving, SHUNNED);
         if let Failure::Refused(error) = failure {

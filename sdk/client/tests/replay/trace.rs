@@ -1,5 +1,7 @@
 //! What a client did, in words that are the same for all three.
 
+use std::collections::BTreeSet;
+
 use reprise_client::{Event, Output, Verdict};
 use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, Subscribe};
@@ -16,14 +18,17 @@ impl Trace {
         self.0.push((millis, subject.to_owned(), what.to_owned()));
     }
 
-    /// Leaves out what each client chooses for itself: nonces, seeds and the numbers of requests.
+    /// Leaves out what each client chooses for itself: nonces, seeds, the numbers of requests and the order of queries.
     pub(crate) fn sent(
         &mut self,
         millis: i64,
         socket: &str,
         mut frame: &[u8],
     ) -> Vec<ClientMessage> {
-        let view = |it: &Subscribe| format!("{:?} {:?} {:?}", it.add, it.remove, it.resume_from);
+        let view = |it: &Subscribe| {
+            let (add, remove) = (BTreeSet::from_iter(&it.add), BTreeSet::from_iter(&it.remove));
+            format!("{add:?} {remove:?} {:?}", it.resume_from)
+        };
         let mut messages = Vec::new();
         while !frame.is_empty() {
             let mut message = wire::take(&mut frame).unwrap();

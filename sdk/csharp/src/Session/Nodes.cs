@@ -150,7 +150,7 @@ namespace Reprise
             var isPresent = hasBeenWelcomed && SearchedFor(now) < Limits.Presence;
             var longest = isPresent ? Limits.MaxBackoffWhilePresent : Limits.MaxBackoff;
             var most = Math.Min(Math.Max(SearchedFor(now) / Limits.BackoffDivisor, Limits.LeastBackoff), longest);
-            var backoff = most * (1 + random()) / 2;
+            var backoff = Math.Floor(Math.Floor(most) * (1 + random()) / 2);
 
             var code = failure == Failure.Refused ? refusal.Code : (ErrorCode?)null;
             double asked = failure == Failure.Refused ? refusal.RetryAfterMs ?? 0 : 0;

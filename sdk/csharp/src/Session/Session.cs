@@ -182,6 +182,7 @@ namespace Reprise
 
             link = attempt;
             link.Phase = Phase.Greeted;
+            link.BytesReceived = link.Socket.BytesReceived;
             watch.Restart(link.OpenedAt - link.DialledAt, Now);
             link.Socket.Send(Encode.Hello(Token, nonce, number, link.Number));
             UseMinor3();

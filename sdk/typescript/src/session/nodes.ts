@@ -163,7 +163,7 @@ export class Nodes {
     const isPresent = this.#hasBeenWelcomed && searched < PRESENCE_MS;
     const longest = isPresent ? MAX_BACKOFF_WHILE_PRESENT_MS : MAX_BACKOFF_MS;
     const most = Math.min(Math.max(searched / BACKOFF_DIVISOR, LEAST_BACKOFF_MS), longest);
-    const backoff = (most * (1 + this.#random())) / 2;
+    const backoff = Math.floor((Math.floor(most) * (1 + this.#random())) / 2);
 
     const refusal = typeof failure === "string" ? undefined : failure;
     let asked = refusal?.retryAfterMs ?? 0;
