@@ -37,8 +37,12 @@ namespace Reprise
         public const double Presence = 20000;
         /// <summary>...and waits no longer than this, however full the nodes are.</summary>
         public const double MaxBackoffWhilePresent = 1000;
-        /// <summary>How long other nodes are preferred to one that is out of reach, or is not said to serve the world.</summary>
+        /// <summary>How long other nodes are preferred to one that is out of reach.</summary>
         public const double Shunned = 1000;
+        /// <summary>After this many failures in one search, even an untried node waits for the back-off.</summary>
+        public const int PromptTries = 3;
+        /// <summary>How long the nodes that serve the world may all be out of reach before another is asked where it is.</summary>
+        public const double StrangerWait = 5000;
         /// <summary>How often in a row a load balancer may fail before nodes that have never been reached are tried.</summary>
         public const int FrontDoorTries = 4;
         /// <summary>How long a world that has welcomed the client may be unknown, as while it is restored.</summary>

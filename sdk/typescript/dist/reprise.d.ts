@@ -289,13 +289,16 @@ export interface Socket {
 	close(): void;
 }
 export type SocketClass = new (url: string) => Socket;
-/** How long a node may be silent. The client stretches these while every node seems slow. */
+/**
+ * How long a node may be silent. The client adds its round trip and a half to the first two, and
+ * stretches them after a false alarm.
+ */
 export interface Patience {
 	/** While a reply is owed, the silence after which the client pings. */
 	pingAfterMs: number;
-	/** While a reply is owed, the further silence, besides a round trip, after which it leaves. */
+	/** The further silence after which it asks another node, and leaves if that has lost this one too. */
 	leaveAfterMs: number;
-	/** Takes the place of each of those at other times. */
+	/** Takes the place of the first while nothing is owed. */
 	idleMs: number;
 }
 /** Where a world is served, and who is asking. */
@@ -309,6 +312,15 @@ export interface Options {
 	refreshToken?: (() => string | Promise<string>) | undefined;
 	/** Whether to use the other nodes that these name, too. It does unless told not to. */
 	discover?: boolean;
+	/** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
+	view?: {
+		toString(): string;
+	}[] | undefined;
+	/**
+	 * Is called whenever a node has no room for the player, with how soon the client will ask again.
+	 * `connect` then goes on for as long as the nodes keep saying so.
+	 */
+	onWaiting?: ((reason: RepriseError, retryInMs: number) => void) | undefined;
 	patience?: Partial<Patience>;
 	/** For where there is no global one, as before Node 22: pass the `ws` package's. */
 	WebSocket?: SocketClass;
@@ -409,6 +421,8 @@ export declare class Client {
 	onConnected(callback: (url: string) => void): Unsubscribe;
 	/** The node was lost, and the client is looking for another. */
 	onDisconnected(callback: (reason: RepriseError) => void): Unsubscribe;
+	/** A node has no room for the player just now. The client will ask again by itself. */
+	onWaiting(callback: (reason: RepriseError, retryInMs: number) => void): Unsubscribe;
 	/** The view has moved, and every row's callback has been called. */
 	onUpdate(callback: (update: Update) => void): Unsubscribe;
 	/**
@@ -436,7 +450,7 @@ export interface MatchOptions {
 	/** All who use a key get the same match. */
 	key: string;
 }
-/** A world that began as a copy of a template, and the nodes that serve it. Pass both to `connect`. */
+/** A world that began as a copy of a template, and where to enter it. Pass both to `connect`. */
 export interface Match {
 	world: string;
 	nodes: string[];

@@ -51,7 +51,10 @@ export class Client {
         const message = `\`${options.world}\` is not served at ${options.nodes.join(", ")}: ${client.#session.lastFailure}`;
         client.#session.close(new RepriseError("unavailable", message));
       };
-      let timeout: ReturnType<typeof setTimeout> | undefined = setTimeout(giveUp, CONNECT_TIMEOUT_MS);
+      let timeout: ReturnType<typeof setTimeout> | undefined = setTimeout(
+        giveUp,
+        CONNECT_TIMEOUT_MS,
+      );
       const stopTiming = () => (timeout = void clearTimeout(timeout));
       if (view?.length) {
         client.setView(view.map(String)).then(

@@ -23,8 +23,12 @@ export const [LEAST_BACKOFF_MS, MAX_BACKOFF_MS] = [10, 8000];
 export const PRESENCE_MS = 20_000;
 /** ...and waits no longer than this, however full the nodes are. */
 export const MAX_BACKOFF_WHILE_PRESENT_MS = 1000;
-/** How long other nodes are preferred to one that is out of reach, or is not said to serve the world. */
+/** How long other nodes are preferred to one that is out of reach. */
 export const SHUNNED_MS = 1000;
+/** After this many failures in one search, even an untried node waits for the back-off. */
+export const PROMPT_TRIES = 3;
+/** How long the nodes that serve the world may all be out of reach before another is asked where it is. */
+export const STRANGER_WAIT_MS = 5000;
 /** How often in a row a load balancer may fail before nodes that have never been reached are tried. */
 export const FRONT_DOOR_TRIES = 4;
 /** How long a world that has welcomed the client may be unknown, as while it is restored. */

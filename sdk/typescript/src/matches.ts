@@ -38,7 +38,8 @@ export async function createMatch(options: MatchOptions): Promise<Match> {
     try {
       return await askEach(options);
     } catch (error) {
-      const mayPass = error instanceof RepriseError && ["unavailable", "unknown"].includes(error.code);
+      const mayPass =
+        error instanceof RepriseError && ["unavailable", "unknown"].includes(error.code);
       if (!mayPass || performance.now() >= began + REQUEST_TIMEOUT_MS) throw error;
     }
     await new Promise((resolve) => setTimeout(resolve, (pause * (1 + Math.random())) / 2));

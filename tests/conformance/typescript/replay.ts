@@ -97,7 +97,11 @@ function ask(session: Session, command: string, rest: string): void {
       settle: ({ outcome }) => note(`settled ${number} ${outcome}`),
     });
   }
-  if (command === "view") report("changed", session.view.change(rest.split(","), () => false, false));
+  if (command === "view")
+    report(
+      "changed",
+      session.view.change(rest.split(","), () => false, false),
+    );
   if (command === "query") report("rows", session.queries.add(rest, "latest"));
   if (command === "close") session.close();
   session.wake();

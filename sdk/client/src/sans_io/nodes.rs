@@ -1,7 +1,10 @@
 //! Which node to try next, and when.
 //!
 //! There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and each
-//! attempt adds to it. But a node that serves the world and has not been tried yet is tried at once.
+//! attempt adds to it. But the first few that have not been tried yet are tried at once.
+//!
+//! A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
+//! none of them has said a word for a while, since the world may have moved.
 
 use std::time::Duration;
 
@@ -12,7 +15,8 @@ use reprise_types::{Error, ErrorCode, Moment};
 use super::asked_pause;
 use crate::limits::{
     BACKOFF, BACKOFF_DIVISOR, FAILURE_REMEMBERED, FIRST_DECLINE, FRONT_DOOR_TRIES,
-    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, PRESENCE, SHUNNED,
+    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, PRESENCE, PROMPT_TRIES, SHUNNED,
+    STRANGER_WAIT,
 };
 
 /// Every node that the client knows of.
@@ -37,15 +41,17 @@ struct Search {
     backoff_until: Option<Moment>,
     /// Which of the untried nodes need not wait for that.
     exempt: Exempt,
-    /// When a node that is not said to serve the world last failed.
-    stranger_tried_at: Moment,
+    failures: u32,
+    /// When a stranger was last tried, or any node answered.
+    informed_at: Moment,
+    asks_stranger: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Exempt {
     /// A newcomer has been told to wait.
     None,
-    Serving,
+    FirstFew,
     /// A node has denied the world or the token, and all must be asked before it is believed.
     All,
 }
@@ -66,6 +72,8 @@ struct Node {
     /// Given by the user, and so never forgotten.
     is_given: bool,
     has_welcomed: bool,
+    /// It has welcomed the client without being among the nodes that serve the world.
+    is_proxy: bool,
     /// Since it last welcomed the client.
     failures: u32,
     failed_at: Option<Moment>,
@@ -141,8 +149,10 @@ impl Nodes {
         self.search = Some(Search {
             began: now,
             backoff_until: None,
-            exempt: Exempt::Serving,
-            stranger_tried_at: now,
+            exempt: Exempt::FirstFew,
+            failures: 0,
+            informed_at: now,
+            asks_stranger: false,
         });
         for node in &mut self.known {
             (node.is_tried, node.lot) = (false, self.random.random());
@@ -163,17 +173,23 @@ impl Nodes {
     /// the client has a socket to only if there is no other.
     pub(super) fn next(&self, is_in_use: impl Fn(&str) -> bool) -> Option<(&str, Option<Moment>)> {
         let search = self.search.as_ref()?;
-        let is_stranger = |node: &Node| search.exempt != Exempt::All && self.is_stranger(&node.url);
+        let is_wanted = |node: &Node| {
+            search.exempt == Exempt::All || self.is_stranger(node) == search.asks_stranger
+        };
         let rank = |node: &Node| {
-            let least = is_stranger(node).then(|| search.stranger_tried_at + SHUNNED);
             (
+                !is_wanted(node),
                 is_in_use(&node.url),
-                node.turn.max(least),
+                node.turn,
                 node.lot.to_bits(),
             )
         };
         let node = self.open().min_by_key(|node| rank(node))?;
-        let must_wait = node.is_tried || is_stranger(node) || search.exempt == Exempt::None;
+        let must_wait = match search.exempt {
+            Exempt::None => true,
+            Exempt::FirstFew => node.is_tried || search.failures >= PROMPT_TRIES,
+            Exempt::All => node.is_tried,
+        };
         let backoff_until = search.backoff_until.filter(|_| must_wait);
         Some((&node.url, node.rests_until.max(backoff_until)))
     }
@@ -192,7 +208,7 @@ impl Nodes {
         (self.search, self.has_been_welcomed) = (None, true);
         let has_one_name = self.known.iter().filter(|it| it.is_given).count() == 1;
         if let Some(node) = self.find(url) {
-            node.has_welcomed = true;
+            (node.has_welcomed, node.is_proxy) = (true, !serving.contains(&node.url));
             (node.failures, node.invitations, node.declined_until) = (0, 0, None);
             self.front_door = (has_one_name && node.is_given && !serving.contains(&node.url))
                 .then(|| url.to_owned());
@@ -200,7 +216,11 @@ impl Nodes {
     }
 
     pub(super) fn failed(&mut self, url: &str, failure: Failure<'_>, now: Moment) {
-        let (searched, is_stranger) = (self.searched_for(now), self.is_stranger(url));
+        let searched = self.searched_for(now);
+        let is_stranger = self
+            .known
+            .iter()
+            .any(|it| it.url == url && self.is_stranger(it));
         let is_present = self.has_been_welcomed && searched < PRESENCE;
         let longest = match is_present {
             true => MAX_BACKOFF_WHILE_PRESENT,
@@ -210,7 +230,7 @@ impl Nodes {
         let share = (1.0 + self.random.random::<f64>()) / 2.0;
         let backoff = Duration::from_millis((backoff.as_millis() as f64 * share) as u64);
 
-        let (mut asked, mut exempt, mut shunned) = (Duration::ZERO, Exempt::Serving, SHUNNED);
+        let (mut asked, mut exempt, mut shunned) = (Duration::ZERO, Exempt::FirstFew, SHUNNED);
         if let Failure::Refused(error) = failure {
             (asked, shunned) = (asked_pause(error).unwrap_or_default(), Duration::ZERO);
             match error.code {
@@ -229,9 +249,11 @@ impl Nodes {
         let Some(search) = &mut self.search else {
             return;
         };
-        if is_stranger {
-            search.stranger_tried_at = now;
+        if is_stranger || matches!(failure, Failure::Refused(_)) {
+            search.informed_at = now;
         }
+        search.failures = search.failures.saturating_add(1);
+        search.asks_stranger = now >= search.informed_at + STRANGER_WAIT;
         if !matches!(failure, Failure::Silent) {
             let all_wait = if exempt == Exempt::None {
                 asked
@@ -248,8 +270,8 @@ impl Nodes {
         (self.known.iter()).all(|node| node.failed_at.is_some_and(is_recent))
     }
 
-    fn is_stranger(&self, url: &str) -> bool {
-        !self.serving.is_empty() && !self.serving.iter().any(|it| it == url)
+    fn is_stranger(&self, node: &Node) -> bool {
+        !self.serving.is_empty() && !self.serving.contains(&node.url) && !node.is_proxy
     }
 
     /// Those that are worth trying. Behind a load balancer the nodes' own URLs are usually out of reach, and each

@@ -48,7 +48,7 @@ impl Spoilt {
     /// They share the pause, so that each is asked for as often as one alone would be.
     fn share_of_pause(&self, now: Moment) -> Duration {
         let round = now.since(self.since).clamp(SPOILT_RETRY.0, SPOILT_RETRY.1);
-        round / self.waiting.len().max(1) as u32
+        Duration::from_millis(round.as_millis() as u64 / self.waiting.len().max(1) as u64)
     }
 
     /// The first so many are back, so the next are due.

@@ -406,13 +406,57 @@ fn a_newcomer_who_is_told_to_wait_leaves_every_node_alone_and_the_game_is_told()
     assert_eq!(Vec::from_iter(shown), waits);
 }
 
-#[test]
-fn a_newcomer_goes_straight_to_a_node_that_it_is_told_of() {
-    let mut stage = Stage::dialling(Config::new((0..30).map(|it| format!("stranger {it}"))));
+/// A newcomer with a hundred URLs, whom the first has sent to the three that serve the world.
+fn redirected() -> Stage {
+    let strangers = (0..97).map(|it| format!("stranger {it}"));
+    let mut stage = Stage::dialling(Config::new(
+        strangers.chain(["a", "b", "c"].map(String::from)),
+    ));
     stage.open();
-    stage.hear(ServerMessage::Nodes(vec!["a".into()]));
+    stage.hear(ServerMessage::Nodes(
+        ["a", "b", "c"].map(String::from).into(),
+    ));
     stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
-    assert_eq!(stage.dialled[1..], ["a"]);
+    stage
+}
+
+fn strangers_tried(stage: &Stage) -> usize {
+    stage
+        .dialled
+        .iter()
+        .filter(|it| it.starts_with("stranger"))
+        .count()
+}
+
+#[test]
+fn a_client_with_a_hundred_urls_enters_at_the_second_and_then_keeps_to_its_worlds_nodes() {
+    let mut stage = redirected();
+    stage.welcome(10);
+    assert_eq!((stage.dialled.len(), strangers_tried(&stage)), (2, 1));
+
+    waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 120_000);
+    assert_eq!(strangers_tried(&stage), 1);
+}
+
+#[test]
+fn a_client_whose_worlds_nodes_are_all_silent_now_and_then_asks_another_where_the_world_is() {
+    let mut stage = redirected();
+    stage.welcome(10);
+    stage.wait(60_000);
+
+    assert!(
+        (3..=10).contains(&strangers_tried(&stage)),
+        "{:?}",
+        stage.dialled
+    );
+    assert!(stage.dialled.len() <= 30, "{:?}", stage.dialled);
+}
+
+#[test]
+fn a_newcomer_whom_no_node_tells_anything_does_not_race_through_the_list() {
+    let mut stage = Stage::dialling(Config::new((0..100).map(|it| format!("stranger {it}"))));
+    waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 5000);
+    assert!(stage.dialled.len() <= 35, "{}", stage.dialled.len());
 }
 
 #[test]

@@ -26,7 +26,10 @@ impl Trace {
         mut frame: &[u8],
     ) -> Vec<ClientMessage> {
         let view = |it: &Subscribe| {
-            let (add, remove) = (BTreeSet::from_iter(&it.add), BTreeSet::from_iter(&it.remove));
+            let (add, remove) = (
+                BTreeSet::from_iter(&it.add),
+                BTreeSet::from_iter(&it.remove),
+            );
             format!("{add:?} {remove:?} {:?}", it.resume_from)
         };
         let mut messages = Vec::new();

@@ -1,7 +1,10 @@
 // Which node to try next, and when.
 //
 // There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and
-// each attempt adds to it. But a node that serves the world and has not been tried yet is tried at once.
+// each attempt adds to it. But the first few that have not been tried yet are tried at once.
+//
+// A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
+// none of them has said a word for a while, since the world may have moved.
 
 using System;
 using System.Collections.Generic;
@@ -25,6 +28,8 @@ namespace Reprise
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
         public bool HasWelcomed;
+        /// <summary>It has welcomed the client without being among the nodes that serve the world.</summary>
+        public bool IsProxy;
         /// <summary>Its invitations that were taken up since then.</summary>
         private int invitations;
         private double declinedUntil;
@@ -58,7 +63,7 @@ namespace Reprise
         /// Which of the untried nodes need not wait for the back-off: none once a newcomer has been told to wait, and
         /// all once a node has denied the world or the token, since all must be asked before it is believed.
         /// </summary>
-        private enum Exempt { Serving, None, All }
+        private enum Exempt { FirstFew, None, All }
 
         /// <summary>Given by the user, and so never forgotten.</summary>
         private readonly IReadOnlyList<string> given;
@@ -75,8 +80,10 @@ namespace Reprise
         private double? searchBegan;
         private double backoffUntil;
         private Exempt exempt;
-        /// <summary>When a node that is not said to serve the world last failed.</summary>
-        private double strangerTriedAt;
+        private int failures;
+        /// <summary>When a stranger was last tried, or any node answered.</summary>
+        private double informedAt;
+        private bool asksStranger;
 
         public Nodes(IReadOnlyList<string> urls, Func<double> random)
         {
@@ -91,19 +98,24 @@ namespace Reprise
 
         /// <summary>The node to try next. It is one that the client has a socket to only if there is no other.</summary>
         public Node Next(Func<string, bool> isInUse) => known.Where(node => !IsHidden(node))
-            .OrderBy(node => isInUse(node.Url))
-            .ThenBy(node => MustComeLate(node) ? Math.Max(node.Turn, strangerTriedAt + Limits.Shunned) : node.Turn)
+            .OrderBy(node => exempt != Exempt.All && IsStranger(node) != asksStranger)
+            .ThenBy(node => isInUse(node.Url))
+            .ThenBy(node => node.Turn)
             .ThenBy(node => node.Lot)
             .First();
 
         /// <summary>The time before which a node should be left alone.</summary>
-        public double RestsUntil(Node node) =>
-            node.IsTried || MustComeLate(node) || exempt == Exempt.None ? Math.Max(node.RestsUntil, backoffUntil) : node.RestsUntil;
+        public double RestsUntil(Node node)
+        {
+            var isExempt = exempt == Exempt.All || exempt == Exempt.FirstFew && failures < Limits.PromptTries;
+            return isExempt && !node.IsTried ? node.RestsUntil : Math.Max(node.RestsUntil, backoffUntil);
+        }
 
         public void Welcomed(Node node, IReadOnlyList<string> urls)
         {
             frontDoor = given.All(url => url == node.Url) && !urls.Contains(node.Url) ? node : null;
             hasBeenWelcomed = node.HasWelcomed = true;
+            node.IsProxy = !urls.Contains(node.Url);
             denier = null;
             EndSearch();
             node.Welcomed();
@@ -129,9 +141,11 @@ namespace Reprise
         public void BeginSearch(double now)
         {
             if (searchBegan.HasValue) return;
-            searchBegan = strangerTriedAt = now;
+            searchBegan = informedAt = now;
+            failures = 0;
+            asksStranger = false;
             backoffUntil = double.NegativeInfinity;
-            exempt = Exempt.Serving;
+            exempt = Exempt.FirstFew;
             foreach (var node in known)
             {
                 node.IsTried = false;
@@ -161,19 +175,19 @@ namespace Reprise
             node.RestsUntil = now + asked;
             node.Turn = node.RestsUntil + (failure == Failure.Refused ? 0 : Limits.Shunned);
 
-            if (IsStranger(node)) strangerTriedAt = now;
+            if (failure == Failure.Refused || IsStranger(node)) informedAt = now;
+            failures++;
+            asksStranger = now >= informedAt + Limits.StrangerWait;
             if (failure == Failure.Silent) return;
             if (code == ErrorCode.Overloaded && !isPresent) exempt = Exempt.None;
-            else exempt = code == ErrorCode.UnknownWorld || code == ErrorCode.Unauthenticated ? Exempt.All : Exempt.Serving;
+            else exempt = code == ErrorCode.UnknownWorld || code == ErrorCode.Unauthenticated ? Exempt.All : Exempt.FirstFew;
             backoffUntil = now + (exempt == Exempt.None ? asked : 0) + backoff;
         }
 
         /// <summary>Whether every node has failed since then, or shortly before.</summary>
         public bool HaveAllFailed(double since) => known.All(node => since < node.FailedAt + Limits.FailureRemembered);
 
-        private bool IsStranger(Node node) => serving.Count > 0 && !serving.Contains(node.Url);
-
-        private bool MustComeLate(Node node) => exempt != Exempt.All && IsStranger(node);
+        private bool IsStranger(Node node) => serving.Count > 0 && !serving.Contains(node.Url) && !node.IsProxy;
 
         /// <summary>Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out.</summary>
         private bool IsHidden(Node node) =>

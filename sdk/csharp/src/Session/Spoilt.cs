@@ -50,7 +50,7 @@ namespace Reprise
         private double ShareOfPause(double now)
         {
             var round = Math.Min(Math.Max(now - since, Limits.LeastSpoiltRetry), Limits.MostSpoiltRetry);
-            return round / Waiting.Count;
+            return Math.Floor(round / Waiting.Count);
         }
 
         /// <summary>The first so many are back, so the next are due.</summary>

@@ -101,7 +101,7 @@ export class Link {
   /** Reads a frame that has come before the hello. Returns why the link is of no use, if it is not. */
   readStanding(frame: Uint8Array): Failure | undefined {
     try {
-      for (const reader = new Reader(frame); reader.remaining > 0; ) {
+      for (const reader = new Reader(frame); reader.remaining > 0;) {
         const message = readMessage(reader);
         if (message.kind === "speaks") this.introduced(message);
         else if (message.kind === "cutOff") this.isRefusing = message.isCutOff;

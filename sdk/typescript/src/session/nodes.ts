@@ -1,7 +1,10 @@
 // Which node to try next, and when.
 //
 // There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and
-// each attempt adds to it. But a node that serves the world and has not been tried yet is tried at once.
+// each attempt adds to it. But the first few that have not been tried yet are tried at once.
+//
+// A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
+// none of them has said a word for a while, since the world may have moved.
 
 import type { RepriseError } from "../errors.js";
 import {
@@ -14,7 +17,9 @@ import {
   MAX_BACKOFF_WHILE_PRESENT_MS,
   MAX_DECLINE_MS,
   PRESENCE_MS,
+  PROMPT_TRIES,
   SHUNNED_MS,
+  STRANGER_WAIT_MS,
 } from "../limits.js";
 
 /** A node that was silent has cost a wait already. A broken socket closed without a word, or did not open. */
@@ -28,9 +33,11 @@ interface Search {
    * Which of the untried nodes need not wait for that: none once a newcomer has been told to wait, and
    * all once a node has denied the world or the token, since all must be asked before it is believed.
    */
-  exempt: "none" | "serving" | "all";
-  /** When a node that is not said to serve the world last failed. */
-  strangerTriedAt: number;
+  exempt: "none" | "firstFew" | "all";
+  failures: number;
+  /** When a stranger was last tried, or any node answered. */
+  informedAt: number;
+  asksStranger: boolean;
 }
 
 export class Node {
@@ -47,6 +54,8 @@ export class Node {
   /** Since it last welcomed the client. */
   failures = 0;
   hasWelcomed = false;
+  /** It has welcomed the client without being among the nodes that serve the world. */
+  isProxy = false;
   /** Its invitations that were taken up since then. */
   #invitations = 0;
   #declinedUntil = -Infinity;
@@ -68,6 +77,11 @@ export class Node {
     this.#declinedUntil = now + Math.min(decline, MAX_DECLINE_MS);
     return true;
   }
+}
+
+/** Those that pass the test, or all of them if none does. */
+function prefer(nodes: Node[], test: (node: Node) => boolean): Node[] {
+  return nodes.some(test) ? nodes.filter(test) : nodes;
 }
 
 export class Nodes {
@@ -110,7 +124,14 @@ export class Nodes {
       [node.isTried, node.lot] = [false, this.#random()];
       if (now >= node.turn + FAILURE_REMEMBERED_MS) node.turn = -Infinity;
     }
-    this.#search = { began: now, backoffUntil: -Infinity, exempt: "serving", strangerTriedAt: now };
+    this.#search = {
+      began: now,
+      backoffUntil: -Infinity,
+      exempt: "firstFew",
+      failures: 0,
+      informedAt: now,
+      asksStranger: false,
+    };
   }
 
   endSearch(): void {
@@ -128,16 +149,14 @@ export class Nodes {
    */
   next(inUse: string[]): [Node, number] | undefined {
     if (!this.#search) return undefined;
-    const { backoffUntil, exempt, strangerTriedAt } = this.#search;
-    const isStranger = (node: Node) => exempt !== "all" && this.#isStranger(node);
-    const turn = (node: Node) =>
-      isStranger(node) ? Math.max(node.turn, strangerTriedAt + SHUNNED_MS) : node.turn;
-    const isEarlier = (a: Node, b: Node) => (turn(a) === turn(b) ? a.lot < b.lot : turn(a) < turn(b));
-
+    const { backoffUntil, exempt, failures, asksStranger } = this.#search;
     const open = this.#known.filter((node) => !this.#isHidden(node));
-    const free = open.filter((node) => !inUse.includes(node.url));
-    const node = (free.length > 0 ? free : open).reduce((a, b) => (isEarlier(b, a) ? b : a));
-    const mustWait = node.isTried || isStranger(node) || exempt === "none";
+    const wanted = prefer(open, (it) => exempt === "all" || this.#isStranger(it) === asksStranger);
+    const node = prefer(wanted, (it) => !inUse.includes(it.url)).reduce((best, it) =>
+      (it.turn === best.turn ? it.lot < best.lot : it.turn < best.turn) ? it : best,
+    );
+    const isExempt = exempt === "all" || (exempt === "firstFew" && failures < PROMPT_TRIES);
+    const mustWait = node.isTried || !isExempt;
     return [node, Math.max(node.restsUntil, mustWait ? backoffUntil : -Infinity)];
   }
 
@@ -150,6 +169,7 @@ export class Nodes {
     this.#frontDoor = isFrontDoor ? node : undefined;
     this.#denier = this.#search = undefined;
     this.#hasBeenWelcomed = true;
+    node.isProxy = !serving.includes(node.url);
     node.welcomed();
   }
 
@@ -167,17 +187,20 @@ export class Nodes {
 
     const refusal = typeof failure === "string" ? undefined : failure;
     let asked = refusal?.retryAfterMs ?? 0;
-    let exempt: Search["exempt"] = "serving";
+    let exempt: Search["exempt"] = "firstFew";
     if (refusal?.code === "overloaded" && isPresent) asked = Math.min(asked, longest);
     else if (refusal?.code === "overloaded") exempt = "none";
-    else if (refusal?.code === "unknown_world" || refusal?.code === "unauthenticated") exempt = "all";
+    else if (refusal?.code === "unknown_world" || refusal?.code === "unauthenticated")
+      exempt = "all";
 
     node.failures++;
     [node.failedAt, node.isTried, node.restsUntil] = [now, true, now + asked];
     node.turn = node.restsUntil + (refusal ? 0 : SHUNNED_MS);
 
     if (!this.#search) return;
-    if (this.#isStranger(node)) this.#search.strangerTriedAt = now;
+    if (refusal || this.#isStranger(node)) this.#search.informedAt = now;
+    this.#search.failures++;
+    this.#search.asksStranger = now >= this.#search.informedAt + STRANGER_WAIT_MS;
     if (failure === "silent") return;
     this.#search.backoffUntil = now + (exempt === "none" ? asked : 0) + backoff;
     this.#search.exempt = exempt;
@@ -189,13 +212,14 @@ export class Nodes {
   }
 
   #isStranger(node: Node): boolean {
-    return this.#serving.length > 0 && !this.#serving.includes(node.url);
+    return this.#serving.length > 0 && !this.#serving.includes(node.url) && !node.isProxy;
   }
 
   /** Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out. */
   #isHidden(node: Node): boolean {
     const door = this.#frontDoor;
-    if (!door || door.failures >= FRONT_DOOR_TRIES || this.#serving.includes(door.url)) return false;
+    if (!door || door.failures >= FRONT_DOOR_TRIES || this.#serving.includes(door.url))
+      return false;
     return !node.hasWelcomed && !this.#given.includes(node.url);
   }
 

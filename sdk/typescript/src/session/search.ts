@@ -75,7 +75,9 @@ export class Search {
     if (link.nodeId === undefined) return openedAt;
     if (attempt.nodeId === undefined) return openedAt + this.#watch.answerWait;
     if (this.hasReasonToMove(link, attempt)) return openedAt;
-    return this.#watch.isInDoubt ? openedAt + this.#watch.recoveryWait(openedAt - dialledAt) : Infinity;
+    return this.#watch.isInDoubt
+      ? openedAt + this.#watch.recoveryWait(openedAt - dialledAt)
+      : Infinity;
   }
 
   /** Whether there is more to go by than silence. */

@@ -3,7 +3,12 @@
 
 import type { Cache } from "../cache.js";
 import { malformed, RepriseError } from "../errors.js";
-import { MAX_EARLY_BYTES, REFUSED_BEFORE_LOSING_MS, REFUSED_BEFORE_MOVING_MS, WORLD_AWAITED_MS } from "../limits.js";
+import {
+  MAX_EARLY_BYTES,
+  REFUSED_BEFORE_LOSING_MS,
+  REFUSED_BEFORE_MOVING_MS,
+  WORLD_AWAITED_MS,
+} from "../limits.js";
 import { Signal } from "../signal.js";
 import { Reader } from "../wire/bytes.js";
 import {
@@ -200,7 +205,8 @@ export class Session {
         if (link === this.#link) this.#watch.heardPart(performance.now());
         this.wake();
       },
-      received: (frame) => (link === this.#link ? this.#read(link, frame) : this.#readAttempt(link, frame)),
+      received: (frame) =>
+        link === this.#link ? this.#read(link, frame) : this.#readAttempt(link, frame),
       broke: () => {
         if (link === this.#link) return this.#leave(unavailable(link.describeFailure()), "broken");
         this.lastFailure = link.describeFailure();
@@ -332,7 +338,8 @@ export class Session {
   #toldOfNodes(link: Link, urls: string[], now: number): void {
     if (this.#options.discover !== false) this.#nodes.learn(urls);
     const node = this.#nodes.invitedBy(urls);
-    if (link.phase === "welcomed" && node && node.url !== link.node.url) this.#search.invite(node, now);
+    if (link.phase === "welcomed" && node && node.url !== link.node.url)
+      this.#search.invite(node, now);
   }
 
   #welcomed(link: Link, welcome: Welcome, now: number): void {

@@ -54,7 +54,7 @@ export class Spoilt {
   /** They share the pause, so that each is asked for as often as one alone would be. */
   #shareOfPause(now: number): number {
     const round = Math.max(now - this.#since, LEAST_SPOILT_RETRY_MS);
-    return Math.min(round, MOST_SPOILT_RETRY_MS) / this.waiting.length;
+    return Math.floor(Math.min(round, MOST_SPOILT_RETRY_MS) / this.waiting.length);
   }
 
   /** The first so many are back, so the next are due. */
