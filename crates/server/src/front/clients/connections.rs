@@ -42,6 +42,8 @@ struct Connection {
     /// Whether the gateway wants no more from it for now.
     is_paused: bool,
     wants_pieces: bool,
+    /// What the last ping carried. A pong with anything else says nothing of how far the client has read.
+    last_ping: u8,
     _seat: Seat,
 }
 
@@ -99,6 +101,7 @@ impl Connections {
             stage: Stage::Open,
             is_paused: false,
             wants_pieces: upgraded.wants_pieces,
+            last_ping: 0,
             _seat: upgraded.seat,
         };
         self.open.insert(id, connection);
@@ -156,7 +159,9 @@ impl Connections {
     }
 
     pub(super) fn ping(&mut self, id: ConnectionId) {
-        self.send_message(id, websocket::PING, Rope::default(), false);
+        if let Some(number) = self.open.get_mut(&id).map(Connection::number_ping) {
+            self.send_message(id, websocket::PING, number.to_vec().into(), false);
+        }
     }
 
     pub(super) fn pause(&mut self, id: ConnectionId) {
@@ -214,6 +219,11 @@ impl Connections {
 }
 
 impl Connection {
+    fn number_ping(&mut self) -> [u8; 1] {
+        self.last_ping = self.last_ping.wrapping_add(1);
+        [self.last_ping]
+    }
+
     fn receive(&mut self, fresh: &[u8], shared: &mut Shared) -> io::Result<()> {
         if self.stage != Stage::Open {
             return Ok(());
@@ -228,7 +238,7 @@ impl Connection {
                         shared.news.push(GatewayEvent::Frame { connection, bytes });
                     }
                     Message::Ping(payload) => ping = Some(payload),
-                    Message::Pong => has_pong = true,
+                    Message::Pong(payload) => has_pong |= payload == [self.last_ping],
                     Message::Close => is_closed = true,
                 }
             }
@@ -273,13 +283,14 @@ impl Connection {
             buffer.clear();
             websocket::write_frame(buffer, opcode, payload);
             if adds_ping {
-                websocket::write_frame(buffer, websocket::PING, &[]);
+                websocket::write_frame(buffer, websocket::PING, &self.number_ping());
             }
             self.socket.send(buffer)?;
         } else {
             self.outgoing.push(opcode, payload, self.wants_pieces);
             if adds_ping {
-                self.outgoing.push(websocket::PING, Rope::default(), false);
+                let number = self.number_ping().to_vec();
+                self.outgoing.push(websocket::PING, number.into(), false);
             }
             self.fill_socket(buffer)?;
         }

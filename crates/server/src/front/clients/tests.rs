@@ -125,6 +125,14 @@ fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
 }
 
 #[test]
+fn a_pong_that_does_not_repeat_the_last_ping_only_shows_that_the_client_is_alive() {
+    let (mut server, mut client) = connect();
+    server.connections.ping(ID);
+    client.send(Message::Pong(Default::default())).unwrap();
+    assert!(matches!(server.next(), GatewayEvent::Heard { .. }));
+}
+
+#[test]
 fn a_client_that_has_read_up_to_a_ping_is_reported() {
     let (mut server, mut client) = connect();
     server.connections.ping(ID);

@@ -24,7 +24,7 @@ const LAST_PIECE: u8 = 127;
 pub(super) enum Message {
     Binary(Vec<u8>),
     Ping(Vec<u8>),
-    Pong,
+    Pong(Vec<u8>),
     Close,
 }
 
@@ -46,7 +46,7 @@ impl Decoder {
             match (header.opcode, &mut self.fragments) {
                 (PING, _) => return Ok(Some(Message::Ping(payload))),
                 (CLOSE, _) => return Ok(Some(Message::Close)),
-                (PONG, _) => return Ok(Some(Message::Pong)),
+                (PONG, _) => return Ok(Some(Message::Pong(payload))),
                 (BINARY, None) => self.fragments = Some(mem::take(&mut payload)),
                 (OpCode::Data(Data::Continue), Some(start)) => start.append(&mut payload),
                 (OpCode::Data(Data::Text), _) => return Err(malformed("send binary, not text")),
