@@ -157,6 +157,7 @@ impl View {
     pub(super) fn link_lost(&mut self) {
         self.state = State::Adrift;
         self.refusals.link_lost();
+        self.refresh.interrupt();
         self.spoilt.named = None;
         self.in_flight = None;
         (self.following, self.unsent) = Default::default();
@@ -254,10 +255,11 @@ impl View {
         if self.queries.is_empty() {
             self.refresh.loaded();
         }
-        self.refresh.attempt(now).then(|| Subscribe {
+        let part = self.refresh.next_part(self.queries.keys().copied(), now)?;
+        Some(Subscribe {
             request: RESTORATION,
-            add: self.queries.clone().into_iter().collect(),
-            remove: self.queries.keys().copied().collect(),
+            add: part.iter().map(|id| (*id, self.queries[id].clone())).collect(),
+            remove: part.to_vec(),
             resume_from: None,
         })
     }
@@ -361,11 +363,12 @@ impl View {
                 (self.spoilt).refused(asked.add.len(), error, is_final, now, outbox);
             }
             (Ok(swap), _) if request == RESTORATION => {
-                self.refresh.loaded();
-                self.swap(&self.all_but(&kept), asked.add, &swap)?;
+                self.refresh.part_replaced();
+                let replaced = asked.remove.into_iter().filter(|it| !kept.queries.contains(it));
+                self.swap(&Vec::from_iter(replaced), asked.add, &swap)?;
                 self.arrive(swap.position, false, outbox);
             }
-            (Err(_), _) if request == RESTORATION => {}
+            (Err(_), _) if request == RESTORATION => self.refresh.part_refused(named.is_some()),
             (Ok(swap), _) => {
                 self.swap(&asked.remove, asked.add, &swap)?;
                 self.arrive(swap.position, false, outbox);

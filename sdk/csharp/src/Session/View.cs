@@ -61,6 +61,8 @@ namespace Reprise
         private double? refreshAt;
         private long refreshRequest;
         private int refreshAttempts;
+        /// <summary>The queries that the present attempt has yet to replace. The whole may be too much for one swap.</summary>
+        private readonly Stack<List<int>> refreshParts = new Stack<List<int>>();
         private long retryRequest;
         private readonly double refreshDelay;
 
@@ -84,7 +86,7 @@ namespace Reprise
         public bool IsWaiting => inFlight != null;
 
         /// <summary>A node holds both views during a refresh, and may never have room for that.</summary>
-        public bool NeedsReload => refreshAttempts >= Limits.MaxRefreshAttempts;
+        public bool NeedsReload => refreshAttempts >= Limits.MaxRefreshAttempts && refreshParts.Count == 0;
 
         /// <summary>How much of the session's history the view is known to show.</summary>
         private long Floor => isStale ? 0 : Position;
@@ -139,6 +141,7 @@ namespace Reprise
             restoration = null;
             inFlight = null;
             following.Clear();
+            refreshParts.Clear();
         }
 
         public void Send(ISocket socket, double now)
@@ -201,12 +204,16 @@ namespace Reprise
         private Subscribe Refresh(double now)
         {
             if (queries.Count == 0) Loaded();
-            if (refreshAt == null || now < refreshAt) return null;
-            refreshAt = now + refreshDelay;
-            refreshAttempts++;
+            if (refreshParts.Count == 0 && now >= refreshAt)
+            {
+                refreshAt = now + refreshDelay;
+                refreshAttempts++;
+                refreshParts.Push(queries.Keys.OrderBy(it => it).ToList());
+            }
+            if (refreshParts.Count == 0) return null;
             var asked = new Subscribe { Request = refreshRequest = ++requests };
-            asked.Add.AddRange(queries);
-            asked.Remove.AddRange(queries.Keys);
+            asked.Remove.AddRange(refreshParts.Peek());
+            asked.Add.AddRange(asked.Remove.Select(it => new KeyValuePair<int, string>(it, queries[it])));
             return asked;
         }
 
@@ -299,9 +306,7 @@ namespace Reprise
             }
             else if (request == refreshRequest)
             {
-                if (result.Error != null) return;
-                Loaded();
-                Exchange(asked.Remove.Except(kept.Queries).ToList(), asked, result.Value, false);
+                FinishRefresh(asked, result, kept, named.HasValue);
             }
             else if (IsLive)
             {
@@ -312,6 +317,26 @@ namespace Reprise
             else if (named != null && queries.ContainsKey(named.Value)) Spoilt.Omitted[named.Value] = result.Error;
             else if (result.Error.IsTransient || isChanging) Refused(result.Error, now);
             else Abandon(result.Error);
+        }
+
+        /// <summary>A node names a query when the rows are to blame, and then each half may do by itself.</summary>
+        private void FinishRefresh(Subscribe asked, Result<Swap> result, Kept kept, bool namesAQuery)
+        {
+            var part = refreshParts.Pop();
+            if (result.Error == null)
+            {
+                if (refreshParts.Count == 0) Loaded();
+                Exchange(part.Except(kept.Queries).ToList(), asked, result.Value, false);
+            }
+            else if (namesAQuery && part.Count > 1)
+            {
+                refreshParts.Push(part.Skip(part.Count / 2).ToList());
+                refreshParts.Push(part.Take(part.Count / 2).ToList());
+            }
+            else
+            {
+                refreshParts.Clear();
+            }
         }
 
         private void Return(Subscribe asked, Swap swap, double now)

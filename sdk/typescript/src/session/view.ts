@@ -83,6 +83,8 @@ export class View {
   #refreshAt = Infinity;
   #refreshRequest = 0;
   #refreshAttempts = 0;
+  /** The queries that the present attempt has yet to replace, the last part first. The whole may be too much for one swap. */
+  #refreshParts: number[][] = [];
   #retryRequest = 0;
   readonly #refreshDelay = REFRESH_DELAY_MS * (1 + Math.random());
 
@@ -111,7 +113,7 @@ export class View {
 
   /** A node holds both views during a refresh, and may never have room for that. */
   get needsReload(): boolean {
-    return this.#refreshAttempts >= MAX_REFRESH_ATTEMPTS;
+    return this.#refreshAttempts >= MAX_REFRESH_ATTEMPTS && this.#refreshParts.length === 0;
   }
 
   get deadline(): number {
@@ -133,7 +135,7 @@ export class View {
   upgraded({ position, schema, kept }: Upgrade, now: number): void {
     if (!kept) {
       this.#notesOwed++;
-      [this.#inFlight, this.#following] = [undefined, []];
+      [this.#inFlight, this.#following, this.#refreshParts] = [undefined, [], []];
       this.welcomed(schema, position, now);
     } else if (this.#state.name === "restoring") {
       this.#state = { ...this.#state, schema, welcomedAt: position };
@@ -156,7 +158,7 @@ export class View {
     this.spoilt.named = undefined;
     this.refusedHereSince = Infinity;
     this.#state = { name: "adrift" };
-    [this.#inFlight, this.#following] = [undefined, []];
+    [this.#inFlight, this.#following, this.#refreshParts] = [undefined, [], []];
   }
 
   *messages(now: number): Generator<Uint8Array> {
@@ -227,11 +229,15 @@ export class View {
   /** If it is refused, or its link breaks, it is due again after the same delay. */
   #refresh(now: number): Subscribe | undefined {
     if (this.#queries.size === 0) this.#loaded();
-    if (now < this.#refreshAt) return undefined;
-    this.#refreshAt = now + this.#refreshDelay;
-    this.#refreshAttempts++;
+    if (this.#refreshParts.length === 0 && now >= this.#refreshAt) {
+      this.#refreshAt = now + this.#refreshDelay;
+      this.#refreshAttempts++;
+      this.#refreshParts.push([...this.#queries.keys()].sort((a, b) => a - b));
+    }
+    const remove = this.#refreshParts[this.#refreshParts.length - 1];
+    if (!remove) return undefined;
     const request = (this.#refreshRequest = ++this.#requests);
-    const [add, remove] = [[...this.#queries], [...this.#queries.keys()]];
+    const add = [...this.#queries].filter(([query]) => remove.includes(query));
     return { request, add, remove, resumeFrom: undefined };
   }
 
@@ -308,7 +314,7 @@ export class View {
     const culprit = named === undefined ? undefined : this.#queries.get(named);
     [this.#inFlight, this.spoilt.named] = [this.#following.shift(), undefined];
 
-    if (request === this.#refreshRequest) this.#finishRefresh(asked, result);
+    if (request === this.#refreshRequest) this.#finishRefresh(asked, result, named);
     else if (request === this.#retryRequest) this.#finishRetry(asked, result, named, now);
     else if (state.name !== "restoring") this.#finishChange(asked, result);
     else if (!(result instanceof RepriseError)) this.#restore(asked, result, now);
@@ -355,10 +361,17 @@ export class View {
     this.#arrive(result.position, true);
   }
 
-  #finishRefresh(asked: Subscribe, result: Swap | RepriseError): void {
-    if (result instanceof RepriseError) return;
-    this.#loaded();
-    this.#swap(this.#takeReplaced(), asked.add, result);
+  #finishRefresh(asked: Subscribe, result: Swap | RepriseError, named: number | undefined): void {
+    const part = this.#refreshParts.pop() ?? [];
+    if (result instanceof RepriseError) {
+      // A node names a query when the rows are to blame, and then each half may do by itself.
+      if (named === undefined || part.length < 2) this.#refreshParts = [];
+      else this.#refreshParts.push(part.splice(part.length >> 1), part);
+      return;
+    }
+    if (this.#refreshParts.length === 0) this.#loaded();
+    const replaced = this.#takeReplaced().filter((query) => part.includes(query));
+    this.#swap(replaced, asked.add, result);
     this.#arrive(result.position, false);
   }
 
