@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use reprise_archive::{Archive, Timeline};
 use reprise_directory::Ledger;
-use reprise_past::restore::{Facts, LifeId};
+use reprise_past::restore::{Facts, LifeId, last_settings_of_line};
 use reprise_past::{Past, Point, last_time};
 use reprise_types::settings::WorldSettings;
 use reprise_types::{FoundingId, Identity, WorldId};
@@ -24,15 +24,23 @@ pub(super) struct Origin {
     pub settings: WorldSettings,
 }
 
+/// Where to read what became of a line, for a new world that takes the old one's place.
+#[derive(Clone, Copy)]
+pub(super) struct Records<'a> {
+    /// That of the cluster to restore into.
+    pub ledger: &'a Ledger,
+    /// It has the directories of the clusters that came before.
+    pub archive: Option<&'a dyn Facts>,
+}
+
 impl Origin {
     /// Without --life, it fails if several worlds have had the name, unless `facts` are given to choose among them.
-    /// The ledger is that of the cluster in which the new world takes the old one's place.
     pub(super) fn choose(
         source: &Source,
         name: &str,
         at: Point,
         facts: Option<&dyn Facts>,
-        ledger: Option<&Ledger>,
+        records: Option<Records<'_>>,
     ) -> Result<Self> {
         if source.is_folder() {
             return Self::in_folder(source, name);
@@ -48,16 +56,16 @@ impl Origin {
             }
             (None, _) => lives::choose(&source.bucket()?, name, Namesakes::Refuse)?,
         };
-        Self::in_archive(name, source.with_heartbeats(life), at, ledger)
+        Self::in_archive(name, source.with_heartbeats(life), at, records)
     }
 
-    fn in_archive(name: &str, life: Archive, at: Point, ledger: Option<&Ledger>) -> Result<Self> {
+    fn in_archive(name: &str, life: Archive, at: Point, records: Option<Records<'_>>) -> Result<Self> {
         let mut settings = life.settings()?;
         if let Some(deletion) = life.deletion()?
             && was_deleted(&life, at)?
         {
             // A match that has ended is brought back to be looked at, and must not expire again.
-            if settings.match_of.is_some() && !goes_on_as_match(name, &life, ledger)? {
+            if settings.match_of.is_some() && !goes_on_as_match(name, &life, records)? {
                 settings.match_of = None;
             }
             if life.end()? < deletion.last {
@@ -239,9 +247,16 @@ pub(super) fn was_deleted(life: &Archive, at: Point) -> Result<bool> {
 }
 
 /// Whether a life's line is still a match, live or pending. A restore deletes the life that it replaces, and ends no match.
-fn goes_on_as_match(name: &str, life: &Archive, ledger: Option<&Ledger>) -> Result<bool> {
-    let Some((ledger, row)) = ledger.and_then(|it| Some((it, it.life(life.life().nonce)?))) else {
+fn goes_on_as_match(name: &str, life: &Archive, records: Option<Records<'_>>) -> Result<bool> {
+    let Some(Records { ledger, archive }) = records else {
         return Ok(false);
+    };
+    let Some(row) = ledger.life(life.life().nonce) else {
+        let last = archive.map(|it| last_settings_of_line(it, ledger.cluster, &id_of(name, life)));
+        let last = last.transpose().with_context(|| {
+            format!("cannot tell whether the match `{name}` had ended; give it another name with --as")
+        })?;
+        return Ok(last.flatten().is_some_and(|it| it.match_of.is_some()));
     };
     if let Some(pending) = ledger.pending.get(name).filter(|it| it.line == row.line) {
         return Ok(pending.terms.0.match_of.is_some());
@@ -309,8 +324,10 @@ mod tests {
             let (last, time) = (LogIndex(0), Timestamp(2));
             record(&old, true, Some(Deletion { last, time }));
             record(&old.in_life(Timeline::first(2)), is_match, None);
-            let stays_a_match = |ledger| {
-                let origin = Origin::in_archive(NAME, old.clone(), Point::End, ledger).unwrap();
+            let stays_a_match = |ledger: Option<&Ledger>| {
+                let archive = None;
+                let records = ledger.map(|ledger| Records { ledger, archive });
+                let origin = Origin::in_archive(NAME, old.clone(), Point::End, records).unwrap();
                 origin.settings.match_of.is_some()
             };
 

@@ -16,7 +16,7 @@ use reprise_past::restore::{
 };
 use reprise_types::{Position, WorldNonce};
 
-use super::choice::{self, Origin};
+use super::choice::{self, Origin, Records};
 use super::directory::{self, Fences};
 use super::jobs::{REQUESTS, Threads, side_by_side};
 use super::listing::Lister;
@@ -453,7 +453,10 @@ impl<'a> Planner<'a> {
             }
             let is_chosen_by_time = flags.replace || !flags.with.is_empty();
             let facts = is_chosen_by_time.then_some(&*recordings as &dyn Facts);
-            let origin = Origin::choose(source, old, flags.at, facts, site.ledger.as_ref())?;
+            // Under another name it is no match, whatever became of its line.
+            let archive = (name == old).then_some(&*recordings as &dyn Facts);
+            let records = (site.ledger.as_ref()).map(|ledger| Records { ledger, archive });
+            let origin = Origin::choose(source, old, flags.at, facts, records)?;
             if source.is_folder() {
                 recordings.add_folder(
                     origin.life.nonce,

@@ -241,6 +241,37 @@ fn a_match_that_has_ended_comes_back_by_name_as_a_lasting_world() {
 }
 
 #[test]
+fn a_match_that_a_restore_replaced_is_a_match_in_the_next_cluster_and_one_that_ended_is_not() {
+    let archive = TempDir::new().unwrap();
+    let flags = [&flag(&archive), "--archive-interval=100ms"];
+    let old = Stage::start("mischief", &["vale"], &flags);
+    old.order("world template vale --expire-after 3600");
+    let commands = ["vale--live", "vale--ended"].map(|world| {
+        old.order(&format!("world match {}", world.replace("--", " ")));
+        wait_for_whole_archive(&archive);
+        let life = archive.path().join(world).read_dir().unwrap().next();
+        let life = life.unwrap().unwrap().file_name();
+        let command = format!(
+            "restore --world {world} --replace --life {} {}",
+            life.display(),
+            flag(&archive)
+        );
+        old.order(&command);
+        wait_until("the mark", || has_file(&archive, world, "access/deleted"));
+        command
+    });
+    old.order("world delete vale--ended --yes");
+    wait_for_whole_archive(&archive);
+    drop(old);
+
+    let new = Stage::start("mischief", &[], &[]);
+    commands.iter().for_each(|it| _ = new.order(it));
+
+    let is_match = |world| new.listed(world)["match"].is_object();
+    assert_eq!(["vale--live", "vale--ended"].map(is_match), [true, false]);
+}
+
+#[test]
 fn a_restored_template_has_the_old_ones_living_matches_and_a_namesake_does_not() {
     let archive = TempDir::new().unwrap();
     let flags = [&flag(&archive), "--archive-interval=100ms"];

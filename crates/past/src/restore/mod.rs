@@ -10,6 +10,7 @@ mod clusters;
 mod cut;
 mod facts;
 mod jobs;
+mod lines;
 mod named;
 mod needed;
 mod objections;
@@ -33,6 +34,7 @@ pub use self::facts::{
     Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
 };
 pub use self::jobs::{Jobs, Serial, Work};
+pub use self::lines::last_settings_of_line;
 pub use self::recordings::Recordings;
 pub use self::refusal::{Failure, Objection, Reason, Refusal};
 pub use self::rule::Rule;
