@@ -1,8 +1,10 @@
 //! The flags of a command that may be for many worlds.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 
-use crate::api::{Cluster, Refusal, Request, Target, path_step};
+use crate::api::{Cluster, Connections, Refusal, Request, Target, path_step};
 use crate::output::{list, plain};
 
 #[derive(clap::Args)]
@@ -18,11 +20,14 @@ pub(crate) struct Worlds {
 impl Worlds {
     /// In the order given, so that the first can be a canary.
     pub(crate) fn targets(&self) -> Result<Vec<Target>> {
-        let mut targets: Vec<Target> = Vec::new();
+        let (mut targets, mut names) = (Vec::new(), BTreeSet::new());
         for pattern in &self.worlds {
-            let mut found = self.matching(pattern)?;
-            found.retain(|new| targets.iter().all(|it| it.world != new.world));
-            targets.extend(found);
+            let found = self.matching(pattern)?.into_iter();
+            targets.extend(found.filter(|it| names.insert(it.world.clone())));
+        }
+        if targets.len() > 1 {
+            let connections = Some(Connections::default());
+            (targets.iter_mut()).for_each(|it| it.cluster.connections.clone_from(&connections));
         }
         Ok(targets)
     }

@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,40 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 32_000;
 const MAX_TIMEOUTS: u32 = 120;
 const READ_BYTES: usize = 16 << 10;
 
+/// Fewer than a node allows one address, and than a process may usually have open.
+const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 48;
+const MAX_IDLE_CONNECTIONS: usize = 192;
+/// A node closes a connection only after a much longer silence.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(12);
+
+/// The connections that a command for many worlds keeps between requests, without TLS and with it. A node takes only
+/// so many new ones in a second from one address.
+#[derive(Clone, Default)]
+pub(crate) struct Connections(Arc<[OnceLock<Agent>; 2]>);
+
+impl Connections {
+    fn agent(&self, url: &str, authority: Option<&Path>) -> Result<Agent, Refusal> {
+        let is_secure = url.starts_with("https");
+        let kept = &self.0[usize::from(is_secure)];
+        if let Some(agent) = kept.get() {
+            return Ok(agent.clone());
+        }
+        // The variable may be left over from another cluster, which is no reason to refuse this one.
+        let trust = Trust::new(authority.filter(|_| is_secure));
+        let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
+        let config = Agent::config_builder()
+            .tls_config(trust.for_http(url))
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .proxy(None)
+            .max_idle_connections(MAX_IDLE_CONNECTIONS)
+            .max_idle_connections_per_host(MAX_IDLE_CONNECTIONS_PER_NODE)
+            .max_idle_age(MAX_IDLE_TIME)
+            .timeout_connect(Some(CONNECT_TIMEOUT));
+        Ok(kept.get_or_init(|| config.build().into()).clone())
+    }
+}
+
 /// What the thread that waits on the socket has to tell.
 enum News {
     Head(u16, Option<String>),
@@ -33,23 +68,17 @@ enum News {
 /// coming may take far longer.
 pub(super) fn exchange(
     url: &str,
-    authority: Option<&Path>,
+    (authority, connections): (Option<&Path>, Option<&Connections>),
     (request, body): (http::request::Builder, &[u8]),
     timeout: Duration,
     is_lost: impl Fn() -> bool,
 ) -> Result<Value, Refusal> {
-    // The variable may be left over from another cluster, which is no reason to refuse this one.
-    let trust = Trust::new(authority.filter(|_| url.starts_with("https")));
-    let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
+    let agent = (connections.cloned().unwrap_or_default()).agent(url, authority)?;
     let timeout = timeout + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_SECOND);
-    let config = Agent::config_builder()
-        .tls_config(trust.for_http(url))
-        .http_status_as_error(false)
-        .max_redirects(0)
-        .proxy(None)
-        .timeout_global(Some(timeout * MAX_TIMEOUTS))
-        .timeout_connect(Some(CONNECT_TIMEOUT));
-    let (agent, request) = (Agent::from(config.build()), request.body(body.to_vec()));
+    let request = request.body(body.to_vec()).map(|it| {
+        let config = agent.configure_request(it);
+        config.timeout_global(Some(timeout * MAX_TIMEOUTS)).build()
+    });
     let (tell, news) = mpsc::channel();
     reprise_server::spawn_detached(thread::Builder::new(), move || {
         let result = (request.map_err(Into::into)).and_then(|it| run(&agent, it, &tell));
@@ -164,7 +193,7 @@ mod tests {
         });
 
         let (request, silence) = (http::Request::get(&url), Duration::from_secs(10));
-        let answer = exchange(&url, None, (request, &[]), silence, || false);
+        let answer = exchange(&url, (None, None), (request, &[]), silence, || false);
 
         assert_eq!(answer.unwrap(), 7);
     }

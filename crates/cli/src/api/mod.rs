@@ -17,6 +17,7 @@ use serde_json::Value;
 use ureq::http::{self, Method};
 
 pub(crate) use self::doubt::Repeat;
+pub(crate) use self::exchange::Connections;
 use self::exchange::exchange;
 
 /// How long a request goes on being retried.
@@ -64,6 +65,9 @@ pub(crate) struct Cluster {
     /// The certificate that vouches for the nodes [default: those that the system trusts]
     #[arg(long, value_name = "FILE", env = "REPRISE_AUTHORITY")]
     pub(crate) authority: Option<PathBuf>,
+    /// Without them, each request has a connection of its own.
+    #[arg(skip)]
+    pub(crate) connections: Option<Connections>,
 }
 
 /// A value that was read from a file may have brought the file's byte order mark, or its line's ending.
@@ -495,8 +499,21 @@ impl Cluster {
 
     pub(crate) fn probe(&self, url: &str, timeout: Duration) -> bool {
         let probe = (http::Request::get(uri_of(url, "alive")), &[][..]);
-        let answer = exchange(url, self.authority.as_deref(), probe, timeout, || false);
+        let answer = exchange(
+            url,
+            (self.authority.as_deref(), self.connections.as_ref()),
+            probe,
+            timeout,
+            || false,
+        );
         !answer.is_err_and(|it| matches!(it.status, 503 | 504))
+    }
+
+    /// Whether a node says that it has caught up. It is shown no token.
+    pub(crate) fn is_ready(&self, url: &str) -> bool {
+        let probe = (http::Request::get(uri_of(url, "ready")), &[][..]);
+        let way = (self.authority.as_deref(), None);
+        exchange(url, way, probe, LOST_TIMEOUT, || false).is_ok()
     }
 
     /// Asks one node, once, and follows no redirect.
@@ -533,9 +550,11 @@ impl Cluster {
         if let Some(nonce) = request.nonce {
             builder = builder.header(WorldNonce::HEADER, nonce.to_string());
         }
+        // A kept connection may be closed just as it is used, which leaves the outcome unknown.
+        let connections = self.connections.as_ref().filter(|_| request.is_repeatable);
         exchange(
             url,
-            self.authority.as_deref(),
+            (self.authority.as_deref(), connections),
             (builder, &request.body),
             request.timeout,
             is_lost,
@@ -550,7 +569,7 @@ fn uri_of(url: &str, path: &str) -> String {
 pub(crate) fn health(url: &str, authority: Option<&Path>) -> Result<Value, Refusal> {
     exchange(
         url,
-        authority,
+        (authority, None),
         (http::Request::get(uri_of(url, "health")), &[]),
         ANSWER_TIMEOUT,
         || false,

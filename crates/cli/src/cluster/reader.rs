@@ -50,6 +50,7 @@ impl Reader {
             urls: self.join,
             token: Some(secrets.token.clone()),
             authority: self.authority,
+            connections: None,
         };
         let reader = Newcomer {
             name: self.name,

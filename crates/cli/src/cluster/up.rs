@@ -258,6 +258,7 @@ fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]
         urls: vec![manifest.nodes[0].url.clone()],
         token: Some(manifest.token.clone()),
         authority: manifest.authority.clone(),
+        connections: None,
     };
     let mut may_be_new = node.url == cluster.urls[0];
     loop {

@@ -349,6 +349,7 @@ impl Node {
             urls: join.split(',').map(str::to_owned).collect(),
             token: Some(secrets.token.clone()),
             authority: self.security.public_authority(),
+            connections: None,
         };
         Joined::recall_or_join(&self.data, cluster, &own)
     }

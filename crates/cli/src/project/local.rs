@@ -66,6 +66,7 @@ impl LocalCluster {
             urls,
             token: Some(token),
             authority: None,
+            connections: None,
         };
         Ok((local, Target::named(world, cluster)))
     }

@@ -9,14 +9,16 @@ use anyhow::{Result, ensure};
 
 use super::Plan;
 use crate::api::{Request, Target};
+use crate::backup::jobs::side_by_side;
 use crate::output::{list, plain};
 use crate::past::show;
 
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) fn confirm(plans: &[Plan]) -> Result<()> {
-    let count = |it: &Plan| it.target.unless_expired(clients_at_risk(it)).transpose();
-    let clients = plans.iter().filter_map(count).sum::<Result<u64>>()?;
+pub(super) fn confirm(plans: &[Plan], jobs: u8) -> Result<()> {
+    let count = |it: &Plan| it.target.unless_expired(clients_at_risk(it));
+    let counts = side_by_side(plans, jobs, count)?;
+    let clients: u64 = counts.into_iter().flatten().sum();
     if clients == 0 {
         return Ok(());
     }

@@ -2,20 +2,26 @@
 
 mod clients;
 mod plan;
+mod schedule;
 mod stages;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use reprise_builder::Profile;
 use serde_json::json;
 
-pub(crate) use self::plan::Plan;
+pub(crate) use self::plan::{Plan, some_of};
+use self::schedule::Pace;
 use self::stages::Rollout;
 pub(crate) use self::upgrade::Release;
-use crate::api::path_step;
+use crate::api::{Target, path_step};
+use crate::backup::jobs::{REQUESTS, side_by_side};
 use crate::output::Output;
 use crate::worlds::Worlds;
 
@@ -45,15 +51,18 @@ pub(crate) struct Publish {
     /// The most work that a reducer may declare, in microseconds
     #[arg(long)]
     ceiling_us: Option<u32>,
-    /// How many worlds each stage takes at once. The last size repeats
-    #[arg(
-        long,
-        value_name = "SIZES",
-        value_delimiter = ',',
-        default_value = "1,4,16"
-    )]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
-    stages: Vec<u16>,
+    /// How many worlds each stage takes. The last size repeats [default: 1,4,16,64 and so on]
+    #[arg(long, value_name = "SIZES", value_delimiter = ',')]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    stages: Vec<u32>,
+    /// The most worlds to begin in a second. A sleeping world wakes for its plan, and for its upgrade
+    #[arg(long, value_name = "WORLDS", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// The most worlds to work on at once
+    #[arg(long, value_name = "COUNT", default_value_t = REQUESTS)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+    jobs: u8,
     /// How long a stage's worlds must run without logging an error before the next stage begins
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     soak: u64,
@@ -73,13 +82,7 @@ impl Publish {
         let targets = self.worlds.targets()?;
 
         // Every plan is seen and agreed to before any world is touched.
-        let bar = output.bar("compiling and planning", targets.len() as u64);
-        let plans = bar.wrap_iter(targets.into_iter()).filter_map(|it| {
-            it.unless_expired(Plan::ask(it.clone(), &release))
-                .transpose()
-        });
-        let plans = plans.collect::<Result<Vec<_>>>()?;
-        bar.finish_and_clear();
+        let plans = self.plan_each(targets, &release, output)?;
         if self.plan || !output.json {
             plan::show(&plans, output)?;
         }
@@ -90,7 +93,7 @@ impl Publish {
             .iter()
             .try_for_each(|plan| plan.check_consent(self.destroy))?;
         if !self.break_clients {
-            clients::confirm(&plans)?;
+            clients::confirm(&plans, self.jobs)?;
         }
 
         if let [only] = &plans[..] {
@@ -108,9 +111,42 @@ impl Publish {
             release: &release,
             sizes: &self.stages,
             soak: Duration::from_secs(self.soak),
+            jobs: self.jobs,
+            worlds_per_second: self.rate,
             output,
         };
         rollout.run(&plans)
+    }
+
+    /// The plans are in the order of the worlds. No world is asked after the first refusal.
+    fn plan_each(
+        &self,
+        targets: Vec<Target>,
+        release: &Release,
+        output: Output,
+    ) -> Result<Vec<Plan>> {
+        let bar = output.bar("compiling and planning", targets.len() as u64);
+        let pace = Mutex::new(Pace::new(self.rate, Instant::now()));
+        let is_refused = AtomicBool::new(false);
+        let ask = |target: Target| {
+            if is_refused.load(Relaxed) {
+                return Ok(None);
+            }
+            let turn = (pace.lock().expect("it does not panic")).book(Instant::now());
+            thread::sleep(turn.saturating_duration_since(Instant::now()));
+            let plan = target.unless_expired(Plan::ask(target.clone(), release));
+            is_refused.fetch_or(plan.is_err(), Relaxed);
+            bar.inc(1);
+            plan
+        };
+        // The first request waits for the compiler, and all that came beside it would too.
+        let mut targets = targets.into_iter();
+        let first = targets.next().map(ask).transpose()?;
+        let plans = first
+            .into_iter()
+            .chain(side_by_side(targets, self.jobs, ask)?);
+        bar.finish_and_clear();
+        Ok(plans.flatten().collect())
     }
 }
 

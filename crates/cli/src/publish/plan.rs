@@ -112,7 +112,7 @@ pub(super) fn show(plans: &[Plan], output: Output) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn some_of(worlds: &[&str]) -> String {
+pub(crate) fn some_of(worlds: &[&str]) -> String {
     match worlds.split_at(worlds.len().min(NAMES_SHOWN)) {
         (shown, []) => shown.join(", "),
         (shown, rest) => format!("{} and {} more", shown.join(", "), rest.len()),

@@ -3,29 +3,43 @@
 //! Nothing is remembered between runs. A world that has the module already is left alone, so the
 //! same command carries on from where it stopped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
-use std::{iter, thread};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
 use super::plan::some_of;
+use super::schedule::{Next, Outcome, Pace, Schedule, Watch, stage_size};
 use super::{Plan, Release};
 use crate::api::{Request, Target};
+use crate::backup::jobs::side_by_side;
 use crate::output::{Output, list, plain};
 
-/// A copy that restarts has lost some of its log, so the log is read throughout a soak.
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one copy has to give its own log.
 const COPY_TIMEOUT: Duration = Duration::from_secs(10);
+const UNPOISONED: &str = "nothing panics under the lock";
 
 pub(super) struct Rollout<'a> {
     pub(super) release: &'a Release,
-    pub(super) sizes: &'a [u16],
+    /// If there are none, the stages grow.
+    pub(super) sizes: &'a [u32],
     pub(super) soak: Duration,
+    pub(super) jobs: u8,
+    pub(super) worlds_per_second: u32,
     pub(super) output: Output,
+}
+
+/// A stage that is under way, which its jobs share.
+struct Stage<'a> {
+    plans: &'a [Plan],
+    schedule: Mutex<Schedule>,
+    task_ended: Condvar,
+    /// By the world's place.
+    failures: Mutex<BTreeMap<usize, String>>,
 }
 
 impl Rollout<'_> {
@@ -33,91 +47,119 @@ impl Rollout<'_> {
         let bar = self.output.bar("publishing", plans.len() as u64);
         let (mut rest, mut number) = (plans, 0);
         while !rest.is_empty() {
-            let size = self.sizes[number.min(self.sizes.len() - 1)];
-            let stage;
-            (stage, rest) = rest.split_at(rest.len().min(size.into()));
+            let size = stage_size(self.sizes, number).min(rest.len());
+            let pace = Pace::new(self.worlds_per_second, Instant::now());
+            let stage = Stage {
+                plans: &rest[..size],
+                schedule: Mutex::new(Schedule::new(size, size == rest.len(), self.soak, pace)),
+                task_ended: Condvar::new(),
+                failures: Mutex::default(),
+            };
+            let jobs = 0..size.min(self.jobs.into());
+            side_by_side(jobs, self.jobs, |_| {
+                self.work(&stage, &bar);
+                Ok(())
+            })?;
 
-            let soak = (!rest.is_empty()).then_some(self.soak);
-            let has_survivors = self.run_stage(stage, soak, &bar).with_context(|| {
+            let schedule = stage.schedule.into_inner().expect(UNPOISONED);
+            rest = &rest[schedule.begun..];
+            let failures = stage.failures.into_inner().expect(UNPOISONED);
+            if !failures.is_empty() {
                 let untouched: Vec<_> = rest.iter().map(|it| it.target.world.as_str()).collect();
-                match &untouched[..] {
+                let place = match &untouched[..] {
                     [] => "the last stage failed".to_owned(),
                     worlds => format!(
                         "stopped at stage {}, before {}",
                         number + 1,
                         some_of(worlds)
                     ),
-                }
-            })?;
+                };
+                let failures = Vec::from_iter(failures.into_values()).join("\n");
+                return Err(anyhow!(failures).context(place));
+            }
             // A stage whose matches have all expired has tried nothing out, so the next is no larger.
-            number += usize::from(has_survivors);
+            number += usize::from(schedule.has_survivors);
         }
         Ok(())
     }
 
-    /// Returns whether any of its worlds has lasted to the end of it.
-    fn run_stage(&self, stage: &[Plan], soak: Option<Duration>, bar: &ProgressBar) -> Result<bool> {
-        let publish = |plan: &Plan| {
-            let (world, quiet) = (&plan.target.world, ProgressBar::hidden());
-            let position = self.release.carry_out(plan, &quiet)?;
-            let json = json!({"world": world, "position": position});
-            let summary = || format!("published to {world} at position {position}");
-            bar.suspend(|| self.output.show(&json, summary))?;
-            bar.inc(1);
-            soak.map_or(Ok(()), |soak| check_health(plan, position, soak))
-        };
-        let publish = |plan: &Plan| plan.target.unless_expired(publish(plan));
-        let results: Vec<Result<Option<()>>> = thread::scope(|scope| {
-            let threads: Vec<_> = stage.iter().map(|it| scope.spawn(|| publish(it))).collect();
-            let ended = threads.into_iter().map(|thread| thread.join());
-            ended
-                .map(|it| it.expect("publishing does not panic"))
-                .collect()
-        });
-
-        let has_survivors = results.iter().any(|it| matches!(it, Ok(Some(()))));
-        let failures = stage.iter().zip(results).filter_map(|(plan, result)| {
-            Some(format!("{}: {:#}", plan.target.world, result.err()?))
-        });
-        match Vec::from_iter(failures).join("\n") {
-            failures if failures.is_empty() => Ok(has_survivors),
-            failures => bail!(failures),
+    /// One job takes the stage's tasks until there are no more.
+    fn work(&self, stage: &Stage<'_>, bar: &ProgressBar) {
+        let mut schedule = stage.schedule.lock().expect(UNPOISONED);
+        loop {
+            let now = Instant::now();
+            let (world, outcome) = match schedule.next(now) {
+                Next::Publish(world) => {
+                    drop(schedule);
+                    let position = self.publish(&stage.plans[world], bar);
+                    (world, position.map(|it| Outcome::Switched(world, it)))
+                }
+                Next::Look(watch) => {
+                    drop(schedule);
+                    (watch.world, look(&stage.plans[watch.world], watch, now))
+                }
+                Next::Wait(until) => {
+                    let wait = until.map_or(Duration::MAX, |it| it - now);
+                    (schedule, _) =
+                        (stage.task_ended.wait_timeout(schedule, wait)).expect(UNPOISONED);
+                    continue;
+                }
+                Next::Done => return stage.task_ended.notify_all(),
+            };
+            let target = &stage.plans[world].target;
+            let outcome = target.unless_expired(outcome).unwrap_or_else(|error| {
+                let failure = format!("{}: {error:#}", target.world);
+                (stage.failures.lock().expect(UNPOISONED)).insert(world, failure);
+                Some(Outcome::Failed)
+            });
+            schedule = stage.schedule.lock().expect(UNPOISONED);
+            schedule.on_ended(outcome.unwrap_or(Outcome::Expired), Instant::now());
+            stage.task_ended.notify_all();
         }
+    }
+
+    /// A world counts only once it has switched.
+    fn publish(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
+        let (world, quiet) = (&plan.target.world, ProgressBar::hidden());
+        let position = self.release.carry_out(plan, &quiet)?;
+        let json = json!({"world": world, "position": position});
+        let summary = || format!("published to {world} at position {position}");
+        bar.suspend(|| self.output.show(&json, summary))?;
+        bar.inc(1);
+        Ok(position)
     }
 }
 
 /// The world must still answer, and no reducer may have panicked, trapped or run out of budget.
-fn check_health(plan: &Plan, switched_at: u64, soak: Duration) -> Result<()> {
-    let (began, mut after) = (Instant::now(), switched_at.saturating_sub(1));
-    loop {
-        let left = soak.saturating_sub(began.elapsed());
-        thread::sleep(left.min(LOOK_INTERVAL));
-        plan.target.send(Request::get("schema"))?;
-        after = after.max(check_log(plan, after)?);
-        check_each_copy(&plan.target, switched_at)?;
-        if left <= LOOK_INTERVAL {
-            return Ok(());
-        }
-    }
+fn look(plan: &Plan, watch: Watch, began: Instant) -> Result<Outcome> {
+    plan.target.send(Request::get("schema"))?;
+    let position = check_log(plan, watch.read)?;
+    check_each_copy(&plan.target, watch.switched_at)?;
+    Ok(Outcome::Healthy {
+        watch,
+        began,
+        position,
+    })
 }
 
 /// The `connect` before a query runs on one copy, and only that logs its failure. A copy that is down has lost its log.
 fn check_each_copy(target: &Target, switched_at: u64) -> Result<()> {
     let copies = target.send(Request::get("copies"))?;
-    let listed = list(&copies["copies"])
-        .iter()
-        .filter_map(|it| it["url"].as_str());
-    let named = target.cluster.urls.iter().map(String::as_str);
+    let listed = list(&copies["copies"]).iter();
+    let listed = BTreeSet::from_iter(listed.filter_map(|it| it["url"].as_str()));
     let path = format!("logs?after={}", switched_at.saturating_sub(1));
     let ask = |url| {
         target
             .send_to(url, Request::get(&path).within(COPY_TIMEOUT))
             .ok()
     };
-    let urls = BTreeSet::from_iter(named.chain(listed));
-    urls.into_iter()
-        .filter_map(ask)
-        .try_for_each(|logs| check_lines(&logs))
+    let mut answers = Vec::from_iter(listed.iter().copied().filter_map(ask));
+    // A copy may be within reach only by the URL that the operator has named.
+    if answers.len() < listed.len().max(1) {
+        let named = target.cluster.urls.iter().map(String::as_str);
+        answers.extend(named.filter(|it| !listed.contains(it)).filter_map(ask));
+    }
+    answers.iter().try_for_each(check_lines)
 }
 
 /// Returns the position up to which it has read.

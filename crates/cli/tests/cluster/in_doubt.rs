@@ -217,7 +217,10 @@ pub(crate) fn pretend(
                     307 => (format!("307 No\r\nLocation: {body}/v1/there"), ELSEWHERE),
                     _ => (format!("{status} No"), body),
                 };
-                let head = format!("HTTP/1.1 {head}\r\nContent-Length: {}", body.len());
+                let head = format!(
+                    "HTTP/1.1 {head}\r\nConnection: close\r\nContent-Length: {}",
+                    body.len()
+                );
                 _ = write!(stream, "{head}\r\n\r\n{body}");
                 _ = stream.read_to_end(&mut Vec::new());
             });
