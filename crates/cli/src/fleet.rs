@@ -44,6 +44,8 @@ const DRAIN_POLL: Duration = Duration::from_millis(250);
 pub(crate) enum Nodes {
     /// Show the cluster's nodes, and what each carries
     List(Cluster),
+    /// Show whether all of a zone's nodes may restart at once, and what that would stop
+    Zones(crate::zones::Zones),
     /// Move every world off a node, and wait until that is done. The node need not be running
     Drain {
         #[command(flatten)]
@@ -100,6 +102,7 @@ impl Nodes {
                     await_empty(&named, id)?
                 }
             }
+            Self::Zones(zones) => return zones.run(output),
             Self::Lost(lost) => return lost.run(output),
             Self::Readmit(readmit) => return readmit.run(output),
             Self::AcceptClocks(cluster) => return crate::clocks::accept(&cluster, output),

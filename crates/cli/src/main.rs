@@ -28,6 +28,7 @@ mod timers;
 mod tokens;
 mod verify;
 mod worlds;
+mod zones;
 
 use std::process::ExitCode;
 

@@ -301,6 +301,12 @@ pub(crate) const SLEEPING_COPY_BYTES: u64 = 48 << 10;
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
 /// A node wakes one copy in each such time after a restart, or when the cluster's revision rises.
 pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
+/// After a restart, a node begins one job in each such time to check a sleeping copy's snapshot...
+pub(crate) const SNAPSHOT_CHECK_GAP: Duration = Duration::from_micros(500);
+/// ...unless so many are under way.
+pub(crate) const MAX_SNAPSHOT_CHECKS: usize = 8;
+/// The parts of a snapshot that one of them reads.
+pub(crate) const SNAPSHOT_CHECK_PARTS: u32 = 4;
 /// The parcels that a waking copy keeps until it can take them. Any more are sent again.
 pub(crate) const MAX_WAKING_MAIL: usize = 16;
 /// A waking copy is expected to load its rows at least this fast.

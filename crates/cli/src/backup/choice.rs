@@ -59,7 +59,12 @@ impl Origin {
         Self::in_archive(name, source.with_heartbeats(life), at, records)
     }
 
-    fn in_archive(name: &str, life: Archive, at: Point, records: Option<Records<'_>>) -> Result<Self> {
+    fn in_archive(
+        name: &str,
+        life: Archive,
+        at: Point,
+        records: Option<Records<'_>>,
+    ) -> Result<Self> {
         let mut settings = life.settings()?;
         if let Some(deletion) = life.deletion()?
             && was_deleted(&life, at)?
@@ -254,7 +259,9 @@ fn goes_on_as_match(name: &str, life: &Archive, records: Option<Records<'_>>) ->
     let Some(row) = ledger.life(life.life().nonce) else {
         let last = archive.map(|it| last_settings_of_line(it, ledger.cluster, &id_of(name, life)));
         let last = last.transpose().with_context(|| {
-            format!("cannot tell whether the match `{name}` had ended; give it another name with --as")
+            format!(
+                "cannot tell whether the match `{name}` had ended; give it another name with --as"
+            )
         })?;
         return Ok(last.flatten().is_some_and(|it| it.match_of.is_some()));
     };

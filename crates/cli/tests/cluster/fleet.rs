@@ -11,7 +11,7 @@ use std::thread;
 use reprise_harness::wait_for;
 use serde_json::{Value as Json, json};
 
-use crate::rig::{Crowd, Newcomer, PATIENCE, Stage, assert_says, files, find, wait_until};
+use crate::rig::{Crowd, Newcomer, PATIENCE, Stage, assert_says, files, find, output, wait_until};
 
 const WORLDS: [&str; 4] = ["ash", "birch", "cedar", "elm"];
 const SHORT_GRACE_MS: u32 = 2_000;
@@ -41,6 +41,30 @@ fn count(rows: &[Json], column: &str) -> Vec<u64> {
     rows.iter()
         .map(|row| row[column].as_u64().unwrap())
         .collect()
+}
+
+#[test]
+fn a_zone_may_restart_only_while_the_others_are_ready() {
+    let mut stage = Stage::fleet(3, &["vale"], &["--zones=3"], NO_REPAIR_MS);
+    let nodes = stage.order("node list")["nodes"].take();
+    let zone_of = |node: usize| {
+        let mut nodes = nodes.as_array().unwrap().iter();
+        let listed = nodes.find(|it| it["url"] == stage.urls[node]).unwrap();
+        listed["zone"].as_str().unwrap().to_owned()
+    };
+    let (stopped, other) = (zone_of(2), zone_of(0));
+    let ask = |stage: &Stage, zone: &str| output(stage.command().args(["node", "zones", zone]));
+    wait_until("a zone to be free to restart", || {
+        ask(&stage, &other).is_ok()
+    });
+
+    stage.terminate(2).unwrap();
+
+    assert_says(
+        ask(&stage, &other).unwrap_err(),
+        "would stop the directory, vale",
+    );
+    wait_until("its own zone to be free", || ask(&stage, &stopped).is_ok());
 }
 
 #[test]

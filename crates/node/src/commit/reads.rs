@@ -23,6 +23,8 @@ enum Reader {
     Part(Box<ToExecutor>),
     /// The copy itself, to learn whether it is current enough to serve.
     Service,
+    /// The copy itself while it sleeps, to learn whether its log is current.
+    Sleeper,
     /// The node, to learn that its directory has all that was committed before this moment.
     Node(Moment),
 }
@@ -42,6 +44,8 @@ pub(crate) struct Reads {
     catch_up: CatchUpState,
     /// The last [`Reader::Node`] that was released, with the entry that it must see.
     for_node: Option<(Moment, LogIndex)>,
+    /// What [`Reader::Sleeper`] was told.
+    for_sleeper: Option<LogIndex>,
 }
 
 /// Whether the copy has caught up since it was last unfit to serve. It does so in laps: it asks how
@@ -82,6 +86,16 @@ impl Reads {
         if self.for_node.is_none() && !readers.any(|it| matches!(it, Reader::Node(_))) {
             self.push(Reader::Node(now));
         }
+    }
+
+    /// A commit index that the primary has named since this process started. It asks for one if it has none.
+    pub(crate) fn confirmed_commit(&mut self, context: &mut Context<'_>) -> Option<LogIndex> {
+        let is_asking = (self.waiting.iter()).any(|it| matches!(it.1, Reader::Sleeper));
+        if self.for_sleeper.is_none() && !is_asking {
+            self.waiting.push_back((self.round + 1, Reader::Sleeper));
+            context.again();
+        }
+        self.for_sleeper
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -188,7 +202,10 @@ impl Reads {
             if let (Reader::Service, CatchUpState::Asking(lap)) = (&reader, &mut self.catch_up) {
                 lap.began = context.now();
             }
-            self.granted.push_back((index, reader));
+            match reader {
+                Reader::Sleeper => self.for_sleeper = Some(index),
+                reader => self.granted.push_back((index, reader)),
+            }
         }
         // If each answer began a round, all that had ever been repeated would stay under way for good.
         if round >= self.round {
@@ -211,6 +228,7 @@ impl Reads {
                         self.catch_up = CatchUpState::Running(lap, index);
                     }
                 }
+                Reader::Sleeper => {}
                 Reader::Node(began) => self.for_node = Some((began, index)),
             }
         }

@@ -26,6 +26,8 @@ use crate::host::context::Context;
 use crate::host::load_queue::{LoadLimits, Unloaded};
 use crate::host::requests::HostRequest;
 use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
+use crate::state::Sources;
+use crate::state::snapshot_check::SnapshotCheck;
 
 #[derive(Default)]
 pub(crate) struct Sleep {
@@ -48,6 +50,10 @@ pub(crate) struct Sleep {
     wants_upkeep: bool,
     /// What other worlds have sent while it wakes, and from which nodes.
     mail: Vec<(NodeId, Mail)>,
+    /// If it started asleep, until it wakes or passes.
+    check: Option<Box<SnapshotCheck>>,
+    /// Whether it has shown, without waking, that it has a sound snapshot and a current log.
+    has_passed_check: bool,
     /// The last entry that only the archive might need, when the copy was last awake.
     pub(super) dispensable: LogIndex,
 }
@@ -136,7 +142,7 @@ impl Sleep {
 
     /// Whether it started asleep, and has yet to show that it can load its state.
     pub(super) fn is_unchecked(&self) -> bool {
-        self.is_resting() && self.position.is_none()
+        self.is_resting() && self.position.is_none() && !self.has_passed_check
     }
 
     pub(super) fn is_drowsy(&self) -> bool {
@@ -175,6 +181,7 @@ impl WorldCopy {
         };
         reached("node: a copy starts asleep");
         self.sleep.set_bytes(record.bytes, context);
+        self.sleep.check = Some(Box::default());
         self.sleep.phase = Phase::Asleep(Summary {
             until: next_turn_to_wake(context),
             ..summary
@@ -205,6 +212,7 @@ impl WorldCopy {
     pub(super) fn wake(&mut self, context: &mut Context<'_>) {
         if let Phase::Asleep(Summary { through, .. }) = self.sleep.phase {
             reached("node: a copy wakes");
+            self.sleep.check = None;
             context.request(HostRequest::Unloaded(Unloaded::Idle));
             if std::mem::take(&mut self.sleep.has_no_actors) {
                 super::start_executor(context);
@@ -295,7 +303,19 @@ impl WorldCopy {
         if has_entries || has_timer || is_upkeep_due || has_new_facts || self.needs_state(context) {
             self.wake(context);
         } else {
+            self.check_asleep(summary.through.index, context);
             self.finish_archiving(context);
+        }
+    }
+
+    /// Lets the node be ready before this copy's turn to wake. No entry up to `through` needs to be run.
+    fn check_asleep(&mut self, through: LogIndex, context: &mut Context<'_>) {
+        if let Some(check) = &mut self.sleep.check
+            && check.advance(Sources::of(&self.group, None), context)
+            && (self.reads.confirmed_commit(context)).is_some_and(|it| it <= through)
+        {
+            reached("node: a copy is checked without waking");
+            (self.sleep.check, self.sleep.has_passed_check) = (None, true);
         }
     }
 

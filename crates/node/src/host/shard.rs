@@ -14,6 +14,7 @@ use crate::host::clock::WorldClock;
 use crate::host::directory_news::NewsQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
+use crate::state::snapshot_check::CheckTurns;
 
 pub(crate) struct ShardState {
     pub writes: Writes,
@@ -24,6 +25,7 @@ pub(crate) struct ShardState {
     pub next_trim_at: Moment,
     /// When the next sleeping copy may wake for its upkeep.
     pub next_wake_at: Moment,
+    pub check_turns: CheckTurns,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
     pub sleepers: BTreeSet<(u64, WorldId)>,
@@ -42,6 +44,7 @@ impl ShardState {
             random,
             next_trim_at: now,
             next_wake_at: now,
+            check_turns: CheckTurns::new(now),
             world_clocks: BTreeMap::new(),
             sleepers: BTreeSet::new(),
             local_messages: Vec::new(),

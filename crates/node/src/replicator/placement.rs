@@ -255,6 +255,12 @@ impl Replicator {
         self.copies.get(&world)?.asleep_at()
     }
 
+    /// For the simulator: whether `/v1/ready` would find every copy caught up.
+    pub fn is_ready(&self, now: Moment) -> bool {
+        let process = &self.host.process;
+        process.metrics.check_ready(&process.config, now).is_ok()
+    }
+
     fn tell_copies(&mut self, worlds: &BTreeSet<WorldId>) {
         let (directory, config) = (&self.host.agreed_directory, &self.host.process.config);
         self.placement.untold.clear();

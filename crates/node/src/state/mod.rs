@@ -29,6 +29,7 @@ mod retraction;
 mod save;
 mod scrub;
 mod shards;
+pub(crate) mod snapshot_check;
 mod snapshot_store;
 mod storing;
 mod transfer;

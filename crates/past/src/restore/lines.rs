@@ -28,7 +28,10 @@ pub fn last_settings_of_line(
     let maker = clusters.iter().position(|it| it.id == birth.cluster);
     clusters.truncate(maker.map_or(0, |it| it + 1));
 
-    for cluster in clusters.iter().filter(|it| it.has_directory && it.id != own) {
+    for cluster in clusters
+        .iter()
+        .filter(|it| it.has_directory && it.id != own)
+    {
         let directory = (facts.directory(cluster.id, Point::End))
             .with_context(|| format!("cannot read the directory of cluster {}", cluster.id))?;
         let Some(tables) = directory.map(|it| it.tables) else {

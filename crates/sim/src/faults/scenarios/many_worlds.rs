@@ -10,7 +10,8 @@ use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::Address;
+use crate::cluster::{Address, Ending};
+use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 const SLEEPERS: usize = 100;
@@ -67,6 +68,49 @@ impl Simulation {
         self.settings.review_time = Duration::ZERO;
         self.switch_on(dead)?;
         self.finish()
+    }
+
+    /// A node is ready long before each copy has had its turn to wake, but not while any lacks its snapshot.
+    pub(super) fn node_restarts_beside_many_sleepers(&mut self) -> Checked {
+        let world = self.play_beside_sleepers()?;
+        let [_, restarted, stripped] = self.cast(world);
+        // A copy sleeps a moment before its log says so.
+        self.run_for(ms(1000))?;
+
+        self.inflict(Fault::Stop(Ending::Crash), restarted, self.now() + ms(10));
+        let unwoken = self.unwoken_once_ready(restarted)?;
+        require!(
+            Promise::Upkeep,
+            unwoken > 0,
+            "node {restarted} is ready only once it has woken every copy"
+        );
+
+        self.glance_until("every copy to have had its turn", |it| {
+            (it.checker.worlds()).all(|(world, _)| it.position_at(restarted, world).is_some())
+        })?;
+        self.run_for(ms(3000))?;
+        self.harm_regardless(Fault::LostSnapshots, stripped);
+        let unwoken = self.unwoken_once_ready(stripped)?;
+        require!(
+            Promise::Upkeep,
+            unwoken == 0,
+            "node {stripped} is ready, and has no snapshot of {unwoken} worlds"
+        );
+        self.finish()
+    }
+
+    /// How many copies have yet to load a state when a node that has just stopped is next ready.
+    fn unwoken_once_ready(&mut self, node: NodeId) -> Checked<usize> {
+        self.run_for(ms(1))?;
+        self.glance_until("the node to be ready", |it| {
+            let machine = &it.machines[node.0 as usize - 1];
+            let now = machine.clock.steady(it.now());
+            (machine.process.as_ref()).is_some_and(|it| it.replicator().is_ready(now))
+        })?;
+        let worlds = directory::placements(self.directory()).map(|it| it.world);
+        Ok(worlds
+            .filter(|&it| self.position_at(node, it).is_none())
+            .count())
     }
 
     fn play_beside_sleepers(&mut self) -> Checked<WorldId> {
