@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 
 use reprise_store::Tables;
-use reprise_types::{Data, Reader, WorldId};
+use reprise_types::{Data, NodeId, Reader, WorldId};
 
 use super::schema::{
     CLOSED_WORLDS, COPIES, DEPARTURES, FENCES, MATCHES, NODES, PLACEMENTS, QUOTAS, TEMPLATES,
-    WORLDS,
+    TOKENS, WORLDS,
 };
 
 /// The worlds of which the two views say anything different. One that came and went between them is in neither.
@@ -29,6 +29,26 @@ pub fn changed_worlds(old: &Tables, new: &Tables) -> BTreeSet<WorldId> {
     let named = |row| super::find(new, &String::unpack(&mut Reader::new(row)).ok()?);
     let with_quotas = new.changed_rows(old, QUOTAS).filter_map(named);
     worlds.chain(with_quotas.map(|it| it.id)).collect()
+}
+
+/// The nodes that have a copy of a world that has changed, in either view. It is `None` if a change concerns every node.
+pub fn concerned_nodes(old: &Tables, new: &Tables) -> Option<BTreeSet<NodeId>> {
+    let has_changed = |table| new.changed_rows(old, table).next().is_some();
+    let worlds = changed_worlds(old, new);
+    if worlds.contains(&WorldId::DIRECTORY)
+        || [NODES, TOKENS, TEMPLATES].into_iter().any(has_changed)
+    {
+        return None;
+    }
+    let copies = |world| [old, new].map(|it| super::copies_of(it, world));
+    Some(
+        worlds
+            .into_iter()
+            .flat_map(copies)
+            .flatten()
+            .map(|it| it.node)
+            .collect(),
+    )
 }
 
 /// Whether they say anything different of a node.

@@ -292,6 +292,9 @@ pub(crate) const MAX_EAGER_ROUNDS: usize = 10;
 /// The same with those that are known to be needed. An executor remembers 16, and the usual rounds need room.
 pub(crate) const MAX_PROMPT_ROUNDS: usize = 12;
 
+/// The messages that a node which only follows the directory is sent at once, before the rest go in batches.
+pub(crate) const DIRECTORY_BURST_MESSAGES: u32 = 16;
+
 /// The matches that one copy of a template may be getting its rows ready for. Any more ask again.
 pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;
 

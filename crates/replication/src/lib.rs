@@ -30,6 +30,7 @@ mod host;
 mod log;
 mod lone;
 mod membership;
+mod merging;
 mod message;
 mod obstacle;
 mod primary;

@@ -48,7 +48,7 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut | Message::Relayed { .. } => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
-                self.note_forwarded(!inputs.is_empty() || checks.is_empty(), context);
+                self.note_forwarded(from, !inputs.is_empty() || checks.is_empty(), context);
                 self.courier.on_checks(&checks);
                 self.intake.add(inputs, checks);
             }
@@ -100,7 +100,10 @@ impl WorldCopy {
     }
 
     /// Hash checks alone show no client at the replica that has forwarded them.
-    fn note_forwarded(&mut self, has_client: bool, context: &mut Context<'_>) {
+    fn note_forwarded(&mut self, from: NodeId, has_client: bool, context: &mut Context<'_>) {
+        if context.world == WorldId::DIRECTORY {
+            context.shard.directory_batches.on_forwarded(from);
+        }
         let now = context.now();
         self.turns.want_inputs_moved(now);
         if has_client {

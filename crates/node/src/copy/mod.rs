@@ -260,6 +260,9 @@ impl WorldCopy {
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context<'_>) {
+        if context.world == WorldId::DIRECTORY {
+            context.send_directory_batches();
+        }
         if self.is_split(context) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {

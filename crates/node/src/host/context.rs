@@ -272,6 +272,27 @@ impl<'a> Context<'a> {
         }
     }
 
+    fn send_replication(&mut self, node: NodeId, message: reprise_replication::Message) {
+        match message.entries_after() {
+            Some((epoch, index)) => {
+                let key = InFlightKey::Entries(epoch, index);
+                self.send_keyed(node, key, Message::Replication(message))
+            }
+            None => self.send(node, Message::Replication(message)),
+        }
+    }
+
+    /// For the directory's copy: sends the [batches](super::directory_batches) that are due, and asks for a turn for the rest.
+    pub(crate) fn send_directory_batches(&mut self) {
+        let (tuning, now) = (&self.host.process.config.tuning, self.clocks.steady);
+        if let Some(due_at) = self.shard.directory_batches.review(tuning, now) {
+            self.wake_at(due_at);
+        }
+        for (node, message) in self.shard.directory_batches.take_released() {
+            self.send_replication(node, message);
+        }
+    }
+
     /// Starts a job. The copy gets a turn when it ends.
     pub(crate) fn spawn<T: Send + 'static>(
         &mut self,
@@ -343,13 +364,13 @@ impl reprise_replication::Host for Context<'_> {
     }
 
     fn send(&mut self, node: NodeId, message: reprise_replication::Message) {
-        match message.entries_after() {
-            Some((epoch, index)) => {
-                let key = InFlightKey::Entries(epoch, index);
-                self.send_keyed(node, key, Message::Replication(message))
-            }
-            None => Context::send(self, node, Message::Replication(message)),
+        if self.world != WorldId::DIRECTORY {
+            return self.send_replication(node, message);
         }
+        let (tuning, now) = (&self.host.process.config.tuning, self.clocks.steady);
+        let to = (node, self.configuration.names(node));
+        self.shard.directory_batches.add(to, message, tuning, now);
+        self.send_directory_batches();
     }
 
     fn is_sending(&self, node: NodeId, epoch: Epoch, after: LogIndex) -> bool {

@@ -9,6 +9,7 @@ pub(crate) mod backlog;
 pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
+pub(crate) mod directory_batches;
 pub(crate) mod directory_news;
 pub(crate) mod directory_reads;
 pub(crate) mod disk_health;

@@ -11,6 +11,7 @@ use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::activity::Activity;
 use crate::host::clock::WorldClock;
+use crate::host::directory_batches::DirectoryBatches;
 use crate::host::directory_news::NewsQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
@@ -20,6 +21,7 @@ pub(crate) struct ShardState {
     pub writes: Writes,
     pub activity: Activity,
     pub news: NewsQueue,
+    pub directory_batches: DirectoryBatches,
     pub random: ChaCha12Rng,
     /// The first moment that no copy has booked to trim its log.
     pub next_trim_at: Moment,
@@ -41,6 +43,7 @@ impl ShardState {
             writes: Writes::default(),
             activity: Activity::default(),
             news: NewsQueue::default(),
+            directory_batches: DirectoryBatches::default(),
             random,
             next_trim_at: now,
             next_wake_at: now,

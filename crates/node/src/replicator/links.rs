@@ -356,6 +356,7 @@ impl Replicator {
 
     pub(crate) fn forget_peer(&mut self, peer: NodeId) {
         (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
+        self.shard.directory_batches.on_lost_touch(peer);
         self.wake_for_peer(peer);
     }
 

@@ -90,8 +90,10 @@ impl Replicator {
                 .extend(listed.iter().map(|it| &it.world).chain(self.copies.keys()));
         }
         if is_all_news || news.is_some() {
-            news.into_iter()
-                .for_each(|news| self.host.agreed_directory = news);
+            if let Some(news) = news {
+                self.release_batches(&news);
+                self.host.agreed_directory = news;
+            }
             // A node that restarts while the directory is down must get back all that it has acted on.
             self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
             let mut changed = self
@@ -111,6 +113,20 @@ impl Replicator {
         if is_fresh {
             self.adopt_leftovers(now, effects);
         }
+    }
+
+    /// The nodes that must act on what has just been agreed do not wait for their batch of the directory's log.
+    fn release_batches(&mut self, agreed: &DirectorySnapshot) {
+        if self.directory_copy().primary() != Some(self.host.process.config.node)
+            || !self.shard.directory_batches.is_in_use()
+        {
+            return;
+        }
+        let old = &self.host.agreed_directory;
+        let nodes = directory::concerned_nodes(old.tables(), agreed.tables());
+        let nodes = nodes.filter(|_| old.revision() == agreed.revision());
+        let is_concerned = |node| nodes.as_ref().is_none_or(|it| it.contains(&node));
+        self.shard.directory_batches.on_agreed(is_concerned);
     }
 
     /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to

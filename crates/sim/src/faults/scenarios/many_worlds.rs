@@ -2,10 +2,11 @@
 //!
 //! Each review is made so costly that a hundred worlds weigh on a node as ten thousand do on a real one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_directory as directory;
-use reprise_node::FleetRequest;
+use reprise_node::{FleetRequest, RequestKind, Tuning};
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
@@ -20,6 +21,9 @@ const REVIEW_TIME: Duration = ms(3);
 const LONGEST_WAIT: Duration = ms(2000);
 /// The longest that the sleepers' work may take.
 const TIMEOUT: Duration = ms(20_000);
+const NEW_WORLDS: u32 = 30;
+/// Far longer than a creation takes in any seed.
+const BATCH_INTERVAL: Duration = ms(2000);
 
 impl Simulation {
     /// Play goes on, a slow directory is told of each world once, and every sleeper then bears a reboot.
@@ -111,6 +115,58 @@ impl Simulation {
         Ok(worlds
             .filter(|&it| self.position_at(node, it).is_none())
             .count())
+    }
+
+    /// A node that has no part in new worlds hears of them in a few batches, and those that do have one wait for none.
+    pub(super) fn new_worlds_spare_a_bystander(&mut self) -> Checked {
+        let (usual, tuning) = (Tuning::default(), &mut self.settings.tuning);
+        (tuning.message_bytes, tuning.uncommitted_bytes) =
+            (usual.message_bytes, usual.uncommitted_bytes);
+        (tuning.messages_in_flight, tuning.check_interval) =
+            (usual.messages_in_flight, BATCH_INTERVAL);
+        self.settings.has_quotas = false;
+        self.gather()?;
+        self.until_settled()?;
+        let mut learners = self.settings.node_ids();
+        let bystander = learners.find(|it| !self.voters(WorldId::DIRECTORY).contains(it));
+        let bystander = bystander.expect("three of six nodes vote");
+        self.drain(bystander)?;
+        self.until_settled()?;
+
+        let (began, asked) = (self.now(), self.leading_voter(WorldId::DIRECTORY));
+        let mut heard = BTreeSet::new();
+        for name in (0..NEW_WORLDS).map(|it| format!("new-{it}")) {
+            let kind = RequestKind::Fleet(FleetRequest::CreateWorld);
+            self.ask_as_operator(asked, kind, name.clone());
+            let find = |it: &Self| directory::find(it.directory(), &name).map(|it| it.id);
+            self.until("the world to be listed", |it| find(it).is_some())?;
+            let world = find(self).expect("it is listed");
+            self.until("its copies to be made", |it| {
+                let copies = directory::copies_of(it.directory(), world);
+                copies
+                    .iter()
+                    .all(|copy| it.copy(copy.node, world).is_some())
+            })?;
+            heard.insert(self.position_at(bystander, WorldId::DIRECTORY));
+        }
+
+        let time = self.now().since(began);
+        require!(
+            Promise::Progress,
+            time < BATCH_INTERVAL * NEW_WORLDS / 4,
+            "{NEW_WORLDS} worlds have taken {time:?}, as if their nodes had waited for batches"
+        );
+        require!(
+            Promise::Upkeep,
+            heard.len() < NEW_WORLDS as usize * 2 / 3,
+            "node {bystander} has had news {} times, of {NEW_WORLDS} worlds that it has no part in",
+            heard.len()
+        );
+        let last = self.position_at(asked, WorldId::DIRECTORY);
+        self.until("the last batch", |it| {
+            it.position_at(bystander, WorldId::DIRECTORY) >= last
+        })?;
+        self.finish()
     }
 
     fn play_beside_sleepers(&mut self) -> Checked<WorldId> {
