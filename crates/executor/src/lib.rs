@@ -111,6 +111,11 @@ impl Executor {
         self.running.as_ref().map(|running| &running.world)
     }
 
+    /// How many transactions it has run since its state was loaded.
+    pub fn transactions(&self) -> u64 {
+        self.running.as_ref().map_or(0, |it| it.transactions)
+    }
+
     /// Which of the copy's states that is.
     pub fn generation(&self) -> Option<StateGeneration> {
         self.running.as_ref().map(|running| running.generation())

@@ -267,3 +267,21 @@ fn a_turn_with_no_entry_frees_the_memory_that_calls_have_used_if_the_node_is_sho
     assert_ne!(bytes_after_a_turn(false), 0);
     assert_eq!(bytes_after_a_turn(true), 0);
 }
+
+/// A world that seemed so busy would be given a core to poll on.
+#[test]
+fn neither_a_new_worlds_leap_nor_a_loaded_state_counts_as_transactions() {
+    let process = rig::process(Tuning::default(), NOW);
+    let mut rig = Rig::new(process.clone(), World::new(process.runtime.clone()));
+    rig.log(Input::Begin(input::Beginning {
+        era: 0,
+        revision: Revision::NEWEST,
+        predecessors: Some(Position(1 << 40)),
+    }));
+    assert!(rig.world().position().0 > 1 << 40);
+    assert_eq!(rig.executor.transactions(), 1);
+
+    let fresh = World::new(process.runtime.clone());
+    let world = std::mem::replace(rig.executor.world_mut().unwrap(), fresh);
+    assert_eq!(Rig::new(process, world).executor.transactions(), 0);
+}

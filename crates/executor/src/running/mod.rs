@@ -58,6 +58,8 @@ pub(super) struct Running {
     /// When the last turn ended. Entries that were handed over before that have found it behind.
     rested_at: Option<Moment>,
     effort: Effort,
+    /// How many it has run. A position cannot say, since it leaps.
+    pub transactions: u64,
     checks: Checks,
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
@@ -135,6 +137,7 @@ impl Running {
             unannounced_limit: FIRST_UNANNOUNCED,
             rested_at: None,
             effort: Effort::default(),
+            transactions: 0,
             checks,
             wanted_snapshot: None,
             handover: Handover::default(),
@@ -289,6 +292,7 @@ impl Running {
         } else {
             to.0 - from.0
         };
+        self.transactions += positions;
         self.effort.replay_us += positions * REPLAY_US_PER_POSITION;
 
         if std::mem::take(&mut self.output.published) {

@@ -235,11 +235,10 @@ impl Running {
         self.executor.poll(now, &mut self.effects);
         self.router.deliver(self.effects.drain(..));
 
-        let position = self.executor.world().map(|it| it.position());
         let now = clock::steady();
         self.executor.count_turn(now.since(began_at));
         self.router.count_turn(&timer, now);
-        self.claim.set_position(position.unwrap_or_default());
+        self.claim.set_transactions(self.executor.transactions());
         self.claim.on_turn(now.since(began_at), now);
     }
 }

@@ -21,7 +21,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reprise_types::{Moment, Position};
+use reprise_types::Moment;
 
 use self::affinity::Pinned;
 pub(crate) use self::affinity::{follow_replicator, leave_reserved_cores};
@@ -67,7 +67,7 @@ pub(crate) struct Claim {
     cores: Cores,
     stage: Stage,
     period: Period,
-    position: Position,
+    transactions: u64,
     pinned: Option<Pinned>,
     need: Option<Arc<Mutex<Need>>>,
     /// It has had to share its last core with another program, and asks for none until then.
@@ -78,7 +78,7 @@ pub(crate) struct Claim {
 #[derive(Default)]
 struct Period {
     began_at: Moment,
-    position: Position,
+    transactions: u64,
     /// Polling is no part of this.
     running: Duration,
     /// The part of that for which it held a core.
@@ -125,7 +125,7 @@ impl Cores {
             stage,
             paused_until: Moment(0),
             period: Period::default(),
-            position: Position(0),
+            transactions: 0,
             pinned: None,
             need: None,
         }
@@ -166,9 +166,9 @@ impl Claim {
         self.period.began_at + CORE_REVIEW
     }
 
-    /// An executor says how far its world has come.
-    pub(crate) fn set_position(&mut self, position: Position) {
-        self.position = position;
+    /// An executor says how many it has run so far.
+    pub(crate) fn set_transactions(&mut self, transactions: u64) {
+        self.transactions = transactions;
     }
 
     /// The stage has run for so long.
@@ -205,7 +205,7 @@ impl Claim {
         }
         self.period = Period {
             began_at: now,
-            position: self.position,
+            transactions: self.transactions,
             ..Period::default()
         };
     }
@@ -217,7 +217,7 @@ impl Claim {
         if self.stage != Stage::Executor {
             return self.cores.taken() > 0 && running >= needed * BUSY_STAGE_SHARE;
         }
-        let transactions = self.position.0.saturating_sub(self.period.position.0) as f64;
+        let transactions = self.transactions.saturating_sub(self.period.transactions) as f64;
         transactions >= needed * BUSY_TRANSACTIONS_PER_S || running >= needed * BUSY_THREAD_SHARE
     }
 }
@@ -263,7 +263,7 @@ mod tests {
 
     fn is_busy(claim: &mut Claim, transactions: u64, running_ms: u64) -> bool {
         claim.period.running = Duration::from_millis(running_ms);
-        claim.set_position(Position(transactions));
+        claim.set_transactions(transactions);
         claim.is_busy(Moment(0) + Duration::from_secs(1))
     }
 
