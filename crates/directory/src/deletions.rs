@@ -21,6 +21,18 @@ pub fn deletion_runs(tables: &Tables) -> impl Iterator<Item = DeletionRun> {
     tables.rows(DELETION_RUNS).map(unpack).filter(is_sound)
 }
 
+/// Those that end with this world or a later one.
+pub fn deletion_runs_from(tables: &Tables, id: WorldId) -> impl Iterator<Item = DeletionRun> {
+    let onwards = KeyRange::new(Bound::Included(&key(&id.0)), Bound::Unbounded);
+    let rows = tables.scan(
+        DELETION_RUNS,
+        IndexId::PRIMARY,
+        &onwards,
+        Direction::Forward,
+    );
+    rows.map(unpack).filter(is_sound)
+}
+
 /// Has the latest deletion join the runs, and some of those that earlier revisions have left.
 pub(super) fn join_runs(store: &mut Store) -> Result<(), WriteError> {
     let rows = store.tables().rows(DELETIONS).take(DELETIONS_PER_CALL);

@@ -35,7 +35,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::changes::{ChangeTracker, changed_worlds, concerned_nodes, have_nodes_changed};
 pub use self::checksums::Checksums;
 pub use self::closed::{closed_worlds, is_closed_to, set_access, testers};
-pub use self::deletions::{deletion_runs, is_deleted};
+pub use self::deletions::{deletion_runs, deletion_runs_from, is_deleted};
 pub use self::final_receipts::{
     delete_world_with, final_receipts, is_safe_to_repeat, own_final_receipts,
 };

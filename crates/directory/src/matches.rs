@@ -215,6 +215,10 @@ fn check_room(
 ) -> Result<(), Error> {
     let is_full = |prefix: &[u8], limit: u32| {
         let (range, limit) = (KeyRange::prefix(prefix), limit as usize);
+        // Every node runs this for every match, so it counts only if the limit could have been reached.
+        if tables.len(MATCHES) < limit as u64 {
+            return false;
+        }
         let rows = || tables.scan(MATCHES, BY_TEMPLATE, &range, Direction::Forward);
         let (listed, live) = (
             rows().count(),

@@ -295,6 +295,8 @@ pub(crate) const MAX_PROMPT_ROUNDS: usize = 12;
 /// The messages that a node which only follows the directory is sent at once, before the rest go in batches.
 pub(crate) const DIRECTORY_BURST_MESSAGES: u32 = 16;
 
+/// The directory's runs of deleted worlds that a node joins to its own as it forgets a world.
+pub(crate) const RUNS_PER_DELETION: usize = 64;
 /// The matches that one copy of a template may be getting its rows ready for. Any more ask again.
 pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;
 

@@ -17,6 +17,7 @@ use reprise_wal::{DeletedRun, RecordBody, WorldLog};
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
 use crate::fleet::FleetEvent;
+use crate::limits::RUNS_PER_DELETION;
 use crate::peers::message::{Body, Closure, Message};
 use crate::replicator::Replicator;
 
@@ -32,6 +33,8 @@ pub(crate) struct Placement {
     told: ChangeTracker,
     /// The copies that are new, or of whose worlds the directory said nothing. They are told whether or not it has changed.
     pub(crate) untold: BTreeSet<WorldId>,
+    /// Where to go on reading the directory's runs of deleted worlds.
+    next_run: WorldId,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Option<BTreeSet<WorldId>>>>,
@@ -228,8 +231,15 @@ impl Replicator {
             return;
         };
         // The directory's runs take in the worlds that were never here, which would keep this node's apart.
-        let runs = directory::deletion_runs(tables).map(|it| (it.first, it.last));
-        for (first, last) in runs.chain(gone.iter().map(|it| (it.0, it.0))) {
+        // There may be as many as there are worlds, so each deletion takes its turn at a few.
+        let onwards = directory::deletion_runs_from(tables, self.placement.next_run);
+        let runs = onwards.chain(directory::deletion_runs(tables));
+        let runs = Vec::from_iter(
+            runs.take(RUNS_PER_DELETION * gone.len())
+                .map(|it| (it.first, it.last)),
+        );
+        self.placement.next_run = runs.last().map_or(WorldId::DIRECTORY, |it| it.1);
+        for (first, last) in runs.into_iter().chain(gone.iter().map(|it| (it.0, it.0))) {
             let run = DeletedRun {
                 first,
                 last: WorldId(last.0 + u64::from(planted("overrun-a-deletion"))),

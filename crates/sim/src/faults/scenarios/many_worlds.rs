@@ -126,7 +126,8 @@ impl Simulation {
             (usual.messages_in_flight, BATCH_INTERVAL);
         self.settings.has_quotas = false;
         self.gather()?;
-        self.until_settled()?;
+        self.play()?;
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
         let mut learners = self.settings.node_ids();
         let bystander = learners.find(|it| !self.voters(WorldId::DIRECTORY).contains(it));
         let bystander = bystander.expect("three of six nodes vote");
