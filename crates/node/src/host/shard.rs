@@ -11,19 +11,23 @@ use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::activity::Activity;
 use crate::host::clock::WorldClock;
+use crate::host::directory_batches::DirectoryBatches;
 use crate::host::directory_news::NewsQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
+use crate::state::snapshot_check::CheckTurns;
 
 pub(crate) struct ShardState {
     pub writes: Writes,
     pub activity: Activity,
     pub news: NewsQueue,
+    pub directory_batches: DirectoryBatches,
     pub random: ChaCha12Rng,
     /// The first moment that no copy has booked to trim its log.
     pub next_trim_at: Moment,
     /// When the next sleeping copy may wake for its upkeep.
     pub next_wake_at: Moment,
+    pub check_turns: CheckTurns,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
     pub sleepers: BTreeSet<(u64, WorldId)>,
@@ -39,9 +43,11 @@ impl ShardState {
             writes: Writes::default(),
             activity: Activity::default(),
             news: NewsQueue::default(),
+            directory_batches: DirectoryBatches::default(),
             random,
             next_trim_at: now,
             next_wake_at: now,
+            check_turns: CheckTurns::new(now),
             world_clocks: BTreeMap::new(),
             sleepers: BTreeSet::new(),
             local_messages: Vec::new(),
