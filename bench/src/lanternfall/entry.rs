@@ -26,9 +26,8 @@ pub(super) fn wait_for_all(generator: &Generator, players: u32) -> Result<Durati
     let limit = ARRIVAL_GAP * players + ARRIVAL_TIMEOUT;
     reprise_harness::wait_for("every player to enter", limit, all_in).map_err(|error| {
         let (entered, present) = seats().unwrap_or_default();
-        let troubles = troubles(&generator.take_notes().unwrap_or_default());
         error.context(format!(
-            "{entered} of {players} entered, and {present} are present ({troubles})"
+            "{entered} of {players} entered, and {present} are present"
         ))
     })??;
     Ok(clock::now().since(generator.opening))
@@ -41,7 +40,7 @@ fn is_full(seats: u32, entered: u32, present: u32) -> bool {
 }
 
 /// The commonest faults, disconnections and refusals, each with its count.
-fn troubles(notes: &[Notes]) -> String {
+pub(super) fn troubles(notes: &[Notes]) -> String {
     let mut counts = BTreeMap::<String, usize>::new();
     for page in notes {
         let reasons = page.disconnections.iter().map(|it| it.reason.to_string());

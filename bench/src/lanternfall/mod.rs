@@ -23,7 +23,7 @@ mod watchers;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -97,14 +97,29 @@ impl Game {
 
     /// Fills the seats in a world that has been built.
     pub(crate) fn admit(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
+        let mut game = Self::open(venue, size, seed)?;
+        game.wait_for_all().map_err(|error| {
+            let troubles = entry::troubles(&game.take_notes().unwrap_or_default());
+            anyhow!("{error:#} ({troubles})")
+        })?;
+        Ok(game)
+    }
+
+    /// Has the players begin to arrive, and does not wait for them.
+    pub(crate) fn open(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
         venue.announce(format_args!("Letting {} players in", size.players));
-        let generator = Generator::start(venue, size, seed)?;
         Ok(Self {
-            entry: entry::wait_for_all(&generator, size.players)?,
-            generator,
+            generator: Generator::start(venue, size, seed)?,
+            entry: Duration::MAX,
             size,
             seed,
         })
+    }
+
+    /// Returns once every player is in. After an error, the others go on trying.
+    pub(crate) fn wait_for_all(&mut self) -> Result<()> {
+        self.entry = entry::wait_for_all(&self.generator, self.size.players)?;
+        Ok(())
     }
 
     /// Tells the players of an offer that none of them made.

@@ -37,6 +37,13 @@ impl Realm {
         game.with_context(|| self.name.clone())
     }
 
+    /// Has the players begin to arrive, shared with the generators at these addresses.
+    pub(super) fn open(&self, fleet: &Venue, elsewhere: Vec<String>) -> Result<Game> {
+        let mut venue = self.venue(fleet);
+        venue.generator.elsewhere = elsewhere;
+        Game::open(&venue, self.size(), self.seed).with_context(|| self.name.clone())
+    }
+
     /// Its players know every node of the fleet, and not which of them have their world.
     fn venue(&self, fleet: &Venue) -> Venue {
         fleet.beside(&self.name, fleet.cluster.urls.clone(), self.players)

@@ -2,6 +2,7 @@
 //! and the zone's return. No operator helps.
 
 mod crossings;
+mod milestones;
 mod night;
 mod overseer;
 mod shape;
@@ -9,16 +10,18 @@ mod tally;
 mod timetable;
 
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use self::crossings::Ferry;
+use self::milestones::Milestones;
 use self::night::Night;
 use self::shape::{MATCH_PLAYERS, Shape};
 use self::tally::Tally;
-use self::timetable::Timetable;
+use self::timetable::{Timetable, sleep_until};
 use super::atlas::insist;
 use super::realm::Realm;
 use super::{WORLDS_AT_ONCE, each, matches};
@@ -30,6 +33,8 @@ use crate::venue::{Venue, cores};
 const NODES: usize = 6;
 const ZONES: u8 = 3;
 const CORES_PER_NODE: u32 = 4;
+/// By all the generators together, before the night begins.
+const MOST_WORLDS_MADE_AT_ONCE: usize = 300;
 const CHECK_ONE_IN: u32 = 16;
 /// Time enough for a checker to connect to a match once its players have left.
 const MATCH_EXPIRY_S: u32 = 10;
@@ -134,8 +139,11 @@ impl Plan {
                 self.of,
             )
         };
+        let milestones = Milestones::beside(self.save.as_deref())?;
+        milestones.pass("building")?;
         eprintln!("Making {} worlds", realms.len());
-        each(&realms, WORLDS_AT_ONCE, |it| build(fleet, it, module))?;
+        let at_once = (MOST_WORLDS_MADE_AT_ONCE / self.of).clamp(1, WORLDS_AT_ONCE);
+        each(&realms, at_once, |it| build(fleet, it, module))?;
         if self.number == 0 {
             fleet.cluster.publish(&template.name, module)?;
             template.build_with(fleet, options.gb.unwrap_or(0.0))?;
@@ -144,15 +152,28 @@ impl Plan {
         let crossings_per_s =
             f64::from(players) * self.load * crossings::SHARE_PER_S / self.of as f64;
         let ferry = Ferry::open(fleet, busy, crossings_per_s)?;
-        meet("built")?;
+        milestones.pass("built")?;
+        sleep_until(meet("built")?);
 
         eprintln!("Letting the players in");
-        let admit = |realm: &Realm| {
-            realm
-                .admit(fleet)
-                .and_then(|it| it.set_pace(self.rate).map(|()| it))
+        milestones.pass("entering")?;
+        let tally = Mutex::new(Tally::default());
+        let admit = |(place, realm): (usize, &Realm)| {
+            // Another machine plays for one world at a time, so it shares the largest.
+            let helpers = options.generators.iter().filter(|_| place == 0);
+            let mut game = realm.open(fleet, helpers.cloned().collect())?;
+            game.set_pace(self.rate)?;
+            if let Err(error) = game.wait_for_all() {
+                let absent = f64::from(realm.players.saturating_sub(game.players_present()?));
+                let mut tally = tally.lock().expect("no holder panics");
+                tally.add("players_kept_out", absent);
+                tally.add("misses", absent);
+                tally.trouble(format!("{} did not fill: {error}", realm.name));
+            }
+            Ok(game)
         };
-        let games = each(busy, WORLDS_AT_ONCE, admit)?;
+        let games = each(busy.iter().enumerate(), WORLDS_AT_ONCE, admit)?;
+        milestones.pass("entered")?;
         let night = Night {
             plan: self,
             fleet,
@@ -163,7 +184,8 @@ impl Plan {
             matches_per_s: shape.matches_per_s / self.of as f64,
             crossings_per_s,
             ferry,
-            tally: Default::default(),
+            milestones,
+            tally,
         };
         night.live_through(games, module, venue.local.as_mut())
     }

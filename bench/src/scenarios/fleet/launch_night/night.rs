@@ -9,6 +9,7 @@ use reprise_types::Moment;
 
 use super::Plan;
 use super::crossings::Ferry;
+use super::milestones::Milestones;
 use super::overseer::oversee;
 use super::tally::Tally;
 use super::timetable::{Timetable, sleep_until};
@@ -30,6 +31,7 @@ pub(super) struct Night<'a> {
     pub(super) matches_per_s: f64,
     pub(super) crossings_per_s: f64,
     pub(super) ferry: Ferry<'a>,
+    pub(super) milestones: Milestones,
     pub(super) tally: Mutex<Tally>,
 }
 
@@ -41,6 +43,16 @@ impl Night<'_> {
         local: Option<&mut LocalCluster>,
     ) -> Result<Tally> {
         eprintln!("The night begins");
+        for (name, moment) in [
+            ("calm", self.times.calm.start),
+            ("lull", self.times.lull.start),
+            ("rollout", self.times.rollout.start),
+            ("zone_lost", self.times.faults.start),
+            ("zone_returns", self.times.zone_returns),
+            ("end", self.times.faults.end),
+        ] {
+            self.milestones.set(name, moment)?;
+        }
         std::thread::scope(|scope| {
             scope.spawn(|| self.repeat(self.matches_per_s, |key, due| self.play_match(key, due)));
             scope.spawn(|| {
@@ -76,6 +88,7 @@ impl Night<'_> {
                 Ok(())
             },
         )?;
+        self.milestones.pass("checked")?;
         Ok(self.tally.into_inner().expect("no holder panics"))
     }
 
@@ -124,6 +137,7 @@ impl Night<'_> {
         let in_matches =
             self.matches_per_s * self.match_length.as_secs_f64() * f64::from(self.template.players);
         tally.add("generators", 1.0);
+        tally.add("players_kept_out", 0.0);
         tally.add("worlds", self.realms.len() as f64);
         tally.add(
             "players",
@@ -160,6 +174,7 @@ impl Night<'_> {
                 &newer,
             )
         })?;
+        self.milestones.pass("rolled_out")?;
         let mut tally = Tally::default();
         tally.raise(
             "rollout_s",

@@ -31,6 +31,10 @@ const LAYOUT: [(&str, &[(&str, &str)]); 4] = [
             ("players", "at once"),
             ("worlds", "that last"),
             (
+                "players_kept_out",
+                "of worlds that had not filled 30 s after their last arrival; each is a miss",
+            ),
+            (
                 "misses",
                 "calls refused or unanswered after 5 s, and matches and crossings missed",
             ),

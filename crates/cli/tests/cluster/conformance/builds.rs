@@ -3,8 +3,7 @@
 use std::fs;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
-use std::process::{self, Command};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::process::Command;
 
 use reprise_types::{ErrorCode, wire};
 
@@ -33,11 +32,9 @@ pub(super) fn csharp_player() -> Command {
 }
 
 fn generate(language: &str) -> PathBuf {
-    // Some test runners give each test a process of its own, and others a thread.
-    static CALLS: AtomicUsize = AtomicUsize::new(0);
-    let name = format!("bindings/{}-{}", process::id(), CALLS.fetch_add(1, Relaxed));
+    // Tests that run side by side can have the same process id.
+    let name = format!("bindings/{:016x}", rand::random::<u64>());
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
-    _ = fs::remove_dir_all(&folder);
     generate_into(&folder, language);
     folder
 }

@@ -60,6 +60,9 @@ pub(crate) fn output(command: &mut Command) -> Result<String, String> {
     let output = command.output().unwrap();
     let said = match output.status.success() {
         true => Ok(String::from_utf8(output.stdout).unwrap()),
+        false if output.status.code().is_none() && output.stderr.is_empty() => {
+            Err(output.status.to_string())
+        }
         false => Err(String::from_utf8(output.stderr).unwrap()),
     };
     reprise_harness::note_for_wait(|| {
