@@ -97,7 +97,10 @@ impl Night<'_> {
         let mut tally = self.tally.lock().expect("no holder panics");
         match part {
             Ok(part) => tally.merge(part),
-            Err(error) => tally.findings.add(format!("{error:#}")),
+            Err(error) => {
+                tally.add("unchecked", 1.0);
+                tally.findings.add(format!("{error:#}"));
+            }
         }
     }
 
@@ -138,6 +141,7 @@ impl Night<'_> {
             self.matches_per_s * self.match_length.as_secs_f64() * f64::from(self.template.players);
         tally.add("generators", 1.0);
         tally.add("players_kept_out", 0.0);
+        tally.add("unchecked", 0.0);
         tally.add("worlds", self.realms.len() as f64);
         tally.add(
             "players",
