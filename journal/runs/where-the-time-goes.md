@@ -27,7 +27,7 @@ The hosts stole 12% of a typical node's time and 65% of the worst one's, so the 
 
 The 15 ms for a copy's upgrade is an estimate. Worlds are made 288 at a time, and each waits for several round trips, so the nodes mostly waited then. The directory's primary sent 72,000 packets a second, against 12,000 on a typical node, so more at once would have filled its link.
 
-Of the 1.6 cores that a node computed with when calm, the replicator had 0.38, background jobs 0.23, and accepting connections 0.21. The other 0.7 went to threads that did not last: gateways and the like were started and ended every few seconds, as worlds seemed heavy and then light again.
+Of the 1.6 cores that a node computed with when calm, the replicator had 0.38, background jobs 0.23, and accepting connections 0.21. The other 0.7 went to threads that did not last: gateways and the like were started and ended every few seconds, presumably as worlds seemed heavy and then light again.
 
 ### What it says to speed up
 

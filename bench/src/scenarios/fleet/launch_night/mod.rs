@@ -26,7 +26,7 @@ use super::atlas::insist;
 use super::realm::Realm;
 use super::{WORLDS_AT_ONCE, each, matches};
 use crate::Options;
-use crate::lanternfall::USUAL_PACE;
+use crate::lanternfall::{Game, USUAL_PACE};
 use crate::report::Report;
 use crate::venue::{Venue, cores};
 
@@ -157,22 +157,7 @@ impl Plan {
 
         eprintln!("Letting the players in");
         milestones.pass("entering")?;
-        let tally = Mutex::new(Tally::default());
-        let admit = |(place, realm): (usize, &Realm)| {
-            // Another machine plays for one world at a time, so it shares the largest.
-            let helpers = options.generators.iter().filter(|_| place == 0);
-            let mut game = realm.open(fleet, helpers.cloned().collect())?;
-            game.set_pace(self.rate)?;
-            if let Err(error) = game.wait_for_all() {
-                let absent = f64::from(realm.players.saturating_sub(game.players_present()?));
-                let mut tally = tally.lock().expect("no holder panics");
-                tally.add("players_kept_out", absent);
-                tally.add("misses", absent);
-                tally.trouble(format!("{} did not fill: {error}", realm.name));
-            }
-            Ok(game)
-        };
-        let games = each(busy.iter().enumerate(), WORLDS_AT_ONCE, admit)?;
+        let (games, tally) = self.admit(fleet, busy, &options.generators)?;
         milestones.pass("entered")?;
         let night = Night {
             plan: self,
@@ -188,6 +173,32 @@ impl Plan {
             tally,
         };
         night.live_through(games, module, venue.local.as_mut())
+    }
+
+    /// Lets the players in. Those who are not in time count as misses, and go on trying.
+    fn admit(
+        &self,
+        fleet: &Venue,
+        busy: &[Realm],
+        elsewhere: &[String],
+    ) -> Result<(Vec<Game>, Mutex<Tally>)> {
+        let tally = Mutex::new(Tally::default());
+        let admit = |(place, realm): (usize, &Realm)| {
+            // Another machine plays for one world at a time, so it shares the largest.
+            let helpers = elsewhere.iter().filter(|_| place == 0);
+            let mut game = realm.open(fleet, helpers.cloned().collect())?;
+            game.set_pace(self.rate)?;
+            if let Err(error) = game.wait_for_all() {
+                let absent = f64::from(realm.players.saturating_sub(game.players_present()?));
+                let mut tally = tally.lock().expect("no holder panics");
+                tally.add("players_kept_out", absent);
+                tally.add("misses", absent);
+                tally.trouble(format!("{} did not fill: {error}", realm.name));
+            }
+            Ok(game)
+        };
+        let games = each(busy.iter().enumerate(), WORLDS_AT_ONCE, admit)?;
+        Ok((games, tally))
     }
 }
 
