@@ -1,0 +1,54 @@
+# Where the time goes in a launch night of 250,000 players
+
+## The question
+
+**At full size, what is full first, and who is last?** One machine holds about 6,000 players of the night, on six nodes. It cannot show what 20,000 worlds do to the directory, what the largest worlds do to their three machines, or what a network of separate machines does to a zone's loss.
+
+The machines at hand carry about 65,000 packets a second each way, whatever their cores. A player needs about 20, so 250,000 need 77 nodes with every link full, and 115 with a zone lost. The smallest cluster that can answer is therefore 120 small nodes, and about as many machines for the players.
+
+## The answer, at 87592ab2
+
+**The night collapsed as the players entered, and never recovered.** When calm, 31% of calls were answered within a second, and 55% were missed. Every node's network was full, and much of what filled it was clients looking for a node.
+
+This is one run. It had 120 nodes of 4 cores in three zones, and 108 machines of 3 cores for the players. The build had no LTO or profile, and there was no TLS or archive. The shortest round trip was 2 ms.
+The hosts stole 12% of a typical node's time and 65% of the worst one's, so the latencies show a collapse and no more. The network is a tunnel, which took 1.5 of a node's 4 cores.
+
+    generator.sh kit out NUMBER 96 HOSTS --seed 7201 --players 250000 --rate 2 --seconds 240
+    sample.py FILE ...    # on every machine
+    table.py FOLDER
+
+| Phase | The limit, and how it is counted | Half of the generators | 90% | The last | The tail | A typical node up to the 90%, in cores of its 4 | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Making 20,000 worlds, with 50 GB | 20 s: the nodes' 9,700 core-seconds of work, on all 480 cores | 75 s | 92 s | 132 s | 40 s | Computing 0.9; the tunnel 0.5; stolen 0.4; **idle 2.1.** A flush took 1.4 ms | Slower machines: the last three generators had 1.0 to 1.2 of their 3 cores stolen, against 0.2 |
+| Entering | 5 s: the largest world's players arrive 1 ms apart, or half that when two machines share them. The packets need under 1 s | 99 s | 122 s | 170 s | 48 s | Computing 1.7; the tunnel 1.4; stolen 0.5; idle 0.5. **69,000 packets and 1,800 new connections a second** | Waiting for the nodes: 713 worlds had not filled after 30 s. The last generators also had 0.9 to 1.7 cores stolen |
+| The rollout to 20,000 worlds | 4 s: 500 copies on a node, at about 15 ms each, on the 2 cores left to it | 351 s | 378 s | 386 s | 8 s | Computing 1.6; the tunnel 1.4; stolen 0.5; idle 0.5 | All were slow alike. It ran through the collapse and the zone's loss |
+| A call, when calm | 7 ms: a round trip to the node and one to a replica, and two flushes | **Typical: missed.** The quickest tenth took up to 320 ms | | **Slowest 1%: missed.** The longest wait was 491 s | | Computing 1.6; the tunnel 1.5; stolen 0.5; idle 0.4. **81,000 packets and 2,400 new connections a second.** A flush took 7 ms, and a round trip 24 | Waiting for a node that would keep the player. A typical node had 500 players, of its share of 2,080 |
+| A call, from the zone's loss on | 160 ms more, for the peers' time-out | Typical: missed. 23% took under a second | | Missed | | The same as when calm | The same. The loss changed little |
+
+The 15 ms for a copy's upgrade is an estimate. Worlds are made 288 at a time, and each waits for several round trips, so the nodes mostly waited then. The directory's primary sent 72,000 packets a second, against 12,000 on a typical node, so more at once would have filled its link.
+
+Of the 1.6 cores that a node computed with when calm, the replicator had 0.38, background jobs 0.23, and accepting connections 0.21. The other 0.7 went to threads that did not last: gateways and the like were started and ended every few seconds, presumably as worlds seemed heavy and then light again.
+
+### What it says to speed up
+
+1. **Finding a node.** Every node accepted the same 2,400 connections a second, whatever worlds it had, from the first seconds to the last. That is 290,000 in all. Each player knew all 120 addresses, and backed off from each by itself, so the cost of one lost connection grew with the cluster.
+2. **Answers to slowness that add work.** Players lost their node 6.5 million times: 3.9 million because it seemed silent, 1.0 million by invitation, and 1.6 million because a copy stopped serving. A copy said 2.3 million times that its disk had stalled, and there were 396,000 elections. At a quarter of the pace the packets did not fall at all.
+3. **Work for each player.** At 900 players a core the night needs 280 cores, and the tunnel and the hosts left about 240. So it could not have been prompt here even with no collapse.
+
+Disks, memory and the directory were not the limit.
+
+### What was checked, and what was not
+
+85 of the 96 generators had finished their checks when the cluster was given back. They had 216,106 players, of whom 15,482 were not in 30 s after their last arrival.
+
+- **They counted 8,794 wrong answers, and the record cannot say that all were harmless.** Each generator kept only its first ten examples. All 850 are of matches that could not be read, 753 of them because no node had a copy, presumably since they had expired while their players could not reach them. About 50 for each generator fits that.
+- **One generator counted 4,668, and one duplicated action.** One call whose outcome the client reports as unknown, and which ran, would give just that, since the model cannot follow a world after it. But unknown outcomes were not listed, so this is a guess. A call that was reported as refused, and ran, would look the same.
+- **26 were counted as lost.** That count includes crossings that were not seen to arrive within 180 s, or whose outcome was unknown, and 77% of crossings missed. The two kinds were not kept apart.
+
+The harness now lists unknown outcomes, failed crossings and each difference from the model, and counts the checks that could not be made.
+
+### Mistakes in the method
+
+- Generators that were slow to see the last one arrive began their nights up to 80 s late. They now go by the agreed moment.
+- The zone lost its power 37 s after the first generator's time for it, and was away for 60 s. One more node rebooted 10 s into that.
+- The sampler adds up the threads that are alive, so it undercounts those that end.
