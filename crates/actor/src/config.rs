@@ -66,7 +66,7 @@ pub struct Member {
 pub struct Tuning {
     /// How often a node tells each peer that it is alive.
     pub ping_interval: Duration,
-    /// The silence after which a peer is taken for dead.
+    /// The silence after which a peer is taken for dead, if its link is short and has no queue.
     pub peer_timeout: Duration,
     /// How long to wait for a peer's answer before asking again.
     pub peer_retry: Duration,
@@ -138,6 +138,10 @@ pub struct Tuning {
     pub reader_rows_per_s: u64,
     /// How long calls may keep waiting for a world's thread and a gateway's before some are refused.
     pub queue_delay: Duration,
+    /// How far an executor may fall behind its log before its copy counts as slow. See [`lag_for`](Self::lag_for).
+    pub executor_lag: Duration,
+    /// A node with fewer players than this refuses no newcomer, however far behind it is.
+    pub least_full_players: usize,
     /// The calls that a gateway may always have in flight to a world, however long they wait.
     pub least_window: usize,
     /// A session that has lately had this many calls in flight waits where others would be refused.
@@ -209,6 +213,11 @@ impl Tuning {
             .clamp(2, 15_000) as usize
     }
 
+    /// The most that a slow link adds to `peer_timeout` leaves it shorter than the absence that drops sessions.
+    pub fn longest_peer_timeout(&self) -> Duration {
+        self.peer_timeout.max(self.node_lost * 3 / 4)
+    }
+
     /// With those that may have been placed late.
     pub fn most_awake_copies(&self) -> usize {
         self.awake_copies + self.awake_copies / 16 + SPARE_COPIES
@@ -253,6 +262,8 @@ impl Default for Tuning {
             probation: Duration::from_secs(30),
             reader_rows_per_s: 400_000,
             queue_delay: Duration::from_millis(50),
+            executor_lag: Duration::from_millis(160),
+            least_full_players: 200,
             least_window: 16,
             deep_pipeline: 16,
             lost_entries: 1 << 16,

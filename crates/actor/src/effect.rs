@@ -69,6 +69,8 @@ pub enum Effect {
     /// Opens a connection to each of a peer's addresses, only to see whether its machine is up, and reports
     /// [`ReplicatorEvent::Knocked`]. Only the replicator does this.
     Knock(NodeId, Vec<String>),
+    /// From now on, writes to peers at most once in this time, so that messages share packets. Only the replicator does this.
+    SpacePeerWrites(std::time::Duration),
     /// Appends to the log and flushes it, then reports [`ReplicatorEvent::Flushed`]. Several writes
     /// may share one flush and one report. Only the replicator does this.
     WriteLog {

@@ -41,6 +41,7 @@ pub struct Process {
     /// Held by the executor that is writing the parts of an import. A node has the memory for only one.
     pub importing: Mutex<()>,
     pub crowding: Crowding,
+    pub entrance: crate::Entrance,
     /// The clients that carry on when types grow, and those whose libraries are too old to.
     pub translating_clients: crate::Census,
     pub rigid_clients: crate::Census,

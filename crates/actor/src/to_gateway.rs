@@ -102,6 +102,8 @@ pub enum ToGateway {
     JoinedLane(Box<LaneChange>),
     /// The view actor has no timer, and asks to be sent some mail at this time.
     WakeViewsAt(Moment),
+    /// What the gateway proposed before this moment has been executed here, or lost.
+    Traced(Moment),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
 }

@@ -72,6 +72,8 @@ pub enum ReplicatorEvent {
 pub enum ToReplicator {
     /// Logs these, or loses them.
     Propose(Vec<Proposal>),
+    /// Gives this moment back to a gateway once all that it has proposed so far has been executed here, or lost.
+    Trace(crate::GatewayId, reprise_types::Moment),
     /// Tells the ticket's gateway when this copy has executed all that was committed before now.
     Sync(Ticket),
     /// A client has made a request of a match, which may need nothing else of the replicator.

@@ -1,7 +1,7 @@
 //! How many calls a gateway lets in when its world has more work than time.
 //!
-//! The sign of overload is how long entries wait for the executor, a view actor and this gateway,
-//! after they are committed. That leaves out elections, the network and the disks, whose delays refusing
+//! The sign of overload is the [`Lag`] of entries after they are committed.
+//! That leaves out elections, the network and the disks, whose delays refusing
 //! calls would not cure. Only a wait that stays long counts, since a burst drains by itself. The calls that a
 //! stall of the log has saved up may take longer to drain, so they are given longer.
 //!
@@ -10,24 +10,23 @@
 
 use std::time::Duration;
 
-use reprise_actor::Tuning;
+use reprise_actor::{Response, Tuning};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{MAX_STALL_DRAIN, PROMPT_DIVISOR, QUEUE_TIMEOUT_DELAYS, STALL_DRAIN_FACTOR};
+use crate::lag::Lag;
+use crate::limits::{MAX_STALL_DRAIN, PROMPT_DIVISOR, STALL_DRAIN_FACTOR};
 
 #[derive(Default)]
 pub(super) struct Admission {
-    /// How long the latest entries waited.
-    wait: Duration,
-    /// Since when every wait has been too long.
-    slow_since: Option<Moment>,
     /// When the latest entries were committed, and how long that was after those before.
     committed: (Moment, Duration),
     /// Until when a long wait is put down to a stall of the log.
     excused_until: Moment,
     /// While calls are being limited, when that ends unless there is more cause for it.
     limited_until: Option<Moment>,
+    /// Until when it is so full that newcomers must wait, since even a sender with no call in flight was refused.
+    full_until: Moment,
     period: Period,
     /// How many calls would keep the world just busy enough.
     window: usize,
@@ -43,27 +42,21 @@ struct Period {
 }
 
 impl Admission {
-    pub(super) fn wait(&self) -> Duration {
-        self.wait
+    pub(super) fn is_full(&self, now: Moment) -> bool {
+        now < self.full_until
     }
 
     pub(super) fn is_limiting(&self) -> bool {
         self.limited_until.is_some()
     }
 
-    /// Entries that were committed at `since` have reached this gateway.
-    pub(super) fn on_advance(&mut self, since: Moment, tuning: &Tuning, now: Moment) {
-        self.wait = now.since(since);
+    /// Entries have reached this gateway, and their wait is the latest of `lag`.
+    pub(super) fn on_advance(&mut self, lag: &Lag, tuning: &Tuning, now: Moment) {
+        let since = now - lag.wait();
         if since > self.committed.0 {
             self.committed = (since, since.since(self.committed.0));
         }
-        let is_slow = self.wait > tuning.queue_delay;
-        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
-
-        if self
-            .slow_since
-            .is_some_and(|since| now >= since.max(self.excused_until) + timeout(tuning))
-        {
+        if lag.calls_for(Response::LimitCalls, self.excused_until, tuning) {
             self.limited_until = Some(now + timeout(tuning));
         }
         self.limited_until.take_if(|until| *until <= now);
@@ -71,15 +64,15 @@ impl Admission {
     }
 
     /// A call that the latest entries answer was admitted this long ago.
-    pub(super) fn on_answer(&mut self, age: Duration) {
+    pub(super) fn on_answer(&mut self, lag: &Lag, age: Duration) {
         self.period.answers += 1;
-        let transit = age.saturating_sub(self.wait);
+        let transit = age.saturating_sub(lag.wait());
         self.period.transit += transit;
 
         // Nothing was committed while this call was on its way, which no caller can bring about in a busy world.
         let (committed_at, gap) = self.committed;
         let excuse = (gap.min(transit) * STALL_DRAIN_FACTOR).min(MAX_STALL_DRAIN);
-        if self.slow_since.is_none_or(|it| it >= committed_at) {
+        if (lag.late_since(Response::LimitCalls)).is_none_or(|it| it >= committed_at) {
             self.excused_until = self.excused_until.max(committed_at + excuse);
         }
     }
@@ -90,8 +83,8 @@ impl Admission {
     /// send most are refused first, and a flood takes nothing from a player who acts now and then.
     pub(super) fn admits(
         &mut self,
-        in_flight: usize,
-        own: usize,
+        lag: &Lag,
+        (in_flight, own): (usize, usize),
         tuning: &Tuning,
         now: Moment,
     ) -> bool {
@@ -102,8 +95,11 @@ impl Admission {
         }
         reached("node: an overloaded gateway refuses a call");
         // Limiting keeps the wait near its target. Far below that, it is not the world that holds calls up.
-        if self.wait > tuning.queue_delay / PROMPT_DIVISOR {
+        if lag.wait() > tuning.queue_delay / PROMPT_DIVISOR {
             self.limited_until = Some(now + timeout(tuning));
+            if own == 0 {
+                self.full_until = now + timeout(tuning);
+            }
         }
         false
     }
@@ -126,8 +122,8 @@ impl Admission {
     }
 }
 
-pub(super) fn timeout(tuning: &Tuning) -> Duration {
-    tuning.queue_delay * QUEUE_TIMEOUT_DELAYS
+fn timeout(tuning: &Tuning) -> Duration {
+    tuning.patience_for(Response::LimitCalls)
 }
 
 #[cfg(test)]
@@ -142,6 +138,7 @@ mod tests {
     /// A world that runs 100 calls a millisecond, once they have been committed.
     struct Model {
         admission: Admission,
+        lag: Lag,
         tuning: Tuning,
         now: Moment,
         transit: Duration,
@@ -158,6 +155,7 @@ mod tests {
         fn new(transit_ms: u64) -> Self {
             Self {
                 admission: Admission::default(),
+                lag: Lag::default(),
                 tuning: Tuning::default(),
                 now: Moment(0),
                 transit: Duration::from_millis(transit_ms),
@@ -173,7 +171,7 @@ mod tests {
             let (in_flight, own) = (self.queue.len(), self.own[sender]);
             if self
                 .admission
-                .admits(in_flight, own, &self.tuning, self.now)
+                .admits(&self.lag, (in_flight, own), &self.tuning, self.now)
             {
                 self.queue.push_back((sender, self.now));
                 self.own[sender] += 1;
@@ -188,9 +186,10 @@ mod tests {
                 let commit = |at: Moment| self.stalled_until.max(at + self.transit);
                 let is_committed = |call: &mut (_, Moment)| commit(call.1) <= self.now;
                 if let Some((sender, at)) = self.queue.pop_front_if(is_committed) {
-                    self.admission
-                        .on_advance(commit(at), &self.tuning, self.now);
-                    self.admission.on_answer(self.now.since(at));
+                    let (lag, tuning, now) = (&mut self.lag, &self.tuning, self.now);
+                    lag.add(now.since(commit(at)), tuning, now);
+                    self.admission.on_advance(lag, tuning, now);
+                    self.admission.on_answer(lag, now.since(at));
                     self.own[sender] -= 1;
                     self.answered += 1;
                 }
@@ -220,8 +219,9 @@ mod tests {
             model.play(3000, 200, 0);
 
             assert_eq!(model.answered, 3000 * CALLS_PER_STEP);
+            assert!(model.admission.is_full(model.now));
             let longest = model.transit + 3 * model.tuning.queue_delay;
-            assert!(model.admission.wait() < longest);
+            assert!(model.lag.wait() < longest);
 
             model.play(2000, 50, 0);
             assert!(!model.admission.is_limiting());
@@ -237,6 +237,7 @@ mod tests {
 
         assert!(model.refused[0] > 0);
         assert_eq!(model.refusals(), model.refused[0]);
+        assert!(!model.admission.is_full(model.now), "newcomers must wait");
     }
 
     #[test]
@@ -249,8 +250,9 @@ mod tests {
         let (admission, tuning) = (&mut model.admission, &model.tuning);
         let admitted = (1..=20).map(|tenth| {
             let now = model.now + STEP * 100 * tenth;
-            admission.on_advance(now, tuning, now);
-            admission.admits(30_000, 0, tuning, now)
+            model.lag.add(Duration::ZERO, tuning, now);
+            admission.on_advance(&model.lag, tuning, now);
+            admission.admits(&model.lag, (30_000, 0), tuning, now)
         });
         assert_eq!(Vec::from_iter(admitted)[10..], [true; 10]);
     }
@@ -278,7 +280,7 @@ mod tests {
         assert_eq!(model.refusals(), 0);
 
         model.play(3000, 37, 0);
-        assert!(model.admission.wait() < model.tuning.queue_delay);
+        assert!(model.lag.wait() < model.tuning.queue_delay);
         assert!(model.refusals() == 0, "calls were refused after the stall");
     }
 
@@ -288,12 +290,12 @@ mod tests {
         let mut model = Model::new(5);
         model.play(1000, 20, 0);
         for step in 0..10_000 {
-            if model.own[0] == 0 && model.admission.wait() <= model.tuning.queue_delay {
+            if model.own[0] == 0 && model.lag.wait() <= model.tuning.queue_delay {
                 (0..90_000).for_each(|_| model.send(0));
             }
             (0..20).for_each(|it| model.send(1 + (step * 20 + it) % 99_999));
             model.work();
-            let wait = model.admission.wait();
+            let wait = model.lag.wait();
             assert!(
                 step < 3000 || wait < 3 * model.tuning.queue_delay,
                 "{wait:?}"

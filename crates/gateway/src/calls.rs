@@ -1,7 +1,7 @@
 //! A session's calls, from their admission to their answer.
 //!
 //! The way to the log is unreliable, so the gateway keeps each call and proposes it again when the
-//! primary changes or nothing comes back. Its client notices no failover but its own node's.
+//! primary changes or the call proves lost. Its client notices no failover but its own node's.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +32,10 @@ pub(super) struct Calls {
     deep_until: Moment,
     /// When a call was last proposed or answered.
     retry: Retry,
+    /// When those that are unanswered were last proposed again.
+    repeated_at: Moment,
+    /// Whether some have yet to be proposed, since they came while the copy was cut off.
+    has_kept_calls: bool,
 }
 
 struct Unanswered {
@@ -56,6 +60,8 @@ impl Calls {
             acknowledged: Sequence(0),
             deep_until: Moment::default(),
             retry: Retry::default(),
+            repeated_at: Moment::default(),
+            has_kept_calls: false,
         }
     }
 
@@ -146,7 +152,11 @@ impl Calls {
         };
         self.unanswered.insert(place, call);
         let proposal = payer.propose(self.input(place, invocation));
-        route.proposals.push(proposal.clone());
+        if route.holds_players() {
+            self.has_kept_calls = true;
+        } else {
+            route.proposals.push(proposal.clone());
+        }
         self.unanswered[place].proposal = Some(proposal);
         Ok(())
     }
@@ -196,6 +206,16 @@ impl Calls {
         sequence > self.acknowledged
     }
 
+    /// When the first unanswered call was last proposed.
+    pub(super) fn proposed_at(&self) -> Moment {
+        let admitted_at = self.unanswered.front().map(|it| it.admitted_at);
+        admitted_at.unwrap_or_default().max(self.repeated_at)
+    }
+
+    pub(super) fn has_kept_calls(&self) -> bool {
+        self.has_kept_calls
+    }
+
     pub(super) fn is_overdue(&self, first_wait: Duration, now: Moment) -> bool {
         self.retry.is_due(self.retry.backoff(first_wait), now)
     }
@@ -216,12 +236,14 @@ impl Calls {
     }
 
     pub(super) fn propose_again(&mut self, route: &mut WorldRoute, now: Moment) {
-        if !self.is_empty() && self.is_intact() {
+        self.has_kept_calls = route.holds_players();
+        if !self.has_kept_calls && !self.is_empty() && self.is_intact() {
             reached("node: a gateway proposes calls again");
             route
                 .proposals
                 .extend((0..self.unanswered.len()).map(|place| self.repeat(place)));
             self.retry.on_attempt(now);
+            self.repeated_at = now;
         }
     }
 

@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{Invitation, Ticket, ToReplicator};
+use reprise_actor::{Invitation, Ticket};
 use reprise_api::Route;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, Identity, Moment, NodeId, WorldId};
 
 use super::Gateway;
-use crate::limits::{LEAST_STAY_TIMEOUTS, PLAYERS_FOR_FULL_NOTICE, SLOW_WAITS_PER_TIMEOUT};
+use crate::limits::{LEAST_STAY_TIMEOUTS, PLAYERS_FOR_FULL_NOTICE};
 
 /// When each player who has been given notice is to go.
 #[derive(Default)]
@@ -29,21 +29,6 @@ impl ClientDrain {
 }
 
 impl Gateway {
-    /// Tells the replicator if changes keep reaching this gateway late, so that peers can help.
-    pub(super) fn note_wait(&mut self, world: WorldId) {
-        let (route, now) = (self.routes.get(world), self.now);
-        let timeout = self.process.config.tuning.peer_timeout;
-        let is_slow = route.admission.wait() > timeout / SLOW_WAITS_PER_TIMEOUT;
-        route.slow_since = is_slow.then(|| route.slow_since.unwrap_or(now));
-        let standing_wait = route.standing_wait.add(route.admission.wait(), now);
-        if (route.slow_since.take_if(|since| now >= *since + timeout)).is_some() {
-            self.tell_replicator(world, ToReplicator::Slow);
-        }
-        if let Some(wait) = standing_wait {
-            self.tell_replicator(world, ToReplicator::StandingWait(wait));
-        }
-    }
-
     /// Passes a peer's invitation on to players drawn at random. It closes no connection, since a
     /// client that knows no other node would only come back.
     pub(super) fn on_invited(

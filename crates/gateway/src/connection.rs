@@ -476,6 +476,7 @@ impl Gateway {
                 ..
             } = *player;
             self.count_closed(unsent);
+            self.process.entrance.on_departure();
             (self.process.addresses).note_departure(world, principal, self.now);
             self.routes
                 .get(world)

@@ -52,8 +52,8 @@ impl Recipients {
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
         self.routes.get(world).position = advance.position;
-        self.note_delay(world, advance);
-        self.note_wait(world);
+        self.note_lag(world, advance.waiting_since);
+        self.report_overload(world);
         self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
         let slots = self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes);
         self.write_soon(slots, advance.waiting_since);
@@ -75,11 +75,8 @@ impl Gateway {
         }
     }
 
-    fn note_delay(&mut self, world: WorldId, advance: &Advance) {
-        let (route, tuning) = (self.routes.get(world), &self.process.config.tuning);
-        (route.admission).on_advance(advance.waiting_since, tuning, self.now);
-        route.backlog.add(advance.waiting_since);
-
+    fn report_overload(&mut self, world: WorldId) {
+        let route = self.routes.get(world);
         let is_refusing = route.admission.is_limiting();
         if std::mem::replace(&mut route.is_reported_overloaded, is_refusing) != is_refusing {
             self.effects

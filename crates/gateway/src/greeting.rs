@@ -10,9 +10,10 @@ use reprise_actor::{DirectorySnapshot, Payer, Proposal, ToReplicator, unknown_wo
 use reprise_api::Route;
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
-use reprise_limits::{Principal, Retry};
+use reprise_limits::Principal;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::limits::MAX_GREETING_BYTES;
+use reprise_types::probe::reached;
 use reprise_types::protocol::{
     HASHING_MINOR, HeldRows, MINOR, NEWEST_MINOR, ServerMessage, Subscribe, Welcome,
 };
@@ -44,7 +45,8 @@ pub(super) struct Greeting {
     may_call: bool,
     /// Set once the claim is on its way.
     world: Option<WorldId>,
-    pub retry: Retry,
+    /// When that was last proposed.
+    pub proposed_at: Moment,
     /// The view that it has asked for without waiting to be welcomed, which saves it a round trip.
     early_view: Option<(Subscribe, Option<HeldRows>)>,
 }
@@ -65,7 +67,7 @@ impl Greeting {
             has_awaited_module: false,
             may_call: false,
             world: None,
-            retry: Retry::default(),
+            proposed_at: now,
             early_view: None,
         }
     }
@@ -87,7 +89,8 @@ impl Greeting {
         Some((world, payer.propose(Input::Abandon(Box::new(attach)))))
     }
 
-    pub(super) fn propose(&self, route: &mut WorldRoute) {
+    pub(super) fn propose(&mut self, route: &mut WorldRoute, now: Moment) {
+        self.proposed_at = now;
         if let Some(attach) = self.attach.clone() {
             let payer = Payer::new(attach.identity, self.address);
             let payer = route.for_hook(payer, Trigger::Connect);
@@ -225,14 +228,28 @@ impl Gateway {
         }
         let is_new =
             (greeting.attach.as_ref()).is_some_and(|it| matches!(it.claim, Claim::Open { .. }));
+        if is_new && !caller.is_administrator() {
+            let is_crowded = self
+                .process
+                .entrance
+                .is_crowded(&self.process.config.tuning);
+            let admitted = match route.admission.is_full(self.now) && is_crowded {
+                true => Err(self.process.entrance.turn_away(self.now)),
+                false => self.process.entrance.admit(self.now),
+            };
+            if let Err(wait) = admitted {
+                reached("node: a newcomer is told when to come back");
+                let error = ErrorCode::Overloaded.because("this node is full; wait for your turn");
+                return self.close(slot, error.retry_after(wait));
+            }
+        }
         if !(self.process.addresses).admit_session(world, caller, is_new, self.now) {
             let problem = "the sessions that guests of your address have left take too much room";
             let error = ErrorCode::Overloaded.because(problem);
             return self.close(slot, error.retry_after(EXPIRY_STEP));
         }
         greeting.world = Some(world);
-        greeting.retry.restart(self.now);
-        greeting.propose(route);
+        greeting.propose(route, self.now);
     }
 
     /// Closes the connections of the administrators whom the directory has just ceased to list.
@@ -326,6 +343,7 @@ impl Gateway {
             queries_in_flight: 0,
             queries: Default::default(),
         }));
+        self.process.entrance.on_welcome();
         self.schedule_heartbeat(slot);
         self.hurry(slot);
         if let Some((subscribe, held)) = early_view

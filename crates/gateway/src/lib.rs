@@ -8,12 +8,14 @@ mod calls;
 mod client_drain;
 mod closed_worlds;
 mod connection;
+mod cut_off;
 mod events;
 mod fan_out;
 mod flow_control;
 mod forgetting;
 mod greeting;
 mod heartbeat;
+mod lag;
 mod leases;
 mod limits;
 mod outbox;
@@ -28,7 +30,6 @@ mod schedule;
 mod shedding;
 mod signatures;
 mod spares;
-mod standing_wait;
 mod switch;
 mod unsent;
 mod view;
@@ -92,6 +93,7 @@ pub struct Gateway {
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     client_drain: ClientDrain,
+    late_worlds: lag::LateWorlds,
     unready: UnreadyCopies,
     spares: Spares,
 }
@@ -222,6 +224,7 @@ impl Gateway {
             in_sockets: InSockets::default(),
             sweep_at: None,
             client_drain: ClientDrain::default(),
+            late_worlds: Default::default(),
             unready: UnreadyCopies::default(),
             spares: Spares::default(),
         }
@@ -239,6 +242,7 @@ impl Gateway {
             ToGateway::WakeViewsAt(at) => self.rounds.wake_views_at(world, at),
             ToGateway::Link(peer, is_up) => self.on_link(peer, is_up),
             ToGateway::Listed(directory) => self.on_listed(directory),
+            ToGateway::Traced(asked_at) => self.routes.get(world).traced_before = asked_at,
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(catalog_version, _)
                 if catalog_version < self.routes.get(world).catalog_version => {}
@@ -283,9 +287,18 @@ impl Gateway {
         let old = self.routes.get(world).status.replace(status.clone());
         self.tell_spares(world);
 
+        let held_players = old.as_ref().is_some_and(|it| it.holds_players);
+        let is_back = held_players && status.refusal.is_none();
+        if is_back {
+            self.release_players(world);
+        }
         if let Some(refusal) = &status.refusal {
             let notice = |status: &Status| status.refusal.as_ref().map(|_| status.notice);
-            if old.as_ref().and_then(notice) != notice(&status) {
+            if status.holds_players {
+                if !held_players {
+                    self.hold_players(world, refusal);
+                }
+            } else if held_players || old.as_ref().and_then(notice) != notice(&status) {
                 self.give_notice(world, status.notice, refusal);
             }
             if !status.has_state {
@@ -297,6 +310,8 @@ impl Gateway {
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);
+        } else if held_players && !status.holds_players {
+            self.propose_kept_calls(world);
         }
     }
 
@@ -308,9 +323,13 @@ impl Gateway {
                 .get_mut(&world)
                 .expect("it was visited");
             let inputs = std::mem::take(&mut route.proposals);
+            let needs_trace = std::mem::take(&mut route.needs_trace);
             if !inputs.is_empty() {
                 self.tell_replicator(world, ToReplicator::Propose(inputs));
                 self.keep_sweeping();
+            }
+            if needs_trace {
+                self.tell_replicator(world, ToReplicator::Trace(self.id, self.now));
             }
         }
     }

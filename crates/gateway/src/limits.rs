@@ -6,14 +6,10 @@ use std::time::Duration;
 pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 /// The bytes of their arguments.
 pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
-/// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
-/// failover, a publish or a pause makes a queue too, but one that drains.
-pub(crate) const QUEUE_TIMEOUT_DELAYS: u32 = 10;
-/// A refusal does not prolong that while entries wait less than one part in this many of the delay.
+/// A refusal does not prolong a limit on calls while entries wait less than one part in this many of `Tuning::queue_delay`.
 pub(crate) const PROMPT_DIVISOR: u32 = 4;
-/// A world's primary is told when all of its changes have waited longer than this, for a whole period.
-pub(crate) const LEAST_STANDING_WAIT: Duration = Duration::from_millis(5);
-pub(crate) const STANDING_WAIT_PERIOD: Duration = Duration::from_millis(20);
+/// A few worlds that are late may each have a full thread of their own, on a node that has room.
+pub(crate) const LEAST_LATE_WORLDS: usize = 4;
 /// The queue that a stall of the log leaves may take this many times as long to drain, up to a limit.
 pub(crate) const STALL_DRAIN_FACTOR: u32 = 3;
 pub(crate) const MAX_STALL_DRAIN: Duration = Duration::from_secs(5);
@@ -45,9 +41,6 @@ pub(crate) const PLAYERS_FOR_FULL_NOTICE: usize = 500;
 /// A player is invited nowhere for this many of `Tuning::peer_timeout` after their welcome. One who has
 /// just lost a node may still be waiting for their answers, and would have to start again.
 pub(crate) const LEAST_STAY_TIMEOUTS: u32 = 6;
-/// Changes are late once they take one part in this many of `Tuning::peer_timeout` to reach a gateway.
-/// That is sooner than any call is refused for it.
-pub(crate) const SLOW_WAITS_PER_TIMEOUT: u32 = 4;
 /// The pings in a row that a client may leave unanswered, each for a `Tuning::heartbeat_interval`.
 pub(crate) const MAX_UNANSWERED_PINGS: u8 = 3;
 /// How late a client's check may be, if nothing wakes its gateway sooner.

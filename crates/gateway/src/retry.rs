@@ -1,6 +1,11 @@
 //! Proposing inputs again, and giving up on what has waited too long.
+//!
+//! No wait shows that an input is lost, and on a full network its repeat would only queue behind it. So a gateway that has
+//! waited a while has its inputs traced, and repeats those that have no answer once the trace has come back.
 
-use reprise_types::{ErrorCode, Position, WorldId};
+use std::time::Duration;
+
+use reprise_types::{ErrorCode, Moment, Position, WorldId};
 
 use super::connection::{Stage, too_slow};
 use super::world_route::WorldRoute;
@@ -24,7 +29,7 @@ impl Gateway {
             .filter(|(_, it)| it.world() == Some(world))
         {
             match &mut connection.stage {
-                Stage::Greeting(greeting) => greeting.propose(route),
+                Stage::Greeting(greeting) => greeting.propose(route, self.now),
                 Stage::Playing(player) => player.calls.propose_again(route, self.now),
             }
         }
@@ -35,6 +40,15 @@ impl Gateway {
                 .map(|parting| parting.detach.clone()),
         );
         self.with_api(|api| api.resume_requests(world));
+    }
+
+    pub(super) fn propose_kept_calls(&mut self, world: WorldId) {
+        for slot in self.players_of(world) {
+            let calls = &mut self.connections[slot].player().calls;
+            if calls.has_kept_calls() {
+                calls.propose_again(self.routes.get(world), self.now);
+            }
+        }
     }
 
     pub(super) fn sweep(&mut self) {
@@ -52,7 +66,7 @@ impl Gateway {
     /// Each sweep returns whether anything still waits.
     fn sweep_connections(&mut self) -> bool {
         let (tuning, now) = (&self.process.config.tuning, self.now);
-        let mut is_waiting = false;
+        let (mut is_waiting, gap) = (false, tuning.input_retry / SWEEPS_PER_RETRY);
         let (mut expired, mut paused) = (Vec::new(), Vec::new());
 
         for (slot, connection) in &mut self.connections {
@@ -74,19 +88,23 @@ impl Gateway {
                 }
                 Stage::Greeting(greeting) => {
                     is_waiting = true;
-                    if let Some(world) = greeting.world()
-                        && greeting.retry.is_due(tuning.input_retry, now)
+                    let Some(route) = greeting.world().map(|it| self.routes.get(it)) else {
+                        continue;
+                    };
+                    if route.has_traced(greeting.proposed_at, gap, now)
+                        && now >= greeting.proposed_at + tuning.input_retry
                     {
-                        greeting.retry.on_attempt(now);
-                        greeting.propose(self.routes.get(world));
+                        greeting.propose(route, now);
                     }
                 }
                 Stage::Playing(player) if !player.calls.is_empty() => {
                     is_waiting = true;
-                    // A call that is only queueing is not lost, and repeating it lengthens the queue.
+                    // An answer may still be on its way here, and a call may be waiting for its turn at the primary.
                     let route = self.routes.get(player.world);
-                    let retry = tuning.input_retry + route.admission.wait() * 2;
-                    if player.calls.is_overdue(retry, now) {
+                    let retry = tuning.input_retry + route.lag.wait() * 2;
+                    if route.has_traced(player.calls.proposed_at(), gap, now)
+                        && player.calls.is_overdue(retry, now)
+                    {
                         player.calls.propose_again(route, now);
                         if !player.calls.is_intact() {
                             let problem = "this node's memory has corrupted a call; reconnect";
@@ -126,6 +144,13 @@ impl Gateway {
 }
 
 impl WorldRoute {
+    /// Whether an input has been executed here or lost. If that is not known `patience` after it was proposed, it asks.
+    fn has_traced(&mut self, proposed_at: Moment, patience: Duration, now: Moment) -> bool {
+        let has_traced = proposed_at < self.traced_before;
+        self.needs_trace |= !has_traced && now >= proposed_at + patience;
+        has_traced
+    }
+
     /// A parting that comes too late is not answered, so each is given up in the end. But its tries count only while
     /// this copy's `position` moves, since a world that commits nothing may yet lose them all.
     fn repeat_partings(&mut self, position: Position) {

@@ -8,12 +8,11 @@ use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use reprise_actor::ToViews;
+use reprise_actor::{Response, ToViews};
 use reprise_types::probe::reached;
 use reprise_types::{ErrorCode, Moment};
 
 use super::Gateway;
-use super::admission::timeout;
 use crate::limits::SHED_DIVISOR;
 
 /// A gateway takes all its mail at each turn, so the time that the mail spans is how long the last
@@ -47,13 +46,14 @@ impl Gateway {
             let turn = route
                 .and_then(|it| it.backlog.end_turn())
                 .unwrap_or_default();
-            full.extend((turn > tuning.queue_delay).then_some(*world));
-            is_swamped |= turn > timeout(tuning);
+            full.extend((turn > tuning.lag_for(Response::LimitCalls)).then_some(*world));
+            is_swamped |= turn > tuning.lag_for(Response::CloseWatchers);
         }
         for world in full {
             self.tell_view_actor(world, ToViews::GatewayFull);
         }
         if is_swamped {
+            (self.process.entrance).on_full(&self.process.config.tuning, self.now);
             self.shed();
         }
     }
@@ -68,7 +68,7 @@ impl Gateway {
 
         let error = ErrorCode::Overloaded
             .because("this node cannot keep up, and your view is among its costliest");
-        let error = error.retry_after(timeout(&self.process.config.tuning));
+        let error = error.retry_after(self.process.config.tuning.lag_for(Response::CloseWatchers));
         for (bytes, slot) in costs {
             if excess == 0 {
                 return;

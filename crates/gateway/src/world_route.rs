@@ -13,10 +13,10 @@ use reprise_types::upgrade::Standing;
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Trigger};
 
 use super::admission::Admission;
+use super::lag::Lag;
 use super::pacing::Lanes;
 use super::shedding::Backlog;
 use super::signatures::ChangedReducers;
-use super::standing_wait::StandingWait;
 use crate::limits::{FEW_CALLS, MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
 
 #[derive(Default)]
@@ -33,19 +33,21 @@ pub(super) struct WorldRoute {
     pub lanes: Lanes,
     /// For the replicator, at the next poll.
     pub proposals: Vec<Proposal>,
+    /// Whether to ask it then for a trace, behind those.
+    pub needs_trace: bool,
+    /// Whatever was proposed before this has been executed here, or lost.
+    pub traced_before: Moment,
     pub in_flight: InFlight,
     /// Held by each HTTP call that is in flight, so that they can be counted.
     pub requests: Arc<()>,
     /// The key that it gave the last HTTP call that came with none.
     pub last_key: Option<u128>,
     pub admission: Admission,
-    pub standing_wait: StandingWait,
+    pub lag: Lag,
     /// Whether the operator was last told that calls are being refused.
     pub is_reported_overloaded: bool,
     /// How far the changes that this gateway has been given go.
     pub position: Position,
-    /// Since when they have all come late, and the replicator has not been told.
-    pub slow_since: Option<Moment>,
     pub backlog: Backlog,
     pub traffic: Arc<Traffic>,
     /// Closed connections whose sessions the world still takes for attached.
@@ -86,6 +88,11 @@ impl WorldRoute {
         self.status
             .as_ref()
             .is_some_and(|status| status.primary.is_some())
+    }
+
+    /// Whether its players' calls wait here, since the copy is cut off or has yet to catch up after that.
+    pub(super) fn holds_players(&self) -> bool {
+        self.status.as_ref().is_some_and(|it| it.holds_players)
     }
 
     /// The payer, for an input that runs the module's reducer for `trigger` if it has one.
@@ -192,12 +199,12 @@ impl Route for WorldRoute {
 
         // An owner who queues up work while no one else is waiting hurts no one.
         if (caller.is_owner() && own == in_flight)
-            || (!is_outrun && self.admission.admits(in_flight, own, tuning, now))
+            || (!is_outrun && (self.admission).admits(&self.lag, (in_flight, own), tuning, now))
         {
             return Ok(());
         }
         let error = ErrorCode::Overloaded.because("the world has more work than time");
-        Err(error.retry_after(self.admission.wait() + tuning.queue_delay))
+        Err(error.retry_after(self.lag.wait() + tuning.queue_delay))
     }
 
     fn requests_in_flight(&self) -> usize {
@@ -205,7 +212,7 @@ impl Route for WorldRoute {
     }
 
     fn on_answer(&mut self, age: Duration) {
-        self.admission.on_answer(age);
+        self.admission.on_answer(&self.lag, age);
         self.traffic.latency.record(age);
     }
 }

@@ -7,8 +7,10 @@ mod pool;
 mod principal;
 mod rate;
 mod retry;
+mod standing_lag;
 
 pub use pool::{Leaving, MemoryPool, Overdraft, PoolLimits, PoolPermit, Share};
 pub use principal::{Class, Principal, ShareId};
 pub use rate::{Meter, RateLimiter};
 pub use retry::{Alarm, MAX_RETRY_WAIT, Retry};
+pub use standing_lag::StandingLag;

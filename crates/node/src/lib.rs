@@ -111,6 +111,7 @@ impl Node {
             boot,
             life: recovered.life,
             refusals: Refusals::default(),
+            entrance: Default::default(),
             waiting_writes: waiting_writes.clone(),
             metrics: Arc::default(),
             runtime,

@@ -332,3 +332,22 @@ pub(crate) const MATCHES_PER_LIST: usize = 4096;
 /// How many jobs remove their archives at once, and how many each removes.
 pub(crate) const ERASING_JOBS: usize = 6;
 pub(crate) const MATCHES_PER_ERASING_JOB: usize = 4;
+
+/// A link's round trip is the least of so many pings in a row.
+pub(crate) const PINGS_PER_PERIOD: u32 = 5;
+/// A queue that is long drops packets, and TCP waits ever longer to send one again. So a link may be silent for this
+/// many times as long as its pings queue, beside `Tuning::peer_timeout`.
+pub(crate) const QUEUES_PER_TIMEOUT: u32 = 6;
+/// How soon a long round trip stops counting towards that.
+pub(crate) const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(100);
+/// And a wait for every link at once, after which they come back one by one.
+pub(crate) const COMMON_WAIT_HALF_LIFE: Duration = Duration::from_millis(150);
+/// A queue that never empties is taken for a longer path, by one part in this many of the time that it has stood.
+pub(crate) const PATH_DRIFT_DIVISOR: u32 = 1000;
+/// The bounds on the time between two writes to a watcher, while the network is full.
+pub(crate) const LEAST_WRITE_SPACING: Duration = Duration::from_millis(50);
+pub(crate) const MAX_WRITE_SPACING: Duration = Duration::from_millis(500);
+/// It shrinks by one part in this many in each period that has no queue, and so by half in 2 s.
+pub(crate) const SPACING_DECAY_DIVISOR: u32 = 30;
+/// Writes to a peer are spaced by one part in this many of that. A call waits for up to four of them.
+pub(crate) const PEER_SPACING_DIVISOR: u32 = 40;

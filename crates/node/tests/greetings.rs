@@ -1,5 +1,7 @@
 //! What a gateway does with a hello or a read for a copy that has started asleep. On real nodes that lasts only milliseconds.
 
+#[path = "greetings/full_nodes.rs"]
+mod full_nodes;
 #[path = "greetings/overdue_matches.rs"]
 mod overdue_matches;
 mod rig;
@@ -346,6 +348,7 @@ fn asleep() -> Status {
         primary: Some(NodeId(1)),
         refusal: None,
         notice: Duration::ZERO,
+        holds_players: false,
         is_cut_off: false,
         serves_local_reads: false,
         is_closed_elsewhere: false,

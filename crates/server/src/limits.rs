@@ -97,8 +97,11 @@ pub(crate) const KNOCK_PROBES: u32 = 2;
 pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
 /// A link whose window is full says so at each upkeep, for as long as it has heard its peer this lately.
 pub(crate) const LINK_HEARING: Duration = Duration::from_millis(60);
-/// The silence, or the length of a handshake, after which a link is replaced.
-pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A handshake may go this long without a step, and take this long in all.
+pub(crate) const HANDSHAKE_STEP_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const PEER_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The silence after which a link is replaced. It is longer than any that the replicator allows a slow link.
+pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What may wait for a client's socket. A gateway gives up on a slow reader long before this.
 pub(crate) const CLIENT_BACKLOG_BYTES: usize = 256 << 20;

@@ -1,4 +1,4 @@
-//! The links between nodes, which delay, lose, repeat and reorder messages, and can be cut.
+//! The links between nodes, which delay, lose, repeat and reorder messages, and can be cut or full.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,6 +32,47 @@ pub(crate) enum Cut {
 struct Link {
     order: Fifo,
     cuts: Vec<(Cut, Range<Moment>)>,
+    /// When the last packet left, or is to, and when it had passed the queues. Messages that leave together share one.
+    packet: (Moment, Moment),
+}
+
+/// TCP's least wait before it sends a dropped packet again.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+/// A limit on a node's packets, each way, to and from its peers and its clients.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cap {
+    pub(crate) packets_per_s: u32,
+    /// A packet that would wait longer is dropped, and holds up its connection until it has been sent again.
+    pub(crate) queue: Duration,
+    pub(crate) until: Moment,
+}
+
+/// Which of a node's two queues a packet joins.
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    Out,
+    In,
+}
+
+/// Each node that has a cap, and until when each of its queues is busy.
+#[derive(Default)]
+struct Caps(BTreeMap<NodeId, (Cap, [Moment; 2])>);
+
+impl Caps {
+    /// When a packet that joins a queue now has passed it.
+    fn pass(&mut self, node: NodeId, way: Way, now: Moment) -> Moment {
+        let Some((cap, queues)) = self.0.get_mut(&node).filter(|it| now < it.0.until) else {
+            return now;
+        };
+        let busy_until = &mut queues[way as usize];
+        if *busy_until > now + cap.queue {
+            probe::reached("sim: a full queue drops a packet");
+            return *busy_until + RETRANSMISSION;
+        }
+        *busy_until = now.max(*busy_until) + Duration::from_secs(1) / cap.packets_per_s;
+        *busy_until
+    }
 }
 
 /// Decides whether and when each message arrives. Each direction of a link is on its own.
@@ -40,6 +81,9 @@ pub(crate) struct Network {
     links: BTreeMap<(NodeId, NodeId), Link>,
     /// The links that a scenario has cut, until it says otherwise.
     severed: BTreeSet<(NodeId, NodeId)>,
+    caps: Caps,
+    /// The least time between two of a node's writes to a peer, while it has one.
+    spacings: BTreeMap<NodeId, Duration>,
     dice: Dice,
 }
 
@@ -84,6 +128,8 @@ impl Network {
             weather,
             links,
             severed: BTreeSet::new(),
+            caps: Caps::default(),
+            spacings: BTreeMap::new(),
             dice,
         }
     }
@@ -104,6 +150,14 @@ impl Network {
             return [None, None];
         }
 
+        let spacing = self.spacings.get(&from).copied().unwrap_or_default();
+        if spacing.is_zero() || now > link.packet.0 {
+            let leaves_at = now.max(link.packet.0 + spacing);
+            let left_at = self.caps.pass(from, Way::Out, leaves_at);
+            let wait = self.caps.pass(to, Way::In, leaves_at).since(leaves_at);
+            link.packet = (leaves_at, left_at + wait);
+        }
+        let sent = sent.max(link.packet.1);
         let mut arrival = link.order.admit(sent + weather.roll_delay(dice));
         if dice.one_in(weather.straggle_odds) {
             probe::reached("sim: a message is overtaken");
@@ -112,6 +166,19 @@ impl Network {
         let repeats = dice.one_in(weather.repeat_odds);
         let again = repeats.then(|| arrival + dice.micros(1..=3_000_000));
         [Some(arrival), again]
+    }
+
+    pub(crate) fn set_spacing(&mut self, node: NodeId, spacing: Duration) {
+        self.spacings.insert(node, spacing);
+    }
+
+    pub(crate) fn cap(&mut self, node: NodeId, cap: Cap) {
+        self.caps.0.insert(node, (cap, [Moment(0); 2]));
+    }
+
+    /// When a packet between a node and a client has passed the node's queue, if it joins that now.
+    pub(crate) fn pass(&mut self, node: NodeId, way: Way, now: Moment) -> Moment {
+        self.caps.pass(node, way, now)
     }
 
     /// Cuts one direction of a link.

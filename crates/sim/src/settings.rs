@@ -218,9 +218,13 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
     }
     let ping_interval = dice.millis(20..=100);
     let message_bytes = dice.magnitude(200..=1 << 20) as usize;
+    let peer_timeout = ping_interval * dice.within(3..=8) + delay * 4;
     Tuning {
         ping_interval,
-        peer_timeout: ping_interval * dice.within(3..=8) + delay * 4,
+        peer_timeout,
+        executor_lag: peer_timeout,
+        // So that a few players fill a node, in some runs.
+        least_full_players: [1, usual.least_full_players][message_bytes % 2],
         peer_retry: dice.millis(10..=200) + delay * 2,
         crowd_players: 2,
         disk_stall: dice.millis(100..=1000),

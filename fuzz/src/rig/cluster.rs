@@ -184,7 +184,7 @@ impl Cluster {
                 let earlier = self.responses.insert(id, response);
                 assert!(earlier.is_none(), "a request was answered twice");
             }
-            Effect::Dial(_) | Effect::Knock(..) => {}
+            Effect::Dial(_) | Effect::Knock(..) | Effect::SpacePeerWrites(_) => {}
             Effect::Found(id, rows) => {
                 let rows = reprise_types::json::from_rows(&rows).expect("rows fit their columns");
                 next.push(Effect::Respond(id, Ok(rows)));

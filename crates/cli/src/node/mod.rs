@@ -391,6 +391,8 @@ impl Node {
         let peer_timeout = (self.peer_timeout_ms).map_or(usual.peer_timeout, Duration::from_millis);
         Tuning {
             peer_timeout,
+            // A longer time-out is for machines that stall, whose executors stall too.
+            executor_lag: usual.executor_lag.max(peer_timeout),
             disk_stall: usual.disk_stall + (peer_timeout - usual.peer_timeout),
             awake_copies: reprise_os::process::address_limit()
                 .map_or(usual.awake_copies, Tuning::awake_copies_within),

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use reprise_actor::Response;
 use reprise_limits::Retry;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId};
@@ -16,13 +17,6 @@ use super::delivery::Delivery;
 use crate::host::context::Context;
 use crate::limits::LEAST_SWAMPING_ENTRIES;
 use crate::peers::message::Message;
-
-/// How many peer time-outs an executor may fall behind before its peers are told.
-const TELL_TIMEOUTS: u32 = 2;
-/// And before its clients are. The difference gives it time to hear that it is not alone.
-const SHED_TIMEOUTS: u32 = 3;
-/// And before those who are left go all at once, since a queue elsewhere would keep them less long.
-const ABANDON_TIMEOUTS: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct ApplyLag {
@@ -55,7 +49,7 @@ impl ApplyLag {
             .retain(|_, lag| !context.has_come(lag.believed_until));
 
         let node = context.config().node;
-        if !is_behind(delivery, TELL_TIMEOUTS, context) {
+        if !is_behind(delivery, Response::TellPeers, context) {
             self.behind.remove(&node);
             self.least_backlog = None;
         } else if context.votes() && self.telling.fire(context.tuning().ping_interval, context) {
@@ -84,12 +78,12 @@ impl ApplyLag {
 
     /// Whether this replica's clients would be better off elsewhere.
     pub(crate) fn is_straggling(&self, delivery: &Delivery, context: &mut Context<'_>) -> bool {
-        is_behind(delivery, SHED_TIMEOUTS, context) && !self.are_most_behind(context)
+        is_behind(delivery, Response::Drain, context) && !self.are_most_behind(context)
     }
 
     /// Whether they should not even wait for their turn to leave.
     pub(crate) fn is_far_behind(&self, delivery: &Delivery, context: &mut Context<'_>) -> bool {
-        is_behind(delivery, ABANDON_TIMEOUTS, context)
+        is_behind(delivery, Response::Abandon, context)
     }
 
     /// Whether this replica will never catch up. One that replays a long log is gaining all along.
@@ -109,7 +103,12 @@ impl ApplyLag {
     }
 }
 
-fn is_behind(delivery: &Delivery, timeouts: u32, context: &mut Context<'_>) -> bool {
-    let limit = context.tuning().peer_timeout * timeouts;
+/// Whether the executor's lag calls for a response.
+pub(crate) fn is_behind(
+    delivery: &Delivery,
+    response: Response,
+    context: &mut Context<'_>,
+) -> bool {
+    let limit = context.tuning().lag_for(response);
     (delivery.behind_since()).is_some_and(|since| context.has_come(since + limit))
 }

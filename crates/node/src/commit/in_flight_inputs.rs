@@ -1,12 +1,13 @@
-//! The large inputs whose repeats would be in vain, since a copy is still on its way to this node's executor.
+//! The inputs whose repeats would be in vain, since a copy is still on its way to this node's executor.
 //!
 //! No wait is long enough to show that one is lost, since a link may be of any speed. But messages cross it in order.
 //! So a replica sends a question behind what it has forwarded, and the primary answers with the end of its log.
 //! Whatever has no result once this copy has run that far is lost, and its next repeat goes through.
+//! Each large input is followed by itself. A gateway that has waited long for others has all of its own *traced*.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_actor::Proposal;
+use reprise_actor::{Effect, GatewayEvent, GatewayId, Proposal, ToGateway};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, wire};
@@ -32,6 +33,8 @@ pub(crate) struct InFlightInputs {
     inputs: BTreeMap<Mark, Whereabouts>,
     /// The same for the node's batch of news, in the directory's copy.
     batch: Option<Whereabouts>,
+    /// The same for all that each gateway had proposed by some moment. `None` while some of that is still here.
+    traces: BTreeMap<GatewayId, (Moment, Option<Whereabouts>)>,
     /// The number of the last question, and when the next is due.
     question: u64,
     ask_at: Moment,
@@ -60,8 +63,12 @@ impl Mark {
 
 impl InFlightInputs {
     /// Forgets those that have had their chance. Another primary may have none of them.
-    pub(crate) fn review(&mut self, epoch: Epoch, executed: LogIndex, now: Moment) {
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+    pub(crate) fn review(&mut self, epoch: Epoch, executed: LogIndex, context: &mut Context<'_>) {
+        let (now, is_new) = (
+            context.now(),
+            std::mem::replace(&mut self.epoch, epoch) != epoch,
+        );
+        if is_new {
             self.inputs.clear();
             self.batch = None;
             self.questions.clear();
@@ -73,6 +80,26 @@ impl InFlightInputs {
         };
         self.inputs.retain(|_, it| is_under_way(it));
         self.batch = self.batch.filter(is_under_way);
+        self.traces.retain(|&gateway, (asked_at, whereabouts)| {
+            let is_over = whereabouts.is_some_and(|it| is_new || !is_under_way(&it));
+            let news = GatewayEvent::Local(context.world, ToGateway::Traced(*asked_at));
+            (context.effects).extend(is_over.then_some(Effect::Gateway(gateway, news)));
+            !is_over
+        });
+    }
+
+    /// A gateway asks again and again, and its first question stands until it has been answered.
+    pub(crate) fn trace(&mut self, gateway: GatewayId, asked_at: Moment) {
+        self.traces.entry(gateway).or_insert((asked_at, None));
+    }
+
+    /// No input is left here: all have been forwarded, or else this primary's log ends at `last`.
+    /// Returns whether a trace was waiting for that.
+    pub(crate) fn on_drained(&mut self, last: Option<LogIndex>) -> bool {
+        let forwarded = Whereabouts::Forwarded(self.question + 1);
+        let waiting = self.traces.values_mut().filter(|it| it.1.is_none());
+        let begin = |it: &mut (_, _)| it.1 = Some(last.map_or(forwarded, Whereabouts::Within));
+        waiting.map(begin).count() > 0
     }
 
     /// A session's calls run only in order. So if the first that it repeats may be lost, all after it are kept.
@@ -122,7 +149,8 @@ impl InFlightInputs {
 
     pub(crate) fn ask(&mut self, primary: NodeId, context: &mut Context<'_>) {
         let is_unheard_of = |it: &Whereabouts| matches!(it, Whereabouts::Forwarded(_));
-        let mut all = self.inputs.values().chain(&self.batch);
+        let traces = self.traces.values().filter_map(|it| it.1.as_ref());
+        let mut all = self.inputs.values().chain(&self.batch).chain(traces);
         if all.any(is_unheard_of) && context.has_come(self.ask_at) {
             self.question += 1;
             let lag = context
@@ -156,7 +184,8 @@ impl InFlightInputs {
     pub(crate) fn on_answer(&mut self, trace: Trace) {
         let inputs =
             (self.inputs.iter_mut()).filter(|it| trace.scheduled.binary_search(it.0).is_err());
-        for whereabouts in inputs.map(|it| it.1).chain(&mut self.batch) {
+        let traces = self.traces.values_mut().filter_map(|it| it.1.as_mut());
+        for whereabouts in inputs.map(|it| it.1).chain(&mut self.batch).chain(traces) {
             if matches!(*whereabouts, Whereabouts::Forwarded(first) if first <= trace.question)
                 && trace.epoch == self.epoch
             {

@@ -97,7 +97,7 @@ impl Intake {
         delivery: &Delivery,
         context: &mut Context<'_>,
     ) {
-        (self.in_flight).review(group.epoch(), delivery.progress().index, context.now());
+        (self.in_flight).review(group.epoch(), delivery.progress().index, context);
         let Some(primary) = group.primary() else {
             return self.clear();
         };
@@ -106,6 +106,10 @@ impl Intake {
             self.has_batch = false;
             (self.in_flight).on_batch(group.is_primary().then(|| group.last_index()));
             // If the primary had no room for it, no event will follow.
+            context.again();
+        }
+        let last = group.is_primary().then(|| group.last_index());
+        if self.inputs.is_empty() && self.in_flight.on_drained(last) {
             context.again();
         }
         if !group.is_primary() {

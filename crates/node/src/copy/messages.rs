@@ -21,6 +21,7 @@ fn needs_state(message: &Message) -> bool {
     matches!(
         message,
         Message::Forward { .. }
+            | Message::Trace(_)
             | Message::AwaitArchive
             | Message::Snapshot(SnapshotMessage::Want { .. })
     )

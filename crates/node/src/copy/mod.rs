@@ -177,7 +177,8 @@ impl WorldCopy {
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
         self.turns.want_inputs_moved(context.now());
-        if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
+        if let ToReplicator::Sync(_) | ToReplicator::Propose(_) | ToReplicator::Trace(..) = message
+        {
             match message {
                 // It may be for a status. A request that uses a match says so itself.
                 ToReplicator::Sync(_) => self.stay_awake(context),
@@ -193,6 +194,7 @@ impl WorldCopy {
             _ if !self.is_held() || self.has_abandoned() => {}
             ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
+            ToReplicator::Trace(gateway, at) => self.intake.in_flight.trace(gateway, at),
             ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
             ToReplicator::Use => self.matches.on_request(),
             ToReplicator::Slow => self.spread.on_slow_gateway(),

@@ -37,11 +37,18 @@ const LEAVING_NOTICE: Duration = Duration::from_secs(1);
 /// And a copy that is behind. By then its peers will have invited all who can take an invitation.
 const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 
+/// How long a copy that has lost touch with its peers keeps its players' sockets.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct Service {
     status: Option<Status>,
     pub(super) comeback: Comeback,
     leaderless_since: Option<Moment>,
+    /// Whether all that cuts it off is that peers are out of reach, as they also are on a network that is only full.
+    is_out_of_touch: bool,
+    /// Since when that has kept it from serving.
+    out_of_touch_since: Option<Moment>,
     /// Since when it has had a stalled disk, and no commit from a present primary.
     unfed_since: Option<Moment>,
     incomplete_since: Option<Moment>,
@@ -154,6 +161,8 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
+        let may_hold = self.is_sound && !context.host.is_leaving && !is_lagging;
+        let holds_players = self.holds_players(refusal.is_some(), cut_off.is_some(), context);
         self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
         let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
         let status = Status {
@@ -162,6 +171,7 @@ impl Service {
             primary: group.primary(),
             refusal: refusal.map(as_error),
             notice,
+            holds_players: holds_players && may_hold,
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
@@ -176,6 +186,24 @@ impl Service {
         };
         self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
+    }
+
+    /// A hold begins when the copy loses touch, and goes on while it catches up.
+    fn holds_players(
+        &mut self,
+        is_unfit: bool,
+        is_cut_off: bool,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let old = self.status.as_ref();
+        let may_go_on = old.is_some_and(|it| it.refusal.is_none() || it.holds_players);
+        let since = match is_cut_off {
+            true if self.is_out_of_touch => self.out_of_touch_since.or(Some(context.now())),
+            true => None,
+            false => self.out_of_touch_since,
+        };
+        self.out_of_touch_since = since.filter(|_| is_unfit && may_go_on);
+        (self.out_of_touch_since).is_some_and(|since| !context.has_come(since + LONGEST_HOLD))
     }
 
     fn why_stopped<'a>(
@@ -267,6 +295,7 @@ impl Service {
 
     /// Why nothing that this node is asked can get to the world and back, if it cannot.
     fn cut_off(&mut self, group: &Group, context: &mut Context<'_>) -> Option<String> {
+        self.is_out_of_touch = false;
         if let Some(reason) = second_history(group, context) {
             return Some(reason.to_owned());
         }
@@ -309,6 +338,9 @@ impl Service {
                  other node is running, start a lost one again under its name, on an empty folder"
             ));
         }
+        self.is_out_of_touch = true;
+        let misses_its_voters =
+            context.host.peers.misses_every_peer() && context.other_voters().next().is_some();
         match obstacle {
             // Nodes that start together should not each be told to declare the other lost.
             Some(Obstacle::Absent(node))
@@ -320,7 +352,7 @@ impl Service {
                      of reach or cannot write; if that machine is gone for good, run `reprise node lost {name}`"
                 ))
             }
-            Some(Obstacle::Absent(_) | Obstacle::Unreachable) => {
+            _ if is_absent || misses_its_voters => {
                 Some("this node cannot reach its peers".to_owned())
             }
             _ => has_lasted.then(|| "this copy knows of no primary".to_owned()),

@@ -12,10 +12,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_actor::Invitation;
+use reprise_actor::{Invitation, Response};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId};
 
+use crate::commit::apply_lag::is_behind;
 use crate::commit::delivery::Delivery;
 use crate::host::context::Context;
 use crate::peers::message::Message;
@@ -78,14 +79,17 @@ impl Spread {
         let (now, round) = (context.now(), round(context));
         self.slow_until.retain(|_, until| now < *until);
         let is_slow = std::mem::take(&mut self.is_gateway_slow)
-            || (delivery.behind_since()).is_some_and(|since| context.has_come(since + round));
+            || is_behind(delivery, Response::SeekReliefForExecutor, context);
         if is_slow {
             self.recovered_at = Some(now + round * RECOVERY_ROUNDS);
         }
         if self.recovered_at.is_some_and(|at| now < at) {
             self.slow_until.clear();
         }
-        self.prompt_since = (is_serving && !is_slow).then(|| self.prompt_since.unwrap_or(now));
+        // Each move costs packets, and each player whom it brings costs more.
+        let has_room = context.host.peers.write_spacing().is_zero();
+        self.prompt_since =
+            (is_serving && !is_slow && has_room).then(|| self.prompt_since.unwrap_or(now));
 
         let own = players_at(context.config().node, delivery, context);
         if is_slow && own > 0 && self.begin_round(context) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 
 use super::Peers;
+use super::round_trip::RoundTrip;
 use crate::limits::MAX_UNRECEIPTED_MESSAGES;
 
 /// A link that is down for less than this may only be crowded, and then its next ping is late.
@@ -19,6 +20,7 @@ pub(super) struct Lag {
     pings: VecDeque<(u64, Moment)>,
     /// When we sent the last that it has had. Its own latest ping was sent after that.
     received_sent_at: Option<Moment>,
+    pub(super) round_trip: RoundTrip,
 }
 
 impl Lag {
@@ -33,10 +35,17 @@ impl Lag {
         }
     }
 
-    pub(super) fn on_received(&mut self, sequence: u64) {
-        while let Some((_, sent_at)) = self.pings.pop_front_if(|it| it.0 <= sequence) {
+    pub(super) fn on_received(&mut self, sequence: u64, ping_interval: Duration, now: Moment) {
+        let received = self.pings.partition_point(|it| it.0 <= sequence);
+        if let Some((_, sent_at)) = self.pings.drain(..received).next_back() {
             self.received_sent_at = Some(sent_at);
+            (self.round_trip).add(now.since(sent_at), ping_interval, now);
         }
+    }
+
+    /// How long the oldest ping has been waiting for its answer.
+    pub(super) fn unanswered_for(&self, now: Moment) -> Duration {
+        (self.pings.front()).map_or(Duration::ZERO, |it| now.since(it.1))
     }
 
     /// What the peer's calendar reads now, given its ping's `reading` and what its earlier pings led us to expect.
@@ -81,13 +90,13 @@ mod tests {
         lag.on_ping(2, true, Moment(490));
         let read = |lag: &Lag, reading| lag.undelayed(Timestamp(reading), expected, Moment(500)).0;
 
-        lag.on_received(1);
+        lag.on_received(1, Duration::ZERO, Moment(500));
         assert_eq!(
             [8600, 8400, 9100].map(|it| read(&lag, it)),
             [9000, 8400, 9100]
         );
 
-        lag.on_received(2);
+        lag.on_received(2, Duration::ZERO, Moment(500));
         assert_eq!(read(&lag, 8600), 8600);
     }
 
@@ -96,7 +105,7 @@ mod tests {
         let mut lag = Lag::default();
         let read = |lag: &Lag, now| lag.undelayed(Timestamp(8600), Some(Timestamp(9000)), now).0;
         lag.on_ping(1, true, Moment(0));
-        lag.on_received(1);
+        lag.on_received(1, Duration::ZERO, Moment(500));
 
         lag.on_ping(2, false, Moment(490));
         assert_eq!(read(&lag, Moment(500)), 9000);
@@ -110,7 +119,7 @@ mod tests {
     fn a_peer_that_owns_up_to_no_ping_takes_only_so_much_memory() {
         let mut lag = Lag::default();
         (1..100_000).for_each(|it| lag.on_ping(it, true, Moment(it as i64)));
-        lag.on_received(0);
+        lag.on_received(0, Duration::ZERO, Moment(500));
 
         assert_eq!(lag.pings.len(), MAX_UNRECEIPTED_MESSAGES);
         assert_eq!(lag.pings.front(), Some(&(1, Moment(1))));

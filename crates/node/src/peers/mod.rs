@@ -12,6 +12,7 @@ pub(crate) mod address_file;
 mod assembly;
 pub(crate) mod calendar;
 mod chunking;
+mod congestion;
 mod connection;
 mod in_flight;
 mod lag;
@@ -19,7 +20,9 @@ mod link;
 pub(crate) mod message;
 mod patience;
 pub(crate) mod reports;
+mod round_trip;
 mod sending;
+mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -56,6 +59,10 @@ pub(crate) struct Peers {
     next_ping: Moment,
     started_at: Moment,
     last_awake: Moment,
+    /// How long every link at once has lately kept this node waiting.
+    common_wait: round_trip::Peak,
+    misses_every_peer: bool,
+    congestion: congestion::Congestion,
 }
 
 #[derive(Default)]
@@ -127,6 +134,9 @@ impl Peers {
             next_ping: now,
             started_at: now,
             last_awake: now,
+            common_wait: Default::default(),
+            misses_every_peer: false,
+            congestion: Default::default(),
         }
     }
 
@@ -209,7 +219,8 @@ impl Peers {
                 link.crowding.clone_from(&ping.crowding);
                 let grace = self.process.config.tuning.input_retry;
                 link.in_flight.on_received(ping.received, grace, now);
-                link.lag.on_received(ping.received);
+                let interval = self.process.config.tuning.ping_interval;
+                link.lag.on_received(ping.received, interval, now);
                 let expected = link.clock.map(|(reading, at)| reading + now.since(at));
                 link.clock = Some((link.lag.undelayed(ping.clock, expected, now), now));
                 link.chunked_messages.on_received(ping.received, now);
@@ -280,34 +291,6 @@ impl Peers {
 
     pub(crate) fn lost(&self) -> &[DiskId] {
         &self.lost
-    }
-
-    /// Brings the links up to date, and returns those that went up or down.
-    pub(crate) fn review(&mut self, now: Moment) -> Vec<(NodeId, bool)> {
-        let tuning = &self.process.config.tuning;
-        // Silence proves nothing about a peer for as long as we were not listening.
-        let asleep = now.since(self.last_awake + tuning.ping_interval * 2);
-        self.last_awake = now;
-
-        let is_about = |it: &&Link| (it.down_since).is_none_or(|at| now < at + tuning.node_lost);
-        let has_one_peer = self.links.values().filter(is_about).nth(1).is_none();
-        let mut changed = Vec::new();
-        for (&peer, link) in &mut self.links {
-            let heard_at = link.heard_at.map(|heard_at| now.min(heard_at + asleep));
-            link.heard_at = heard_at.filter(|&it| {
-                link.patience
-                    .allows(it, tuning.peer_timeout, has_one_peer, now)
-            });
-
-            let is_up = link.heard_at.is_some() && link.is_open(self.founding);
-            if is_up != link.down_since.is_none() {
-                link.down_since = (!is_up).then_some(now);
-                (link.up_since, link.owes_ping) = (now, true);
-                link.absence = Default::default();
-                changed.push((peer, is_up));
-            }
-        }
-        changed
     }
 
     /// Drops the links that neither end has wanted for a while, and returns those.

@@ -24,11 +24,11 @@ pub(super) struct Patience {
 }
 
 impl Patience {
-    /// Whether a peer that was last heard then still counts as heard.
+    /// Whether a peer that was last heard then still counts as heard. Its link's round trip calls for `least`.
     pub(super) fn allows(
         &mut self,
         heard_at: Moment,
-        usual: Duration,
+        (usual, least): (Duration, Duration),
         is_only_peer: bool,
         now: Moment,
     ) -> bool {
@@ -43,14 +43,14 @@ impl Patience {
             self.doublings = self.doublings.min(DOUBLINGS_BEFORE_A_FAILOVER);
         }
         let (silence, timeout) = (now.since(heard_at), usual * (1 << self.doublings));
-        if silence >= timeout {
+        if silence >= timeout.max(least) {
             self.silent_since = Some(heard_at);
         } else if self.doublings > 0 && silence >= timeout / 2 {
             self.unsettled_until = Some(now + REMEMBERED);
         } else if self.unsettled_until.take_if(|it| *it <= now).is_some() && self.doublings > 0 {
             (self.doublings, self.unsettled_until) = (self.doublings - 1, Some(now + REMEMBERED));
         }
-        silence < timeout
+        silence < timeout.max(least)
     }
 }
 
@@ -65,8 +65,9 @@ mod tests {
         let is_too_long = |&silence: &u32| {
             let heard_at = now;
             now = now + ms * silence;
+            let timeouts = (ms * 160, ms * 160);
             !(0..silence)
-                .all(|it| patience.allows(heard_at, ms * 160, is_only_peer, heard_at + ms * it))
+                .all(|it| patience.allows(heard_at, timeouts, is_only_peer, heard_at + ms * it))
         };
         silences.into_iter().filter(is_too_long).collect()
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Done, Effect, Now, Report, ToGateway};
+use reprise_actor::{Done, Effect, Now, Report, Response, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
@@ -10,7 +10,7 @@ use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 use crate::fleet::FleetEvent;
 use crate::fleet::rivals::was_never_alone;
 use crate::host::Host;
-use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL};
+use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL, PEER_SPACING_DIVISOR};
 use crate::outside::relay;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
@@ -376,13 +376,35 @@ impl Replicator {
         }));
     }
 
+    /// Once in each round of pings, tells the gateways and the shell how few packets they must make do with.
+    pub(super) fn review_congestion(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if self.host.peers.deadline().is_some_and(|due| now < due) {
+            return;
+        }
+        let Host { peers, process, .. } = &mut self.host;
+        if let Some(spacing) = peers.review_congestion(now) {
+            process.waiting_writes.set_write_spacing(spacing);
+            effects.push(Effect::SpacePeerWrites(spacing / PEER_SPACING_DIVISOR));
+        }
+        let tuning = &process.config.tuning;
+        if peers.write_spacing() > tuning.lag_for(Response::RefuseNewcomersForSpacing) {
+            process.entrance.on_full(tuning, now);
+        }
+    }
+
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let missed_every_peer = self.host.peers.misses_every_peer();
         for (peer, up) in self.host.peers.review(now.steady) {
             self.report_link(peer, up, effects);
             let news = || ToGateway::Link(peer, up);
             (self.host.process).tell_gateways(WorldId::DIRECTORY, effects, news);
             self.tell_fleet(FleetEvent::LinkChanged, now, effects);
             self.wake_for_peer(peer);
+        }
+        if self.host.peers.misses_every_peer() != missed_every_peer {
+            for peer in Vec::from_iter(self.host.peers.linked()) {
+                self.wake_for_peer(peer);
+            }
         }
     }
 }

@@ -190,6 +190,7 @@ impl Actor for Replicator {
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady, effects);
 
+        self.review_congestion(now.steady, effects);
         self.ping(now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);

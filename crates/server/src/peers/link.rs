@@ -45,6 +45,7 @@ pub(super) struct Link {
     waiting: VecDeque<u8>,
     window: Window,
     inflow: Inflow,
+    opened_at: Moment,
     heard_at: Moment,
     sent_at: Moment,
 }
@@ -86,6 +87,7 @@ impl Link {
             waiting: VecDeque::new(),
             window: Window::default(),
             inflow: Inflow::default(),
+            opened_at: now,
             heard_at: now,
             sent_at: now,
         };
@@ -160,7 +162,12 @@ impl Link {
     /// Fails if the link has gone silent. TCP would take minutes to notice a cut, and seconds to
     /// recover from one that has healed.
     pub(super) fn keep_alive(&mut self, now: Moment) -> io::Result<()> {
-        if now.since(self.heard_at) > limits::LINK_TIMEOUT {
+        let deadline = match self.peer() {
+            Some(_) => self.heard_at + limits::LINK_TIMEOUT,
+            None => (self.heard_at + limits::HANDSHAKE_STEP_TIMEOUT)
+                .min(self.opened_at + limits::PEER_HANDSHAKE_TIMEOUT),
+        };
+        if now > deadline {
             return Err(ErrorKind::TimedOut.into());
         }
         if self.peer().is_some() && now.since(self.sent_at) > limits::LINK_KEEPALIVE {
@@ -181,7 +188,7 @@ impl Link {
     ) -> io::Result<()> {
         let fresh = self.socket.read(buffer)?;
         let sender = self.peer().filter(|_| self.socket.has_read());
-        if sender.is_some() {
+        if self.socket.has_read() {
             self.heard_at = now;
         }
         let mut has_frame = false;

@@ -84,6 +84,7 @@ impl Part for ReplicatorPart {
         for effect in effects.drain(..) {
             match effect {
                 Effect::SendPeer(node, message) => network.queue(node, &message),
+                Effect::SpacePeerWrites(spacing) => network.write_spacing = spacing,
                 Effect::Dial(peers) => network.dial(peers),
                 Effect::Knock(peer, hosts) => network.knocks.begin(peer, hosts),
                 Effect::WriteLog { write, records } => {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use reprise_node::ReplicatorEvent;
@@ -35,6 +36,11 @@ pub(crate) struct Network {
     routes: BTreeMap<NodeId, u64>,
     last_link: u64,
     upkeep_at: Moment,
+    /// The least time between two flushes, so that messages share packets. It is zero unless the network is full.
+    pub(super) write_spacing: Duration,
+    flushed_at: Moment,
+    /// Whether a flush has been put off for that.
+    owes_flush: bool,
     /// So that a misconfigured peer, which dials again and again, is reported once.
     pub(super) last_complaint: String,
     /// Lost peers, and messages, that the replicator has yet to hear of.
@@ -63,6 +69,9 @@ impl Network {
             routes: BTreeMap::new(),
             last_link: LISTENER,
             upkeep_at: Moment(0),
+            write_spacing: Duration::ZERO,
+            flushed_at: Moment(0),
+            owes_flush: false,
             last_complaint: String::new(),
             news: Vec::new(),
             ready: Vec::new(),
@@ -91,7 +100,11 @@ impl Network {
     /// Sends what is queued, in one write for each peer.
     pub(super) fn flush(&mut self) {
         let now = clock::steady();
-        self.for_each_link(|link, _, _| link.flush(now));
+        self.owes_flush = now < self.flushed_at + self.write_spacing;
+        if !self.owes_flush {
+            self.flushed_at = now;
+            self.for_each_link(|link, _, _| link.flush(now));
+        }
     }
 
     pub(super) fn handle(&self) -> io::Result<Handle> {
@@ -103,6 +116,7 @@ impl Network {
         let has_unread = self.links.values().any(|link| link.socket.can_read());
         match has_unread || self.may_accept || !self.news.is_empty() {
             true => Moment(0),
+            false if self.owes_flush => self.upkeep_at.min(self.flushed_at + self.write_spacing),
             false => self.upkeep_at,
         }
     }

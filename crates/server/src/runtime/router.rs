@@ -157,6 +157,7 @@ impl Router {
             Effect::SendPeer(..)
             | Effect::Dial(_)
             | Effect::Knock(..)
+            | Effect::SpacePeerWrites(_)
             | Effect::WriteLog { .. }
             | Effect::UseBallast(_)
             | Effect::SendClient(..)

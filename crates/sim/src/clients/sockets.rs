@@ -14,6 +14,7 @@ use crate::agenda::Fifo;
 use crate::checks::{Checked, Promise};
 use crate::cluster::{Ending, Mail};
 use crate::faults::Blow;
+use crate::network::Way;
 use crate::simulation::{Event, Simulation};
 
 /// The connections that both ends still think are open, or may.
@@ -85,9 +86,10 @@ impl Simulation {
     }
 
     pub(super) fn send_to_node(&mut self, connection: ConnectionId, event: SocketEvent) {
-        let wanted = self.client_arrival();
+        let (wanted, now) = (self.client_arrival(), self.now());
         if let Some(socket) = self.sockets.open.get_mut(&connection) {
-            let time = socket.to_node.admit(wanted);
+            let wait = (self.network.pass(socket.node, Way::In, now)).since(now);
+            let time = socket.to_node.admit(wanted + wait);
             self.agenda.at(time, Event::Socket(connection, event));
         }
     }
@@ -319,7 +321,8 @@ impl Simulation {
         connection: ConnectionId,
         event: impl FnOnce((ConnectionId, LinkId)) -> PlayerEvent,
     ) {
-        let wanted = self.client_arrival();
+        let (node, now) = (self.socket(connection).node, self.now());
+        let wanted = self.client_arrival() + self.network.pass(node, Way::Out, now).since(now);
         let socket = self.socket(connection);
         let (time, player) = (socket.to_player.admit(wanted), socket.player);
         let event = event((connection, socket.link));

@@ -63,6 +63,9 @@ impl Simulation {
                 }
             }
             Effect::Dial(peers) => self.process(node).dialled = peers.into_iter().collect(),
+            Effect::SpacePeerWrites(spacing) => {
+                self.network.set_spacing(self.name_of(node), spacing)
+            }
             Effect::Knock(peer, addresses) => self.knock(node, peer, &addresses),
             Effect::UseBallast(is_allowed) => self.process(node).writer.has_ballast = is_allowed,
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,

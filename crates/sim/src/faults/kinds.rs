@@ -71,6 +71,8 @@ pub(crate) enum Fault {
     OneWayCut,
     PartialCut,
     Flapping,
+    /// A node, or every node, has too few packets, behind a queue.
+    Squeeze,
     ConnectionReset,
     PlayerCrash,
     PlayerPause,
@@ -135,6 +137,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::Shutdown, 5),
     (Fault::Stutter, 1),
     (Fault::Readdress, 2),
+    (Fault::Squeeze, 4),
 ];
 
 impl Fault {
@@ -178,6 +181,7 @@ impl Fault {
             Self::Isolate => ("network", "cut off"),
             Self::OneWayCut => ("network", "one way"),
             Self::PartialCut => ("network", "cut"),
+            Self::Squeeze => ("network", "full"),
             Self::Flapping => ("network", "flaps"),
             Self::ConnectionReset | Self::SocketReset => ("network", "reset"),
             Self::SocketSilence | Self::StrandedCalls => ("network", "silence"),

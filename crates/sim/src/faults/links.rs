@@ -3,7 +3,7 @@
 use reprise_types::{Moment, NodeId};
 
 use super::Blow;
-use crate::network::Cut;
+use crate::network::{Cap, Cut};
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -58,6 +58,26 @@ impl Simulation {
         Blow::lasting(
             [node],
             format!("the network of node {node} flaps ({cut:?})"),
+        )
+    }
+
+    /// The cap is a share of what pings alone need. It ends with the storm, since no progress is owed under it.
+    pub(super) fn squeeze(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+        let pings_per_s = 1000 / self.settings.tuning.ping_interval.as_millis().max(1) as u32;
+        let cap = Cap {
+            packets_per_s: (pings_per_s * self.dice.within(1..=8)).max(1),
+            queue: self.dice.millis(20..=300),
+            until: until.min(self.storm.ends),
+        };
+        let nodes = match self.dice.one_in(2) {
+            true => vec![node],
+            false => self.settings.node_ids().collect(),
+        };
+        nodes.iter().for_each(|&it| self.network.cap(it, cap));
+        let rate = cap.packets_per_s;
+        Blow::lasting(
+            [node],
+            format!("nodes {nodes:?} have {rate} packets a second"),
         )
     }
 

@@ -359,6 +359,7 @@ impl Simulation {
             Fault::Isolate => self.isolate(node, until),
             Fault::OneWayCut => self.cut_one_way(node, until),
             Fault::PartialCut => self.cut_one_link(node, until),
+            Fault::Squeeze => self.squeeze(node, until),
             Fault::Flapping => self.flap(node, until),
             Fault::ConnectionReset => self.reset_connection(node),
             Fault::PlayerCrash => self.crash_player(until),

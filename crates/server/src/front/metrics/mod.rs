@@ -55,6 +55,10 @@ const QUEUE: Family = Family(
     "reprise_queue_length",
     "What is waiting for a kind of thread.",
 );
+const WRITE_SPACING: Family = Family(
+    "reprise_write_spacing_seconds",
+    "The least time between two updates to a watcher, while the node's network is full.",
+);
 const CORES: Family = Family(
     "reprise_pinned_cores",
     "The cores that busy worlds have to themselves.",
@@ -176,6 +180,8 @@ impl Gauges {
         ] {
             page.add(QUEUE, &[("queue", queue)], length);
         }
+        let spacing = threads.waiting_writes.write_spacing();
+        page.add_micros(WRITE_SPACING, &[], spacing.as_micros() as u64);
         page.add(CORES, &[], threads.executors.cores().taken());
         for (thread, micros) in threads.executors.cores().polled_us() {
             page.add_micros(POLLING, &[("thread", thread)], micros);

@@ -1,0 +1,161 @@
+//! The one estimate of how long a world's changes take from their commit to this gateway, and what that calls for.
+//!
+//! The wait covers the executor, a view actor and the gateway, so it shows the fullest of them, whichever that is. Only a
+//! wait that stays long counts, since a burst drains by itself. [`Tuning::lag_for`] has the bounds.
+
+use std::time::Duration;
+
+use reprise_actor::{Response, ToReplicator, Tuning};
+use reprise_limits::StandingLag;
+use reprise_types::{Moment, WorldId};
+
+use super::Gateway;
+use crate::limits::LEAST_LATE_WORLDS;
+
+/// Those whose wait must have stood for some time.
+const RESPONSES: [Response; 3] = [
+    Response::RefuseNewcomers,
+    Response::SeekRelief,
+    Response::LimitCalls,
+];
+
+#[derive(Default)]
+pub(super) struct Lag {
+    /// How long the latest changes waited, and when they came.
+    latest: (Duration, Moment),
+    /// For each of the responses, since when every wait has been too long.
+    late_since: [Option<Moment>; RESPONSES.len()],
+    /// Of the waits that have queued behind one another.
+    standing: StandingLag,
+    /// When the replicator was last asked to seek relief, and when the world was last [counted](LateWorlds).
+    sought_relief_at: Moment,
+    counted_at: Moment,
+}
+
+/// The worlds that have had changes in the present period. If most of them are late, the node's processors are full.
+#[derive(Default)]
+pub(super) struct LateWorlds {
+    began_at: Moment,
+    counted: usize,
+    late: usize,
+}
+
+impl Lag {
+    /// Changes have come after this wait. Returns the least wait of a period, if one has ended and the queue never emptied.
+    pub(super) fn add(&mut self, wait: Duration, tuning: &Tuning, now: Moment) -> Option<Duration> {
+        let (_, last_came_at) = std::mem::replace(&mut self.latest, (wait, now));
+        for (since, response) in self.late_since.iter_mut().zip(RESPONSES) {
+            *since = (wait > tuning.lag_for(response)).then(|| since.unwrap_or(now));
+        }
+        // If these were committed after the last ones came, then the queue was empty in between.
+        let is_short = wait <= tuning.lag_for(Response::SlowBackground);
+        if is_short || now - wait > last_came_at {
+            self.standing.restart();
+        }
+        let period = tuning.patience_for(Response::SlowBackground);
+        (!is_short).then(|| self.standing.add(wait, period, now))?
+    }
+
+    pub(super) fn wait(&self) -> Duration {
+        self.latest.0
+    }
+
+    /// Since when every wait has been long enough for a response.
+    pub(super) fn late_since(&self, response: Response) -> Option<Moment> {
+        self.late_since[RESPONSES.iter().position(|&it| it == response)?]
+    }
+
+    /// Whether that has lasted long enough too, counting from no sooner than `start`.
+    pub(super) fn calls_for(&self, response: Response, start: Moment, tuning: &Tuning) -> bool {
+        (self.late_since(response))
+            .is_some_and(|since| self.latest.1 >= since.max(start) + tuning.patience_for(response))
+    }
+}
+
+impl LateWorlds {
+    /// Returns whether a period has ended in which most worlds were late.
+    fn count(&mut self, lag: &mut Lag, tuning: &Tuning, now: Moment) -> bool {
+        let mut is_full = false;
+        if now >= self.began_at + tuning.patience_for(Response::RefuseNewcomers) {
+            is_full = self.late >= LEAST_LATE_WORLDS && self.late * 2 > self.counted;
+            (self.began_at, self.counted, self.late) = (now, 0, 0);
+        }
+        if std::mem::replace(&mut lag.counted_at, self.began_at) != self.began_at {
+            self.counted += 1;
+            self.late += usize::from(lag.calls_for(Response::RefuseNewcomers, Moment(0), tuning));
+        }
+        is_full
+    }
+}
+
+impl Gateway {
+    /// Changes that were committed at `since` have come.
+    pub(super) fn note_lag(&mut self, world: WorldId, since: Moment) {
+        let (route, tuning, now) = (
+            self.routes.get(world),
+            &self.process.config.tuning,
+            self.now,
+        );
+        let lag = &mut route.lag;
+        let standing_wait = lag.add(now.since(since), tuning, now);
+        if self.late_worlds.count(lag, tuning, now) {
+            self.process.entrance.on_full(tuning, now);
+        }
+        route.admission.on_advance(lag, tuning, now);
+        route.backlog.add(since);
+
+        if lag.calls_for(Response::SeekRelief, lag.sought_relief_at, tuning) {
+            lag.sought_relief_at = now;
+            self.tell_replicator(world, ToReplicator::Slow);
+        }
+        if let Some(wait) = standing_wait {
+            self.tell_replicator(world, ToReplicator::StandingWait(wait));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn only_a_queue_that_never_empties_is_reported() {
+        let reports = |wait_ms: fn(u32) -> u32| {
+            let (mut lag, tuning) = (Lag::default(), Tuning::default());
+            let add = |ms| lag.add(MS * wait_ms(ms), &tuning, Moment(0) + MS * ms);
+            Vec::from_iter((0..=100).filter_map(add).map(|it| it.as_millis()))
+        };
+
+        assert_eq!(reports(|ms| ms % 15 * 4), []);
+        assert_eq!(reports(|ms| 10 + ms), [10, 30, 50, 70, 90]);
+    }
+
+    #[test]
+    fn a_long_tick_on_a_thread_that_rests_in_between_is_no_queue() {
+        let (mut lag, tuning, tick) = (Lag::default(), Tuning::default(), MS * 10);
+        for beat in 1..100 {
+            assert_eq!(lag.add(tick, &tuning, Moment(0) + tick * 5 * beat), None);
+        }
+    }
+
+    /// So many of 20 worlds wait 30 ms for so many milliseconds, and otherwise 1.
+    fn is_ever_full(late_worlds: usize, late_for: u32) -> bool {
+        let (mut worlds, tuning) = (LateWorlds::default(), Tuning::default());
+        let mut lags: [Lag; 20] = Default::default();
+        (0..3000).any(|ms| {
+            let (world, now) = (ms as usize % 20, Moment(0) + MS * ms);
+            let is_late = world < late_worlds && ms < late_for;
+            lags[world].add(if is_late { MS * 30 } else { MS }, &tuning, now);
+            worlds.count(&mut lags[world], &tuning, now)
+        })
+    }
+
+    #[test]
+    fn a_node_is_full_only_if_most_of_its_worlds_stay_late() {
+        assert!(is_ever_full(15, 3000));
+        assert!(!is_ever_full(5, 3000));
+        assert!(!is_ever_full(20, 450));
+    }
+}

@@ -1,0 +1,77 @@
+//! Scenarios in which the network is full, or a node loses touch with its peers for a moment.
+
+use std::time::Duration;
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::network::{Cap, Cut};
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// Every node has too few packets for its pings alone, until they share packets. No link goes down. Just after the
+    /// squeeze the primary falls silent, and is replaced as soon as ever.
+    pub(super) fn network_is_squeezed(&mut self) -> Checked {
+        self.settings.tuning.least_full_players = 0;
+        let world = self.play()?;
+        self.run_for(ms(1000))?;
+        let voters = self.cast(world);
+        let cap = Cap {
+            packets_per_s: 90,
+            queue: ms(100),
+            until: self.now() + ms(6000),
+        };
+        voters.into_iter().for_each(|it| self.network.cap(it, cap));
+        while self.now() < cap.until {
+            self.reset_socket();
+            self.keep_every_link(ms(1000))?;
+        }
+
+        self.keep_every_link(ms(1500))?;
+        let voters @ [primary, ..] = self.cast(world);
+        let silent_at = self.now();
+        self.sever(primary, &voters[1..]);
+        let is_replaced = |it: &Self| {
+            it.checker
+                .ledger
+                .primary(world)
+                .is_some_and(|it| it != primary)
+        };
+        self.until("another primary", is_replaced)?;
+        let gap = self.now().since(silent_at);
+        require!(
+            Promise::Progress,
+            gap < ms(300),
+            "a failover just after a squeeze takes {gap:?}"
+        );
+        self.mend(primary, &voters[1..]);
+        self.finish()
+    }
+
+    /// No node hears another for a second. No link goes down, and the players are told and kept.
+    pub(super) fn every_link_stalls(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(ms(1000))?;
+        let voters = self.cast(world);
+        for (from, to) in voters.into_iter().flat_map(|it| voters.map(|to| (it, to))) {
+            (self.network).cut(from, to, Cut::Holds, self.now()..self.soon(ms(1000)));
+        }
+        self.keep_every_link(ms(2000))?;
+        self.until_served(world)?;
+        self.finish()
+    }
+
+    fn keep_every_link(&mut self, span: Duration) -> Checked {
+        let end = self.soon(span);
+        while self.now() < end {
+            self.step()?;
+            for node in self.settings.node_ids() {
+                require!(
+                    Promise::Progress,
+                    self.machine(node).reaches.len() == 2,
+                    "node {node} takes a slow peer for dead"
+                );
+            }
+        }
+        Ok(())
+    }
+}
