@@ -46,6 +46,7 @@ pub(super) const EPISODES: &[(&str, Episode)] = &[
     ("publish again", publish_again),
     ("storm", storm),
     ("fill one disk, and then all", fill_disks),
+    ("squeeze the network", squeeze),
 ];
 
 pub(super) fn kill_one(it: &mut Nemesis<'_>) -> Result<()> {
@@ -249,6 +250,18 @@ fn cut_link(it: &mut Nemesis<'_>) -> Result<()> {
 fn cut_every_link(it: &mut Nemesis<'_>) -> Result<()> {
     ALL.into_iter().try_for_each(|node| it.isolate(node))?;
     it.hold(300..3000);
+    Ok(())
+}
+
+/// Half of the time a node is killed just afterwards, while its peers still remember the queues.
+fn squeeze(it: &mut Nemesis<'_>) -> Result<()> {
+    let packets_per_s = it.random.random_range(500..5000);
+    it.nodes.network.cap(packets_per_s)?;
+    it.hold(1000..4000);
+    it.nodes.network.heal()?;
+    if it.random.random() {
+        kill_one(it)?;
+    }
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 //! Every link has a loopback address of its own, at which one end dials the other. Where it can, the
 //! test moves into a network namespace that ends with it, and has nftables drop a cut link's
 //! packets. Elsewhere a proxy stands at each link's address, and holds a cut link's bytes.
+//! A cap on all the links together is a queue on that namespace's loopback, or one that the proxies share.
 //!
 //! A fleet's nodes learn one address for each peer, so its links cannot be told apart, or cut.
 
@@ -118,7 +119,22 @@ impl Network {
         ))
     }
 
+    /// Has the links carry about so many packets a second between them, behind a queue.
+    pub(super) fn cap(&self, packets_per_s: u32) -> Result<()> {
+        self.cuts.cap(packets_per_s);
+        match self.links {
+            // Any small packet counts as 1,000 bytes.
+            Links::Filtered => tc(&format!(
+                "qdisc replace dev lo root tbf rate {packets_per_s}kbps burst 128kb latency 100ms mpu 1000"
+            )),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn heal(&self) -> Result<()> {
+        if self.cuts.is_capped() && self.links == Links::Filtered {
+            tc("qdisc del dev lo root")?;
+        }
         self.cuts.clear();
         self.nft("flush chain ip chaos cuts")
     }
@@ -153,6 +169,12 @@ fn enter_namespace() -> Result<bool> {
     // Dropped on the way in, so that the sender is not told.
     let chain = "add chain ip chaos cuts { type filter hook input priority 0; }";
     Ok(nft(&format!("add table ip chaos\n{chain}")).is_ok())
+}
+
+fn tc(arguments: &str) -> Result<()> {
+    let status = Command::new("tc").args(arguments.split(' ')).status()?;
+    ensure!(status.success(), "tc refused: {arguments}");
+    Ok(())
 }
 
 fn nft(script: &str) -> Result<()> {
