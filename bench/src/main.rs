@@ -83,6 +83,10 @@ enum Scenario {
     Hostile(scenarios::hostile::Plan),
     /// The busy world at twice the pace that it can take, with some clients not reading
     Overload,
+    /// A world whose nodes have 80% and 60% of the packets that they need, and a fleet that is squeezed. It needs root
+    Squeeze(scenarios::full_network::squeeze::Plan),
+    /// A fleet to which twice as many players come as fit, and which then grows and restarts. It needs root
+    Surge(scenarios::full_network::surge::Plan),
     /// The bank: 64 connections with 40 transfers each in flight, and the same on other databases
     Transfer(scenarios::transfer::Plan),
     /// Lanternfall with live figures, until Ctrl-C
@@ -243,6 +247,8 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
             seed,
         ),
         Scenario::Overload => measure(scenarios::overload::run, options, seed),
+        Scenario::Squeeze(plan) => measure(|options, seed| plan.run(options, seed), options, seed),
+        Scenario::Surge(plan) => measure(|options, seed| plan.run(options, seed), options, seed),
         Scenario::Transfer(plan) => measure(
             |options, seed| scenarios::transfer::run(&plan, options, seed),
             options,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reprise_client::Config;
-use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage, allowed_cores, keep_to_cores};
+use reprise_harness::{
+    Cluster, LocalCluster, Network, STANDARD_FLUSH, Usage, allowed_cores, keep_to_cores,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Options;
@@ -159,6 +161,25 @@ impl Venue {
         })
     }
 
+    /// A world on new nodes that each have a host of a network, from host 1 on. This thread moves to host 0.
+    pub(crate) fn routed(
+        options: &Options,
+        world: String,
+        network: &Network,
+        nodes: usize,
+        node_arguments: &[&str],
+    ) -> Result<Self> {
+        eprintln!("Starting {nodes} nodes");
+        network.enter(0)?;
+        let binary = binary(options)?;
+        let local = LocalCluster::routed(binary, network, nodes, options.tls, node_arguments)?;
+        let cluster = Cluster::clone(&local);
+        Ok(Self {
+            local: Some(local),
+            ..Self::on(options, cluster, world)
+        })
+    }
+
     /// A world on the cluster at `--url`, which may not exist yet.
     pub(crate) fn elsewhere(options: &Options, world: String) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
@@ -168,7 +189,11 @@ impl Venue {
             token: options.token.clone().context("--url needs --token")?,
             authority: options.authority.clone(),
         };
-        Ok(Self {
+        Ok(Self::on(options, cluster, world))
+    }
+
+    fn on(options: &Options, cluster: Cluster, world: String) -> Self {
+        Self {
             cluster,
             world,
             local: None,
@@ -178,7 +203,7 @@ impl Venue {
             is_typescript: options.is_typescript(),
             only_node: None,
             is_one_of_many: false,
-        })
+        }
     }
 
     /// Another world of the same cluster, for so many players, as it is reached at `urls`.

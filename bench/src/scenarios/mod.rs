@@ -8,6 +8,7 @@ pub(crate) mod crossing;
 pub(crate) mod crowd;
 pub(crate) mod failover;
 pub(crate) mod fleet;
+pub(crate) mod full_network;
 pub(crate) mod hostile;
 pub(crate) mod large_module;
 pub(crate) mod large_world;

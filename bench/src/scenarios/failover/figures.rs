@@ -57,6 +57,27 @@ pub(super) fn report(
     report
 }
 
+/// `gaps` are between two updates to one of them.
+pub(super) fn report_spectators(gaps: &[Window], trials: &[Trial], report: &mut Report) {
+    let longest_ms = |trials: &[Trial]| {
+        let is_in_one = |gap: &&Window| trials.iter().any(|it| it.window.contains(&gap.end));
+        let lengths = gaps
+            .iter()
+            .filter(is_in_one)
+            .map(|it| it.end.since(it.start));
+        millis(lengths.max().unwrap_or_default())
+    };
+    report.heading("The longest gap between updates, for players who only watch");
+    report.add("watcher_gap_ms", longest_ms(trials), "");
+    for same in trials.chunk_by(|left, right| kind(left) == kind(right)) {
+        report.add(
+            format!("{}_watcher_ms", kind(&same[0])),
+            longest_ms(same),
+            "",
+        );
+    }
+}
+
 fn report_planned(judged: &[Judged], report: &mut Report) {
     let planned = judged.iter().filter(|(trial, _)| trial.fault.is_planned());
     let planned: Vec<_> = planned.map(|(_, outage)| outage).collect();

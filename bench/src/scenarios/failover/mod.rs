@@ -3,6 +3,7 @@
 mod faults;
 mod figures;
 mod restart;
+mod spectators;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::lanternfall::Game;
 use crate::report::Report;
 use crate::venue::Venue;
 use faults::Fault;
+use spectators::Spectators;
 
 /// How long each fault lasts: past the time that views have, and that a lost node's players are kept.
 const FAULT_LENGTH: Duration = Duration::from_secs(3);
@@ -77,6 +79,8 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         return restart::run(venue, game);
     }
 
+    let spectators = Spectators::start(&venue, seed)?;
+    sleep(AFTERMATH);
     let mut saboteur = Saboteur {
         victims: (0..venue.cluster.urls.len()).collect(),
         venue: &mut venue,
@@ -91,15 +95,16 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         trials[next - 1].window.end = trials[next].window.start;
     }
 
+    let gaps = spectators.finish()?;
     let history = game.finish(&venue)?;
     let cuts = match has_firewall {
         true => "cuts by nftables",
         false => "no nftables, so a pause stands for a cut, and partial cuts are left out",
     };
     let title = format!("failover: {}; {cuts}", venue.describe());
-    Ok(figures::report(
-        title, &history, &healthy, elections, &trials,
-    ))
+    let mut report = figures::report(title, &history, &healthy, elections, &trials);
+    figures::report_spectators(&gaps, &trials, &mut report);
+    Ok(report)
 }
 
 impl Plan {

@@ -1,5 +1,7 @@
 //! A cluster of processes on this machine, and the faults that can be dealt to them.
 
+mod routed;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpStream;
@@ -34,6 +36,8 @@ const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct LocalCluster {
     cluster: Cluster,
     nodes: Vec<Node>,
+    /// What every node of a routed cluster is started with.
+    routed_arguments: Vec<String>,
     folder: PathBuf,
     disk: SlowDisk,
     firewall: Firewall,
@@ -89,7 +93,23 @@ impl LocalCluster {
         flush: Duration,
         arguments: &[&str],
     ) -> Result<Self> {
-        let binary = binary.into();
+        let mut local = Self::empty(binary.into(), flush)?;
+        let data = local.folder.join("cluster");
+        let mut up = Command::new(&local.binary);
+        local.disk.mount(&mut up);
+        up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--data"]);
+        run(up.arg(&data).args(arguments))?;
+
+        let manifest: Manifest = serde_json::from_slice(&fs::read(data.join("cluster.json"))?)?;
+        (local.janitor).mind(manifest.nodes.iter().filter_map(|node| node.pid))?;
+        local.cluster.urls = Vec::from_iter(manifest.nodes.iter().map(|node| node.url.clone()));
+        (local.cluster.token, local.cluster.authority) = (manifest.token, manifest.authority);
+        local.nodes = manifest.nodes;
+        Ok(local)
+    }
+
+    /// It has a folder and a disk, and no nodes yet.
+    fn empty(binary: PathBuf, flush: Duration) -> Result<Self> {
         let binary = (binary.canonicalize())
             .with_context(|| format!("{} is not built", binary.display()))?;
         let folder = tempfile::Builder::new()
@@ -100,29 +120,15 @@ impl LocalCluster {
         let janitor = Janitor::hire(&binary, &folder, &firewall)?;
         let disk = SlowDisk::build(&folder, flush)?;
         raise_file_limit()?;
-
-        let data = folder.join("cluster");
-        let mut up = Command::new(&binary);
-        disk.mount(&mut up);
-        up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--data"]);
-        run(up.arg(&data).args(arguments))?;
-
-        let manifest = fs::read(data.join("cluster.json"))?;
-        let Manifest {
-            token,
-            authority,
-            nodes,
-        } = serde_json::from_slice(&manifest)?;
-        janitor.mind(nodes.iter().filter_map(|node| node.pid))?;
-        let urls = nodes.iter().map(|node| node.url.clone()).collect();
         Ok(Self {
             cluster: Cluster {
                 binary,
-                urls,
-                token,
-                authority,
+                urls: Vec::new(),
+                token: String::new(),
+                authority: None,
             },
-            nodes,
+            nodes: Vec::new(),
+            routed_arguments: Vec::new(),
             folder,
             disk,
             firewall,
@@ -247,7 +253,8 @@ impl LocalCluster {
     /// The same, with more arguments for this one run.
     pub fn restart_with(&mut self, node: usize, arguments: &[&str]) -> Result<()> {
         self.launch(node, arguments)?;
-        let address = ("127.0.0.1", port(&self.nodes[node].url)?);
+        let url = self.nodes[node].url.split_once("//");
+        let (_, address) = url.context("a node's URL has no scheme")?;
         let connect = || TcpStream::connect(address).ok().map(drop);
         wait_for("the node to listen", PROCESS_TIMEOUT, connect)
     }

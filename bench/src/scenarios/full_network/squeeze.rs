@@ -1,0 +1,179 @@
+//! One world with fewer packets than it needs. Then a fleet with few to spare, which is squeezed and loses a machine.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use reprise_harness::Link;
+
+use super::{Site, Size};
+use crate::findings::Findings;
+use crate::report::Report;
+use crate::{Options, clock};
+
+const PLAYERS: u32 = 1500;
+const SECONDS: u64 = 20;
+/// A call that is due this soon before a cap is lifted has had too little time, and is not counted.
+const LAST_CALLS: Duration = Duration::from_secs(4);
+/// Between two caps, so that the second meets a cluster that has forgotten the first.
+const REST: Duration = Duration::from_secs(12);
+const FLEET_NODES: usize = 6;
+const FLEET_WORLDS: u32 = 30;
+const FLEET_ROOM: f64 = 1.2;
+const SQUEEZE: Duration = Duration::from_secs(5);
+const SLICE: Duration = Duration::from_secs(2);
+
+#[derive(Args)]
+pub(crate) struct Plan {
+    /// Runs only this half
+    #[arg(long, value_parser = ["world", "fleet"])]
+    only: Option<String>,
+}
+
+impl Plan {
+    pub(crate) fn run(&self, options: &Options, seed: u64) -> Result<Report> {
+        let players = options.players.unwrap_or(PLAYERS);
+        let title =
+            format!("squeeze: {players} players 30 ms away, over TLS, behind queues of 100 ms");
+        let mut report = Report::new(title, seed, Findings::default(), 0.0);
+        if self.only.as_deref() != Some("fleet") {
+            squeeze_a_world(options, players, seed, &mut report)?;
+        }
+        if self.only.as_deref() != Some("world") {
+            upset_a_fleet(options, players, seed, &mut report)?;
+        }
+        let p99_ms = report.get("reply_p99_ms_at_60");
+        report.set_badness(p99_ms.or(report.get("recovery_s")).unwrap_or(0.0));
+        Ok(report)
+    }
+}
+
+fn length(options: &Options) -> Duration {
+    Duration::from_secs(options.seconds.unwrap_or(SECONDS))
+}
+
+fn squeeze_a_world(options: &Options, players: u32, seed: u64, report: &mut Report) -> Result<()> {
+    let size = Size {
+        nodes: 3,
+        most_nodes: 3,
+        worlds: 1,
+        most_players: players,
+    };
+    let mut site = Site::open(options, &size, seed)?;
+    let calm = site.begin(players)?;
+    let mut caps = Vec::new();
+    for percent in [80, 60] {
+        if !caps.is_empty() {
+            site.watch(REST);
+        }
+        eprintln!(
+            "Capping each node at {percent}% of {:.0} packets a second",
+            calm.packets_per_s
+        );
+        site.cap(Some(calm.packets_per_s * f64::from(percent) / 100.0))?;
+        let start = site.watch(length(options) + LAST_CALLS);
+        caps.push((percent, start..start + length(options), clock::now()));
+        site.cap(None)?;
+    }
+    let router_late_ms = site.network.traffic()?.late_s * 1000.0;
+    report.add_findings(&site.finish()?);
+
+    report.heading("One world on three nodes");
+    report.add(
+        "packets_per_s",
+        calm.packets_per_s,
+        "that the busiest node needs",
+    );
+    report.add("calm_reply_p99_ms", calm.reply_p99_ms, "");
+    let (tally, mut moves) = (&site.tally, 0);
+    for (percent, window, lifted_at) in caps {
+        let prompt = tally.percent(&window, |due| due + Duration::from_secs(1));
+        let meaning = "answered within 1 s, from the moment that the cap begins";
+        report.add(format!("prompt_percent_at_{percent}"), prompt, meaning);
+        let answered = tally.percent(&window, |_| lifted_at);
+        let meaning = "before the cap is lifted";
+        report.add(format!("answered_percent_at_{percent}"), answered, meaning);
+        let p99_ms = tally.replies(&window, lifted_at).percentile_ms(99.0);
+        report.add(format!("reply_p99_ms_at_{percent}"), p99_ms, "");
+        tally.describe(&format!("at {percent}%"), &window, SLICE, report);
+        moves += tally.moves_in(&window);
+    }
+    report.add(
+        "moves_per_player",
+        moves as f64 / f64::from(players),
+        "under both caps",
+    );
+    report.add(
+        "router_late_ms",
+        router_late_ms,
+        "the most that the router itself held a packet up",
+    );
+    Ok(())
+}
+
+fn upset_a_fleet(options: &Options, players: u32, seed: u64, report: &mut Report) -> Result<()> {
+    let size = Size {
+        nodes: FLEET_NODES,
+        most_nodes: FLEET_NODES,
+        worlds: FLEET_WORLDS,
+        most_players: players,
+    };
+    let mut site = Site::open(options, &size, seed)?;
+    let calm = site.begin(players)?;
+    let cap = calm.packets_per_s * FLEET_ROOM;
+    site.cap(Some(cap))?;
+    site.watch(SQUEEZE);
+
+    eprintln!("Leaving each node a third of {cap:.0} packets a second");
+    site.cap(Some(cap / 3.0))?;
+    let squeezed = site.watch(SQUEEZE)..clock::now();
+    site.cap(Some(cap))?;
+    let relieved = site.watch(length(options))..clock::now();
+
+    eprintln!("Losing a machine");
+    let silent = Link {
+        loss: 1.0,
+        ..Link::default()
+    };
+    site.network.set(FLEET_NODES, silent)?;
+    site.venue.nodes()?.kill(FLEET_NODES - 1)?;
+    let bereaved = site.watch(length(options))..clock::now();
+    site.watch(LAST_CALLS);
+    report.add_findings(&site.finish()?);
+
+    report.heading("30 worlds on six nodes, with 20% to spare");
+    report.add(
+        "fleet_packets_per_s",
+        calm.packets_per_s,
+        "that the busiest node needs",
+    );
+    report.add("fleet_calm_reply_p99_ms", calm.reply_p99_ms, "");
+    let tally = &site.tally;
+    let meaning =
+        "until each second's reply p99 is within twice that, after a third of the cap for 5 s";
+    report.add(
+        "recovery_s",
+        tally.recovery_s(&relieved, calm.reply_p99_ms),
+        meaning,
+    );
+    let meaning = "the same after a machine falls silent";
+    report.add(
+        "loss_recovery_s",
+        tally.recovery_s(&bereaved, calm.reply_p99_ms),
+        meaning,
+    );
+    let moves = tally.moves_in(&(squeezed.start..bereaved.end));
+    report.add(
+        "fleet_moves_per_player",
+        moves as f64 / f64::from(players),
+        "",
+    );
+    for (phase, window) in [
+        ("squeezed", squeezed),
+        ("relieved", relieved),
+        ("one lost", bereaved),
+    ] {
+        tally.describe(phase, &window, SLICE, report);
+    }
+    Ok(())
+}
