@@ -223,12 +223,8 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
         Scenario::FleetCapacity(plan) => {
             measure(|options, seed| plan.run(options, seed), options, seed)
         }
-        Scenario::IdleFleet(plan) => {
-            measure(|options, seed| plan.run(options, seed), options, seed)
-        }
-        Scenario::LaunchNight(plan) => {
-            measure(|options, seed| plan.run(options, seed), options, seed)
-        }
+        Scenario::IdleFleet(it) => measure(|options, seed| it.run(options, seed), options, seed),
+        Scenario::LaunchNight(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, options, seed),
         Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, options, seed),
         Scenario::LargeModule => measure(scenarios::large_module::run, options, seed),
