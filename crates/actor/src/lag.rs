@@ -40,7 +40,7 @@ impl Tuning {
     /// The lag that calls for a response.
     pub fn lag_for(&self, response: Response) -> Duration {
         match response {
-            Response::SpaceWrites => self.ping_interval * 7 / 4,
+            Response::SpaceWrites => (self.ping_interval * 7 / 4).max(self.executor_lag / 5),
             Response::RefuseNewcomersForSpacing => Duration::from_millis(200),
             Response::SlowBackground => Duration::from_millis(5),
             Response::RefuseNewcomers => self.queue_delay / 2,
