@@ -101,6 +101,19 @@ pub fn frozen_pool(memory_bytes: u64) -> PoolLimits {
 pub(crate) const DIRECTORY_AUDIT_BYTES: usize = 128 << 10;
 pub use reprise_directory::MAX_TEMPLATE_BYTES;
 
+/// A node takes no newcomer for this long after one of its stages was full.
+pub(crate) const ENTRANCE_SHUT_TIME: Duration = Duration::from_secs(1);
+/// It then takes one a second for each so many players that it has, and no fewer than so many. Those whom it
+/// refuses come back at that rate too.
+pub(crate) const PLAYERS_PER_NEWCOMER: usize = 50;
+pub(crate) const LEAST_NEWCOMERS_PER_S: usize = 5;
+/// The rate doubles in this time, so many times, and then has no limit.
+pub(crate) const ENTRANCE_DOUBLING_TIME: Duration = Duration::from_secs(2);
+pub(crate) const ENTRANCE_DOUBLINGS: u32 = 6;
+/// The bounds on how long a newcomer is told to wait.
+pub(crate) const SHORTEST_NEWCOMER_WAIT: Duration = Duration::from_secs(1);
+pub(crate) const LONGEST_NEWCOMER_WAIT: Duration = Duration::from_secs(30);
+
 #[cfg(test)]
 mod tests {
     use reprise_limits::{MemoryPool, Principal};
@@ -129,16 +142,3 @@ mod tests {
         assert!(pool.taken() <= (512 + 64) << 20);
     }
 }
-
-/// A node takes no newcomer for this long after one of its stages was full.
-pub(crate) const ENTRANCE_SHUT_TIME: Duration = Duration::from_secs(1);
-/// It then takes one a second for each so many players that it has, and no fewer than so many. Those whom it
-/// refuses come back at that rate too.
-pub(crate) const PLAYERS_PER_NEWCOMER: usize = 50;
-pub(crate) const LEAST_NEWCOMERS_PER_S: usize = 5;
-/// The rate doubles in this time, so many times, and then has no limit.
-pub(crate) const ENTRANCE_DOUBLING_TIME: Duration = Duration::from_secs(2);
-pub(crate) const ENTRANCE_DOUBLINGS: u32 = 6;
-/// The bounds on how long a newcomer is told to wait.
-pub(crate) const SHORTEST_NEWCOMER_WAIT: Duration = Duration::from_secs(1);
-pub(crate) const LONGEST_NEWCOMER_WAIT: Duration = Duration::from_secs(30);
