@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_actor::Tuning;
 use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 
 use super::Peers;
@@ -35,11 +36,11 @@ impl Lag {
         }
     }
 
-    pub(super) fn on_received(&mut self, sequence: u64, ping_interval: Duration, now: Moment) {
+    pub(super) fn on_received(&mut self, sequence: u64, tuning: &Tuning, now: Moment) {
         let received = self.pings.partition_point(|it| it.0 <= sequence);
         if let Some((_, sent_at)) = self.pings.drain(..received).next_back() {
             self.received_sent_at = Some(sent_at);
-            (self.round_trip).add(now.since(sent_at), ping_interval, now);
+            (self.round_trip).add(now.since(sent_at), tuning.ping_interval, now);
         }
     }
 
@@ -90,13 +91,13 @@ mod tests {
         lag.on_ping(2, true, Moment(490));
         let read = |lag: &Lag, reading| lag.undelayed(Timestamp(reading), expected, Moment(500)).0;
 
-        lag.on_received(1, Duration::ZERO, Moment(500));
+        lag.on_received(1, &Tuning::default(), Moment(500));
         assert_eq!(
             [8600, 8400, 9100].map(|it| read(&lag, it)),
             [9000, 8400, 9100]
         );
 
-        lag.on_received(2, Duration::ZERO, Moment(500));
+        lag.on_received(2, &Tuning::default(), Moment(500));
         assert_eq!(read(&lag, 8600), 8600);
     }
 
@@ -105,7 +106,7 @@ mod tests {
         let mut lag = Lag::default();
         let read = |lag: &Lag, now| lag.undelayed(Timestamp(8600), Some(Timestamp(9000)), now).0;
         lag.on_ping(1, true, Moment(0));
-        lag.on_received(1, Duration::ZERO, Moment(500));
+        lag.on_received(1, &Tuning::default(), Moment(500));
 
         lag.on_ping(2, false, Moment(490));
         assert_eq!(read(&lag, Moment(500)), 9000);
@@ -119,7 +120,7 @@ mod tests {
     fn a_peer_that_owns_up_to_no_ping_takes_only_so_much_memory() {
         let mut lag = Lag::default();
         (1..100_000).for_each(|it| lag.on_ping(it, true, Moment(it as i64)));
-        lag.on_received(0, Duration::ZERO, Moment(500));
+        lag.on_received(0, &Tuning::default(), Moment(500));
 
         assert_eq!(lag.pings.len(), MAX_UNRECEIPTED_MESSAGES);
         assert_eq!(lag.pings.front(), Some(&(1, Moment(1))));

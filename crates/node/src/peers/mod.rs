@@ -217,10 +217,9 @@ impl Peers {
                 (link.echo, link.life) = (ping.challenge, Some(ping.life));
                 link.health = ping.health;
                 link.crowding.clone_from(&ping.crowding);
-                let grace = self.process.config.tuning.input_retry;
-                link.in_flight.on_received(ping.received, grace, now);
-                let interval = self.process.config.tuning.ping_interval;
-                link.lag.on_received(ping.received, interval, now);
+                let tuning = &self.process.config.tuning;
+                (link.in_flight).on_received(ping.received, tuning.input_retry, now);
+                link.lag.on_received(ping.received, tuning, now);
                 let expected = link.clock.map(|(reading, at)| reading + now.since(at));
                 link.clock = Some((link.lag.undelayed(ping.clock, expected, now), now));
                 link.chunked_messages.on_received(ping.received, now);
