@@ -223,8 +223,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         ping_interval,
         peer_timeout,
         executor_lag: peer_timeout,
-        // So that a few players fill a node, in some runs.
-        least_full_players: [1, usual.least_full_players][message_bytes % 2],
         peer_retry: dice.millis(10..=200) + delay * 2,
         crowd_players: 2,
         disk_stall: dice.millis(100..=1000),
@@ -272,8 +270,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
         least_window: dice.magnitude(1..=16) as usize,
-        // A simulated player seldom has more than a few calls in flight.
-        deep_pipeline: 2,
         lost_entries: dice.magnitude(1..=256),
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
@@ -295,9 +291,14 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
 /// A run has only a few players and worlds. So its nodes batch always, now and then, or seldom.
 fn draw_spreading(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
+    let batching_worlds = dice.within(0..=2);
     Tuning {
         spare_players: 1,
-        batching_worlds: dice.within(0..=2),
+        // A simulated player seldom has more than a few calls in flight.
+        deep_pipeline: 2,
+        // So that a few players fill a node, in some runs.
+        least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
+        batching_worlds,
         gathered_players: [0, 3, usual.gathered_players][dice.within(0..=2usize)],
         ..usual
     }

@@ -52,16 +52,7 @@ impl Simulation {
             }
             // They have no state by now, and a run is too short for the rest to matter.
             Effect::ForgetWorld(_) => {}
-            Effect::SendPeer(peer, message) => {
-                self.trace.absorb(now, &message);
-                if self.are_connected(node, peer) {
-                    if let Some(meter) = &mut self.meter {
-                        let (messages, bytes) = meter.entry((node, peer)).or_default();
-                        (*messages, *bytes) = (*messages + 1, *bytes + message.len() as u64);
-                    }
-                    self.send_packet(node, peer, Some(message));
-                }
-            }
+            Effect::SendPeer(peer, message) => self.send_to_peer(node, peer, message),
             Effect::Dial(peers) => self.process(node).dialled = peers.into_iter().collect(),
             Effect::SpacePeerWrites(spacing) => {
                 self.network.set_spacing(self.name_of(node), spacing)
@@ -102,6 +93,17 @@ impl Simulation {
             Effect::Report(report) => self.hear(node, &report)?,
         }
         Ok(())
+    }
+
+    fn send_to_peer(&mut self, node: NodeId, peer: NodeId, message: Vec<u8>) {
+        self.trace.absorb(self.agenda.now(), &message);
+        if self.are_connected(node, peer) {
+            if let Some(meter) = &mut self.meter {
+                let (messages, bytes) = meter.entry((node, peer)).or_default();
+                (*messages, *bytes) = (*messages + 1, *bytes + message.len() as u64);
+            }
+            self.send_packet(node, peer, Some(message));
+        }
     }
 
     /// Shows the checks each claim to lead, and each parcel.

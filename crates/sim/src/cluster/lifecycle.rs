@@ -108,6 +108,7 @@ impl Simulation {
     pub(crate) fn stop(&mut self, node: NodeId, ending: Ending) {
         let (now, loses_last_words) = (self.now(), self.dice.one_in(2));
         let pause = self.dice.micros(100..=20_000);
+        (self.network).set_spacing(self.name_of(node), std::time::Duration::ZERO);
         let keeps_memory = self.settings.has_marks && ending == Ending::Crash;
         let machine = self.machine(node);
         if !keeps_memory {
