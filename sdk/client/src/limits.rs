@@ -11,7 +11,7 @@ pub(crate) const MAX_QUEUED_REQUESTS: usize = 1024;
 pub(crate) const BACKOFF_DIVISOR: u32 = 3;
 /// ...within these.
 pub(crate) const BACKOFF: (Duration, Duration) =
-    (Duration::from_millis(10), Duration::from_secs(8));
+    (Duration::from_millis(10), Duration::from_secs(4));
 /// For this long after losing its node, a player may still count as present...
 pub(crate) const PRESENCE: Duration = Duration::from_secs(20);
 /// ...and waits no longer than this, however full the nodes are.
@@ -52,7 +52,9 @@ pub(crate) const STRETCH_FACTOR: u32 = 4;
 /// ...up to this...
 pub(crate) const MAX_STRETCH: u32 = 16;
 /// ...though it makes none longer than this.
-pub(crate) const MAX_STRETCHED_WAIT: Duration = Duration::from_secs(4);
+pub(crate) const MAX_STRETCHED_WAIT: Duration = Duration::from_secs(2);
+/// No round trip counts for more than this, since one that was measured across a stall says little.
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// They are halved again after this long without a silence that the usual waits would have taken for death.
 pub(crate) const CALM: Duration = Duration::from_secs(2);
 /// How often a client pings however much it hears, since the node's pings wait behind all that.

@@ -32,7 +32,7 @@ namespace Reprise
         /// <summary>After a failure the client waits for this part of the time that it has been looking for a node...</summary>
         public const double BackoffDivisor = 3;
         /// <summary>...within these.</summary>
-        public const double LeastBackoff = 10, MaxBackoff = 8000;
+        public const double LeastBackoff = 10, MaxBackoff = 4000;
         /// <summary>For this long after losing its node, a player may still count as present...</summary>
         public const double Presence = 20000;
         /// <summary>...and waits no longer than this, however full the nodes are.</summary>
@@ -69,7 +69,9 @@ namespace Reprise
         /// <summary>A false alarm multiplies the client's waits by the first, up to the second...</summary>
         public const int StretchFactor = 4, MaxStretch = 16;
         /// <summary>...though it makes none longer than this.</summary>
-        public const double MaxStretchedWait = 4000;
+        public const double MaxStretchedWait = 2000;
+        /// <summary>No round trip counts for more than this, since one that was measured across a stall says little.</summary>
+        public const double MaxRoundTrip = 1000;
         /// <summary>They are halved again after this long without a silence that the usual waits would have taken for death.</summary>
         public const double Calm = 2000;
         /// <summary>How often a client pings however much it hears, since the node's pings wait behind all that.</summary>

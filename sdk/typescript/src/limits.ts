@@ -18,7 +18,7 @@ export const CONNECT_TIMEOUT_MS = 10_000;
 /** After a failure the client waits for this part of the time that it has been looking for a node... */
 export const BACKOFF_DIVISOR = 3;
 /** ...within these. */
-export const [LEAST_BACKOFF_MS, MAX_BACKOFF_MS] = [10, 8000];
+export const [LEAST_BACKOFF_MS, MAX_BACKOFF_MS] = [10, 4000];
 /** For this long after losing its node, a player may still count as present... */
 export const PRESENCE_MS = 20_000;
 /** ...and waits no longer than this, however full the nodes are. */
@@ -55,7 +55,9 @@ export const MAX_EARLY_BYTES = 15 << 10;
 /** A false alarm multiplies the client's waits by the first, up to the second... */
 export const [STRETCH_FACTOR, MAX_STRETCH] = [4, 16];
 /** ...though it makes none longer than this. */
-export const MAX_STRETCHED_WAIT_MS = 4000;
+export const MAX_STRETCHED_WAIT_MS = 2000;
+/** No round trip counts for more than this, since one that was measured across a stall says little. */
+export const MAX_ROUND_TRIP_MS = 1000;
 /** They are halved again after this long without a silence that the usual waits would have taken for death. */
 export const CALM_MS = 2000;
 /** How often a client pings however much it hears, since the node's pings wait behind all that. */

@@ -10,7 +10,7 @@ use reprise_types::{Error, ErrorCode, Moment, probe};
 use super::Core;
 use super::link::{Link, Phase};
 use super::nodes::Failure;
-use crate::limits::{MAX_ATTEMPTS, MAX_STRETCHED_WAIT, OPENING_TIMEOUT};
+use crate::limits::{BACKOFF, MAX_ATTEMPTS, OPENING_TIMEOUT};
 use crate::{Event, LinkId, Output};
 
 impl Core {
@@ -108,7 +108,7 @@ impl Core {
             return None;
         }
         let searched = self.nodes.searched_for(newest.dialled_at);
-        let wait = (self.watch.opening_wait()).max(searched.min(MAX_STRETCHED_WAIT));
+        let wait = (self.watch.opening_wait()).max(searched.min(BACKOFF.1));
         let (url, rests_until) = self.next_node()?;
         Some((url, rests_until.max(Some(newest.dialled_at + wait))))
     }

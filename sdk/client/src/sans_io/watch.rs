@@ -11,8 +11,8 @@ use reprise_types::{Moment, probe};
 
 use crate::Patience;
 use crate::limits::{
-    CALM, FIRST_OPENING_WAIT, KEEPALIVE, MAX_DOUBT, MAX_EXCUSES, MAX_STALL, MAX_STRETCH,
-    MAX_STRETCHED_WAIT, OWN_PAUSE, RECOVERY_WAIT, STRETCH_FACTOR,
+    CALM, FIRST_OPENING_WAIT, KEEPALIVE, MAX_DOUBT, MAX_EXCUSES, MAX_ROUND_TRIP, MAX_STALL,
+    MAX_STRETCH, MAX_STRETCHED_WAIT, OWN_PAUSE, RECOVERY_WAIT, STRETCH_FACTOR,
 };
 
 #[derive(Debug)]
@@ -76,7 +76,7 @@ impl Watch {
     pub(super) fn restart(&mut self, opening: Duration, now: Moment) {
         *self = Self {
             stretch: self.stretch,
-            round_trip: Some(opening / 2),
+            round_trip: Some((opening / 2).min(MAX_ROUND_TRIP)),
             last_measurement: opening / 2,
             ..Self::new(self.patience, now)
         };
@@ -128,7 +128,7 @@ impl Watch {
     pub(super) fn probed(&mut self, number: u32, now: Moment) {
         if let Some(sent) = self.probed_at.take_if(|_| number == self.probes) {
             let earlier = std::mem::replace(&mut self.last_measurement, now.since(sent));
-            self.round_trip = Some(earlier.min(self.last_measurement));
+            self.round_trip = Some(earlier.min(self.last_measurement).min(MAX_ROUND_TRIP));
         }
     }
 

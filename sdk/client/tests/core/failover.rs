@@ -301,6 +301,14 @@ fn a_frame_that_stalls_is_awaited_for_as_long_as_it_had_been_arriving() {
 }
 
 #[test]
+fn a_socket_that_was_slow_to_open_does_not_make_the_client_wait_for_long() {
+    let mut stage = Stage::dialling(Config::new(["a"]));
+    stage.wait(9000);
+    stage.introduce(LinkId(1), Standing::default());
+    assert_eq!(patience(&mut stage), 200 + 3 * 1000);
+}
+
+#[test]
 fn a_first_connection_is_never_given_up_for_being_slow() {
     let mut stage = Stage::dialling(Config::new(["a", "b", "c", "d", "e", "f"]));
     assert_eq!(
@@ -384,7 +392,7 @@ fn one_back_off_serves_for_all_nodes_and_is_under_a_second_while_the_player_is_p
     waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 20_000);
     let later = waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 60_000);
     assert!(
-        later.iter().all(|it| (4000..=8000).contains(it)),
+        later.iter().all(|it| (2000..=4000).contains(it)),
         "{later:?}"
     );
 }

@@ -93,7 +93,7 @@ namespace Reprise
             {
                 var isFull = Attempts.Count == Limits.MaxAttempts && newest.Phase != Phase.Opening;
                 if (isFull || Attempts.Any(it => it.Phase != Phase.Opening && !it.Standing.IsRefusing)) return null;
-                var searched = Math.Min(nodes.SearchedFor(newest.DialledAt), Limits.MaxStretchedWait);
+                var searched = Math.Min(nodes.SearchedFor(newest.DialledAt), Limits.MaxBackoff);
                 if (now < newest.DialledAt + Math.Max(watch.OpeningWait, searched)) return null;
             }
             var node = NextNode(link);

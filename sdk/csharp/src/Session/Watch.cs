@@ -59,7 +59,8 @@ namespace Reprise
         /// <summary>Starts on a new link, whose node owes a welcome. Opening it took two round trips, or more.</summary>
         public void Restart(double opening, double now)
         {
-            roundTrip = lastMeasurement = opening / 2;
+            lastMeasurement = opening / 2;
+            roundTrip = Math.Min(lastMeasurement, Limits.MaxRoundTrip);
             owedSince = calmSince = heardAt = now;
             probedAt = arrivingSince = pingedAt = doubtedAt = null;
             probes = excuses = 0;
@@ -114,7 +115,7 @@ namespace Reprise
         public void Probed(long number, double now)
         {
             if (probedAt == null || number != probes) return;
-            roundTrip = Math.Min(lastMeasurement, now - probedAt.Value);
+            roundTrip = Math.Min(Math.Min(lastMeasurement, now - probedAt.Value), Limits.MaxRoundTrip);
             lastMeasurement = now - probedAt.Value;
             probedAt = null;
         }

@@ -10,6 +10,7 @@ import {
   KEEPALIVE_MS,
   MAX_DOUBT_MS,
   MAX_EXCUSES,
+  MAX_ROUND_TRIP_MS,
   MAX_STALL_MS,
   MAX_STRETCH,
   MAX_STRETCHED_WAIT_MS,
@@ -67,7 +68,8 @@ export class Watch {
 
   /** Starts on a new link, whose node owes a welcome. Opening it took two round trips, or more. */
   restart(openingMs: number, now: number): void {
-    this.#roundTrip = this.#lastMeasurement = openingMs / 2;
+    this.#lastMeasurement = openingMs / 2;
+    this.#roundTrip = Math.min(this.#lastMeasurement, MAX_ROUND_TRIP_MS);
     this.#calmSince = this.#heardAt = this.#owedSince = now;
     this.#probedAt = this.#arrivingSince = this.#pingedAt = this.#doubtedAt = undefined;
     this.#probes = this.#excuses = 0;
@@ -113,7 +115,7 @@ export class Watch {
 
   probed(number: number, now: number): void {
     if (this.#probedAt === undefined || number !== this.#probes) return;
-    this.#roundTrip = Math.min(this.#lastMeasurement, now - this.#probedAt);
+    this.#roundTrip = Math.min(this.#lastMeasurement, now - this.#probedAt, MAX_ROUND_TRIP_MS);
     [this.#lastMeasurement, this.#probedAt] = [now - this.#probedAt, undefined];
   }
 
