@@ -110,6 +110,19 @@ tests:
           - exp_labels: { severity: warning, world: ember }
             exp_annotations: { summary: Only 2 voters of ember are serving }
 
+  - name: voters that stay in one zone are reported, and a repair that parts them soon is not
+    interval: 1m
+    input_series:
+      - { series: 'reprise_worlds_sharing_a_zone{instance="a"}', values: 0 600 40 0 0 7x10 }
+      - { series: 'reprise_worlds_sharing_a_zone{instance="b"}', values: 0 600 30 0 0 7x10 }
+    alert_rule_test:
+      - { eval_time: 7m, alertname: VotersShareAZone }
+      - eval_time: 11m
+        alertname: VotersShareAZone
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: The loss of one zone would stop up to 7 worlds }
+
   - name: a node that can read no sign of a restore is named
     interval: 1m
     input_series:

@@ -23,6 +23,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Only {{ $value }} voters of {{ $labels.world }} are serving" }
 
+      - alert: VotersShareAZone
+        expr: max(reprise_worlds_sharing_a_zone) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The loss of one zone would stop up to {{ $value }} worlds" }
+
       - alert: CopyStopped
         expr: reprise_world_role{role="stopped"} == 1
         labels: { severity: critical }

@@ -186,7 +186,7 @@ pub struct Tuning {
     pub drop_absent_after: Duration,
     /// The same for one whose machine still answers, if that is longer. It can come back as the life that has the seat.
     pub drop_stopped_after: Duration,
-    /// How many copies a node may be fetching at once, to repair, drain or balance.
+    /// How many large copies a node may be fetching at once, to repair, drain or balance. Smaller ones count for less.
     pub moves_per_node: usize,
     /// How many sleeping copies a node looks at for each report to the fleet controller.
     pub sleepers_per_report: usize,

@@ -46,7 +46,7 @@ pub use self::matches::{
     match_of, match_quota, set_overdue, set_template, template,
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
-pub use self::placer::world_awaiting;
+pub use self::placer::{world_awaiting, worlds_sharing_a_zone};
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::restores::{
     EndedMatch, Expiry, Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line,

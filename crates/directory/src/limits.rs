@@ -49,6 +49,20 @@ pub(crate) const USUAL_PARTNERS: usize = 12;
 pub(crate) const MOST_PARTNERS: usize = 24;
 /// If more of a world's copies than this are stuck at once, the fault is not in their nodes.
 pub(crate) const MOST_STUCK_COPIES: usize = 3;
+/// A move of this much, or more, takes one of a node's `moves_per_node` places...
+pub(crate) const LARGE_MOVE_BYTES: u64 = 64 << 20;
+/// ...and none counts for less than this, since each has its messages, flushes and turns.
+pub(crate) const LEAST_MOVE_BYTES: u64 = 8 << 20;
+/// A joiner replays about twenty seconds of its world's work, and each second of that costs what 50 MB of rows do.
+pub(crate) const REPLAY_BYTES_PER_WORK_US: u64 = 1000;
+/// A node may lead this many times as many moves as it may receive.
+pub(crate) const LENDING_FACTOR: u64 = 2;
+/// A node that is short of time has one part in this many of either.
+pub(crate) const STRUGGLING_DIVISOR: u64 = 4;
+/// Every node replays each order, and a new match waits behind them.
+pub(crate) const ORDERS_PER_PLAN: usize = 128;
+/// A plan ends once it has found so many moves that must wait, so that its cost does not grow with a long repair.
+pub(crate) const WAITING_MOVES_PER_PLAN: usize = 1024;
 /// How many of the rows that earlier revisions kept for deleted worlds one call gathers into runs.
 pub(crate) const DELETIONS_PER_CALL: usize = 1000;
 /// A node whose worlds would take more of its memory than this is given no more, if another will do.

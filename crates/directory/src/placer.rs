@@ -6,7 +6,7 @@
 //! up for two hot ones on one node.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
 use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
@@ -60,6 +60,19 @@ pub fn world_awaiting(tables: &Tables, node: NodeId) -> Option<WorldId> {
         best.any(|(score, it)| it == node && !score.is_draining && !score.is_full)
     };
     short.find(awaits_node).map(|it| it.world)
+}
+
+/// How many worlds have two voters in one zone, though the voting nodes are in three zones or more.
+pub fn worlds_sharing_a_zone(tables: &Tables) -> usize {
+    let placer = Placer::of(tables);
+    let zones = BTreeSet::from_iter(placer.nodes.values().map(Site::zone));
+    if zones.len() < MAX_SEATS {
+        return 0;
+    }
+    let shares = |Placement { seating, .. }: &Placement| {
+        (placer.sites(&seating.voters)).any(|it| placer.neighbours(it, &seating.voters) > 1)
+    };
+    super::placements(tables).filter(shares).count()
 }
 
 impl Placer {
@@ -173,6 +186,27 @@ impl Placer {
         }
     }
 
+    /// The same nodes, as if they carried only these worlds.
+    pub(super) fn with_only(&self, placements: &[&Placement]) -> Self {
+        let empty = |(&node, site): (&NodeId, &Site)| {
+            let burden = Burden {
+                node,
+                ..Burden::default()
+            };
+            let site = Site {
+                row: site.row.clone(),
+                burden,
+                overhead_bytes: 0,
+            };
+            (node, site)
+        };
+        let mut placer = Self {
+            nodes: self.nodes.iter().map(empty).collect(),
+        };
+        (placements.iter()).for_each(|it| placer.account(it, Burden::take_on));
+        placer
+    }
+
     fn account(&mut self, placement: &Placement, change: fn(&mut Burden, &Placement)) {
         for node in &placement.goal {
             if let Some(site) = self.nodes.get_mut(node) {
@@ -183,7 +217,7 @@ impl Placer {
 }
 
 impl Site {
-    fn zone(&self) -> &str {
+    pub(super) fn zone(&self) -> &str {
         &self.row.sighting.machine.zone
     }
 
@@ -252,10 +286,19 @@ impl Site {
     /// How much more even the fleet would be if a copy moved from here to `to`, less a margin that
     /// keeps worlds from going to and fro as their weights waver.
     pub(super) fn gain(&self, to: &Self, weight: Weight) -> i64 {
-        let (here, leaving) = (self.load(), self.load_of(1, weight));
+        self.gain_of(1, to, weight)
+    }
+
+    /// The part of that which is in memory and work, and not in the number of copies.
+    pub(super) fn gain_by_weight(&self, to: &Self, weight: Weight) -> i64 {
+        self.gain_of(0, to, weight)
+    }
+
+    fn gain_of(&self, copies: u64, to: &Self, weight: Weight) -> i64 {
+        let (here, leaving) = (self.load(), self.load_of(copies, weight));
         let (there, arriving) = (
             to.load().map(|it| it * TOLERATED_IMBALANCE),
-            to.load_of(1, weight),
+            to.load_of(copies, weight),
         );
         let relief = squares(here, leaving, 0.0) - squares(here, leaving, -1.0);
         let cost = squares(there, arriving, 1.0) - squares(there, arriving, 0.0);

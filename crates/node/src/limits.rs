@@ -201,8 +201,12 @@ pub(crate) const STEADY_ROUNDS: u32 = 10;
 pub(crate) const MAX_COPIES_BEHIND: usize = 8;
 /// How many plans it may draw in one, while the directory keeps changing.
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
-/// It draws those early plans only in a fleet of up to this many worlds, or while copies are moving.
+/// It draws those early plans only in a fleet of up to this many worlds, or while moves are waiting.
 pub(crate) const PROMPTLY_PLANNED_WORLDS: usize = 1000;
+/// For how many rounds it waits for the directory to show a plan's orders, before it draws the next all the same.
+pub(crate) const UNLISTED_ORDER_ROUNDS: u32 = 4;
+/// A played world that is no match is left where it was made for only one part in this many of `Tuning::settling_time`.
+pub(crate) const SETTLING_DIVISOR: u32 = 4;
 /// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
 pub(crate) const SHUNNED_GRACES: u32 = 20;
 /// One step of a rebuild is given the time to go through the whole world at this rate.

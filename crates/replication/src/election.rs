@@ -13,6 +13,7 @@ use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId};
 
+use crate::backoff::Backoff;
 use crate::message::{Body, Hello};
 use crate::{Group, Host, rules};
 
@@ -34,6 +35,17 @@ pub(crate) struct Election {
     is_reluctant: bool,
     /// Whether this copy was the primary at the last turn.
     has_led: bool,
+    /// While there is no primary.
+    backoff: Backoff<Box<Prospects>>,
+}
+
+/// All that a copy without a primary would say, and whom to. A repeat tells no one anything while it stays the same.
+#[derive(PartialEq)]
+struct Prospects {
+    hello: Hello,
+    could_lead: bool,
+    /// Each node that is greeted, whether it is within reach, and the life that has been heard from there.
+    nodes: Vec<(NodeId, bool, Option<VoterId>)>,
 }
 
 impl Election {
@@ -62,6 +74,7 @@ impl Group {
             self.disbelieve();
         }
 
+        self.review_prospects(host);
         self.say_hello(host);
         match self.primary() {
             None => self.seek_primary(host),
@@ -86,6 +99,43 @@ impl Group {
         is_primary
     }
 
+    /// Any news ends the back-off at once. A copy that is barred has none, since its peers' belief in that grows old.
+    fn review_prospects(&mut self, host: &mut impl Host) {
+        let was_backed_off = self.repeat_wait(host) > self.settings.retry;
+        if self.primary().is_some() || self.is_barred() {
+            self.election.backoff.reset();
+        } else {
+            let describe = |node| (node, host.is_up(node), self.peers.get(&node).copied());
+            let prospects = Prospects {
+                hello: self.hello(host),
+                could_lead: self.could_lead(host),
+                nodes: self.greeted(host).into_iter().map(describe).collect(),
+            };
+            (self.election.backoff).observe(Box::new(prospects), host.now());
+        }
+        if was_backed_off && self.repeat_wait(host) == self.settings.retry {
+            let (now, soon) = (host.now(), host.now() + self.timeout(host));
+            (self.election.hello_at.iter_mut()).for_each(|at| *at = now);
+            (self.election.campaign_at.iter_mut()).for_each(|at| *at = soon.min(*at));
+        }
+    }
+
+    fn repeat_wait(&self, host: &impl Host) -> Duration {
+        self.election.backoff.wait(self.settings.retry, host.now())
+    }
+
+    /// The primary, or else every node that may know of one.
+    fn greeted(&self, host: &impl Host) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.primary());
+        if nodes.is_empty() {
+            nodes.extend(self.copies().chain(host.likely_voters()));
+            nodes.extend(self.unheard(host).unwrap_or_default());
+            nodes.sort_unstable();
+            nodes.dedup();
+        }
+        nodes
+    }
+
     fn say_hello(&mut self, host: &mut impl Host) {
         let is_primary = self.is_primary();
         if std::mem::replace(&mut self.election.has_led, is_primary) && !is_primary {
@@ -102,16 +152,9 @@ impl Group {
         if !due.is_some_and(|due| host.has_come(due)) {
             return;
         }
-        let mut nodes = Vec::from_iter(self.primary());
-        if nodes.is_empty() {
-            nodes.extend(self.copies().chain(host.likely_voters()));
-            nodes.extend(self.unheard(host).unwrap_or_default());
-            nodes.sort_unstable();
-            nodes.dedup();
-        }
-        (nodes.into_iter()).for_each(|node| self.introduce_to(node, host));
+        (self.greeted(host).into_iter()).for_each(|node| self.introduce_to(node, host));
         let lag = self.lag(host).min(MAX_ELECTION_TIMEOUT);
-        self.election.hello_at = Some(host.wake_after(self.settings.retry + lag));
+        self.election.hello_at = Some(host.wake_after(self.repeat_wait(host) + lag));
     }
 
     /// How much longer than usual an answer may take: from the primary, or else from the nearest other voter.
@@ -130,17 +173,20 @@ impl Group {
             self.admit_learners();
             self.sparing_learners(Some(node), |group| group.raft.ping());
         } else if node != self.life.node {
-            let commit = self.log().at(self.commit());
-            let hello = Hello {
-                primary: self.primary(),
-                commit: commit.expect("what is committed is in the log"),
-                epoch: self.epoch(),
-                last: self.log().last(),
-                obstacle: self.obstacle(host),
-                is_barred: self.is_barred(),
-                declared_lost: host.declared_lost().to_vec(),
-            };
-            self.send(node, Body::Hello(hello), host);
+            self.send(node, Body::Hello(self.hello(host)), host);
+        }
+    }
+
+    fn hello(&self, host: &impl Host) -> Hello {
+        let commit = self.log().at(self.commit());
+        Hello {
+            primary: self.primary(),
+            commit: commit.expect("what is committed is in the log"),
+            epoch: self.epoch(),
+            last: self.log().last(),
+            obstacle: self.obstacle(host),
+            is_barred: self.is_barred(),
+            declared_lost: host.declared_lost().to_vec(),
         }
     }
 
@@ -182,10 +228,14 @@ impl Group {
         if !host.has_come(campaign_at) || self.awaits_flush() || has_unwritten {
             return;
         }
-        if self.could_lead(host) {
-            self.campaign();
-        }
-        let timeout = self.timeout(host);
+        let least = match self.could_lead(host) {
+            true => {
+                self.campaign();
+                Duration::ZERO
+            }
+            false => self.repeat_wait(host),
+        };
+        let timeout = self.timeout(host).max(least);
         self.election.campaign_at = Some(host.wake_after(timeout));
     }
 

@@ -20,6 +20,7 @@
 //! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
 //! | 8 | Stream the log to a copy that has acknowledged nothing | A primary that has handed over with a stalled disk still has players | `primary.rs` |
 
+mod backoff;
 mod block_queue;
 mod counts;
 mod distrust;

@@ -36,19 +36,39 @@ struct Held {
     entry: Entry,
     id: EntryId,
     outline: Outline,
+    /// The bytes of all the entries before it, counted from anywhere and wrapping.
+    offset: u64,
 }
 
 /// An entry's length, and the checksum in its seal.
 type Outline = (usize, Option<[u8; 8]>);
 
 impl Held {
-    fn new(index: u64, entry: Entry) -> Self {
+    fn new(index: u64, offset: u64, entry: Entry) -> Self {
         let (epoch, index) = (entry.epoch, LogIndex(index));
         Self {
             id: EntryId { epoch, index },
             outline: outline(&entry),
+            offset,
             entry,
         }
+    }
+
+    /// Entries that follow each other, from this index and offset on.
+    fn run(
+        index: u64,
+        mut offset: u64,
+        entries: impl IntoIterator<Item = Entry>,
+    ) -> impl Iterator<Item = Self> {
+        (index..).zip(entries).map(move |(index, entry)| {
+            let held = Self::new(index, offset, entry);
+            offset = held.end();
+            held
+        })
+    }
+
+    fn end(&self) -> u64 {
+        self.offset.wrapping_add(self.outline.0 as u64)
     }
 
     fn intact(&self) -> &Entry {
@@ -71,10 +91,7 @@ impl Log {
         Self {
             base: Guarded::new(base),
             bytes: bytes_of(entries.iter()),
-            entries: (base.index.0 + 1..)
-                .zip(entries)
-                .map(|(index, entry)| Held::new(index, entry))
-                .collect(),
+            entries: Held::run(base.index.0 + 1, 0, entries).collect(),
             earlier: Vec::new(),
             unstored: LogIndex(0),
         }
@@ -183,10 +200,13 @@ impl Log {
         self.base = Guarded::new(after);
         self.earlier.retain(|run| run.base().index < after.index);
         self.bytes += bytes_of(entries.iter());
-        for (place, entry) in entries.iter().enumerate().rev() {
-            let index = after.index.0 + 1 + place as u64;
-            self.entries.push_front(Held::new(index, entry.clone()));
-        }
+        let offset = self.offset_after(0).wrapping_sub(bytes_of(entries.iter()));
+        let run = Vec::from_iter(Held::run(
+            after.index.0 + 1,
+            offset,
+            entries.iter().cloned(),
+        ));
+        (run.into_iter().rev()).for_each(|held| self.entries.push_front(held));
         true
     }
 
@@ -197,9 +217,8 @@ impl Log {
         let replaced = self.range(kept..self.entries.len()).map(|it| &it.entry);
         self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
         self.entries.truncate(kept);
-        let held = (first.0..).zip(entries);
-        self.entries
-            .extend(held.map(|(index, entry)| Held::new(index, entry.clone())));
+        let offset = self.offset_after(kept);
+        (self.entries).extend(Held::run(first.0, offset, entries.iter().cloned()));
     }
 
     /// Drops the entries up to `through`, which becomes the base.
@@ -217,6 +236,24 @@ impl Log {
     /// The size of the entries' data.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The size of those in `(after, through]`, as far as it holds them.
+    pub(crate) fn bytes_between(&self, after: LogIndex, through: LogIndex) -> u64 {
+        let offset = |index: LogIndex| {
+            let count = index.0.saturating_sub(self.base().index.0);
+            self.offset_after(count.min(self.entries.len() as u64) as usize)
+        };
+        offset(through.max(after)).wrapping_sub(offset(after))
+    }
+
+    /// Where the first `count` entries end.
+    fn offset_after(&self, count: usize) -> u64 {
+        match count.checked_sub(1) {
+            Some(place) => self.entries[place].end(),
+            None if self.entries.len() > 0 => self.entries[0].offset,
+            None => 0,
+        }
     }
 
     /// For a simulator that means to corrupt it: the entry that is so many before the last.
@@ -282,6 +319,22 @@ mod tests {
         for (snapshot, base) in [(0, 2), (9, 2), (10, 10), (12, 10)] {
             assert_eq!(log.run_from(LogIndex(snapshot)), run(base));
         }
+    }
+
+    #[test]
+    fn the_bytes_of_a_range_are_known_however_the_log_has_changed() {
+        let entry = |bytes| Entry::sealed(Epoch(1), &vec![7; bytes]);
+        let mut log = Log::new(EntryId::default(), [1, 20, 300].map(entry).into());
+        log.trim(LogIndex(2));
+        log.replace(LogIndex(3), &[4000, 50_000].map(entry));
+        assert!(log.prepend(EntryId::default(), &[600, 70].map(entry)));
+
+        for (after, through) in [(0, 4), (1, 3), (2, 2), (3, 4)] {
+            let (after, through) = (LogIndex(after), LogIndex(through));
+            let bytes = bytes_of(log.between(after, through, usize::MAX));
+            assert_eq!(log.bytes_between(after, through), bytes);
+        }
+        assert_eq!(log.bytes_between(LogIndex(9), LogIndex(3)), 0);
     }
 
     #[test]

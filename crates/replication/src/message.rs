@@ -58,7 +58,7 @@ pub(crate) enum Body {
 }
 
 /// The sender exists, wants the log, and is not the primary.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// Whom it believes to be.
     pub primary: Option<NodeId>,

@@ -6,6 +6,7 @@
 //! its many ways out needs a guard.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
@@ -13,11 +14,12 @@ use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
+use crate::backoff::Backoff;
 use crate::message::Body;
 use crate::transfer::Transfers;
 use crate::{Group, Host};
 
-/// The messages of entries that may be on their way to a learner that is far behind.
+/// The messages of entries that may be on their way to a copy that is far behind.
 const CATCH_UP_MESSAGES: usize = 4;
 /// A [quiet](Group::set_quiet) primary tells of a commit after this many of `Settings::retry`.
 const QUIET_RETRIES: u32 = 6;
@@ -36,6 +38,7 @@ pub(crate) struct Leadership {
     pub transfers: Transfers,
     /// Set while some copy within reach has not caught up.
     heartbeat_at: Option<Moment>,
+    backoff: Backoff<(LogIndex, usize)>,
     /// When each node was last sent one for that reason.
     heartbeats: BTreeMap<NodeId, Moment>,
     is_quiet: bool,
@@ -67,7 +70,7 @@ impl Group {
 
     pub(crate) fn lead(&mut self, host: &mut impl Host) {
         self.admit_learners();
-        self.pace_learners();
+        self.pace_laggards();
         self.stream_to_predecessor(host);
         self.count_held_acknowledgements();
         self.count_stand_in_acknowledgements(host);
@@ -209,20 +212,43 @@ impl Group {
         let retry = self.settings.retry;
         let soon = host.now() + retry;
         let mut due = self.leadership.heartbeat_at.unwrap_or(soon);
+        let wait = match is_anyone_behind {
+            true => self.heartbeat_wait(host),
+            false => retry,
+        };
         if !self.leadership.is_quiet || self.progress(host).any(|(_, it)| it.matched < last) {
-            due = due.min(soon);
+            due = due.min(host.now() + wait);
         } else if std::mem::replace(&mut self.leadership.settled, last) != last {
             due = host.now() + retry * QUIET_RETRIES;
         }
         self.leadership.heartbeat_at = if !is_anyone_behind {
+            self.leadership.backoff.reset();
             None
         } else if host.has_come(due) {
             self.ping_those_that_have_had_time(host);
             self.tell_of_trimming(host);
-            Some(host.wake_after(retry))
+            Some(host.wake_after(wait))
         } else {
             Some(due)
         };
+    }
+
+    /// A copy that is fetching a snapshot, or has yet to be made, speaks up when it is ready. So heartbeats grow seldom
+    /// while only such copies are behind.
+    fn heartbeat_wait(&mut self, host: &impl Host) -> Duration {
+        let (last, base) = (self.last_index(), self.log().base().index.0);
+        let is_met = |life: VoterId| self.peers.contains_key(&life.node);
+        let may_have_lost_some = self.progress(host).any(|(life, it)| {
+            let is_behind = it.matched < last.0 || it.committed_index < self.commit.0;
+            is_behind && it.next_idx > base && is_met(life)
+        });
+        if may_have_lost_some {
+            self.leadership.backoff.reset();
+        } else {
+            let met = self.progress(host).filter(|it| is_met(it.0)).count();
+            self.leadership.backoff.observe((last, met), host.now());
+        }
+        (self.leadership.backoff).wait(self.settings.retry, host.now())
     }
 
     /// Over a slow link, the last heartbeat or its answer may still be on the way.
@@ -289,22 +315,33 @@ impl Group {
         LogIndex(learners.map(|(_, it)| it.matched).min().unwrap_or(u64::MAX))
     }
 
-    /// Raft sends a copy that is far behind a whole window of full messages at once. A narrow window keeps
-    /// a new learner from holding up the primary's thread.
-    fn pace_learners(&mut self) {
-        let (last, usual) = (self.last_index().0, self.settings.messages_in_flight);
-        let voters = self.configuration.lives().map(VoterId::id);
-        for (&id, progress) in self.raft.raft.mut_prs().iter_mut() {
-            let is_far_behind = progress.matched + (usual as u64) < last;
-            let window = match is_far_behind && voters.clone().all(|voter| voter != id) {
-                true => CATCH_UP_MESSAGES.min(usual),
-                false => usual,
-            };
-            // What is in flight may all be lost, and Raft would free only one place for each heartbeat.
-            if progress.ins.count() > window {
-                progress.become_probe();
+    /// Raft counts messages and not bytes, so it would send a copy that is far behind a gigabyte at once, ahead of
+    /// every other world's entries. Such a copy gets a narrow window. Any other lacks no more than would fill that,
+    /// beside what is not yet committed.
+    fn pace_laggards(&mut self) {
+        let usual = self.settings.messages_in_flight;
+        let narrow = CATCH_UP_MESSAGES.min(usual);
+        let most_bytes = (narrow * self.settings.message_bytes) as u64;
+        let (commit, raft) = (self.commit, &mut self.raft.raft);
+        // Nearly always there is none, and then nothing is allocated.
+        let log = &raft.raft_log.store.log;
+        let laggards = (raft.prs().iter())
+            .filter(|(_, it)| log.bytes_between(LogIndex(it.matched), commit) > most_bytes);
+        let laggards = Vec::from_iter(laggards.map(|(&id, _)| id));
+        for (id, progress) in raft.mut_prs().iter_mut() {
+            if !laggards.contains(id) {
+                progress.ins.set_cap(usual);
+                continue;
             }
-            progress.ins.set_cap(window);
+            // What is in flight may all be lost, and Raft would free only one place for each heartbeat. It may also
+            // be only slow, so it is not sent again, but counted as one full window.
+            let is_wide = progress.ins.count() > narrow;
+            progress.ins.set_cap(narrow);
+            if is_wide {
+                reached("replication: the window of a copy that lags is narrowed");
+                progress.ins.reset();
+                (0..narrow).for_each(|_| progress.ins.add(progress.next_idx - 1));
+            }
         }
     }
 

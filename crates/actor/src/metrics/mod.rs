@@ -33,6 +33,11 @@ const LISTED: Family = Family(
     "1 for each world in the directory, wherever its copies are.",
 );
 
+const SHARING_A_ZONE: Family = Family(
+    "reprise_worlds_sharing_a_zone",
+    "Worlds with two voters in one zone, of three or more. Only the directory's voters have it.",
+);
+
 const CLOCK_LEAP: Family = Family(
     "reprise_clock_leap_seconds",
     "How far this node's clock has leapt ahead without the worlds' time following it.",
@@ -182,6 +187,10 @@ impl Metrics {
             for world in directory::worlds(directory.tables()) {
                 page.add_flag(LISTED, &[("world", &world.name)], true);
             }
+        }
+        if let Some(directory) = self.directory().filter(|_| is_voter) {
+            let worlds = directory::worlds_sharing_a_zone(directory.tables());
+            page.add(SHARING_A_ZONE, &[], worlds as u64);
         }
         for (world, copy) in copies {
             if let Some(name) = self.name(world) {

@@ -128,7 +128,8 @@ struct Node {
     /// node the same [default: 1000]
     #[arg(long, value_name = "MS", env = "REPRISE_SURVEY_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(10..))]
     survey_interval_ms: Option<u64>,
-    /// How many copies a node may be fetching at once, to repair, drain or balance [default: 4]
+    /// How many copies of 64 MiB or more a node may be fetching at once, to repair, drain or balance. Up to eight
+    /// smaller ones count as one [default: 4]
     #[arg(long, value_name = "N", env = "REPRISE_MOVES_PER_NODE", value_parser = clap::value_parser!(u8).range(1..))]
     moves_per_node: Option<u8>,
     /// Where to accept clients [default: loopback, on the port of this node's URL]

@@ -42,6 +42,12 @@ impl Moves {
         std::mem::replace(&mut self.placement, placement) != self.placement
     }
 
+    /// Whether an order that has yet to be carried out gives this node a seat.
+    pub(crate) fn is_arriving(&self, node: NodeId) -> bool {
+        let unsettled = self.placement.as_ref().filter(|it| !it.is_settled());
+        unsettled.is_some_and(|it| it.joiners().any(|it| it == node))
+    }
+
     pub(crate) fn on_offer(
         &mut self,
         from: NodeId,

@@ -277,7 +277,7 @@ fn a_learner_does_not_wait_a_heartbeat_for_each_message_that_was_lost() {
 }
 
 #[test]
-fn only_a_learner_that_is_far_behind_is_sent_a_little_at_a_time() {
+fn a_voter_or_learner_that_is_far_behind_is_sent_a_little_at_a_time() {
     // The most entries that a copy takes at once, when it has missed so many that each fill a message.
     let largest_step = |name, missed| {
         let mut cluster = Cluster::founded_by("abc");
@@ -297,8 +297,56 @@ fn only_a_learner_that_is_far_behind_is_sent_a_little_at_a_time() {
         });
         steps.max().unwrap()
     };
-    assert_eq!(largest_step('d', 200), 4);
-    assert!(largest_step('d', 20) > 4 && largest_step('c', 200) > 4);
+    assert_eq!([largest_step('d', 200), largest_step('c', 200)], [4, 4]);
+}
+
+#[test]
+fn a_voter_that_does_not_answer_is_sent_only_a_few_messages_worth_of_what_is_committed() {
+    let mut cluster = Cluster::founded_by("abc");
+    let before = cluster['c'].group.last_index();
+    cluster.lossy.insert(('c', 'a'));
+
+    for _ in 0..50 {
+        cluster.propose('a', &"ore".repeat(400));
+        (0..5).for_each(|_| cluster.step());
+    }
+
+    assert!(cluster['c'].group.last_index().0 - before.0 <= 6);
+    cluster.lossy.clear();
+    cluster.run_until(|it| it['c'].group.commit() == it['a'].group.commit());
+}
+
+#[test]
+fn repeats_that_can_change_nothing_grow_seldom_and_end_with_the_first_news() {
+    let messages_in_a_while = |cluster: &mut Cluster| {
+        (0..3).for_each(|_| cluster.run());
+        let before = cluster.messages_sent;
+        cluster.run();
+        cluster.messages_sent - before
+    };
+    let milliseconds_until = |cluster: &mut Cluster, holds: fn(&Cluster) -> bool| {
+        let began = cluster['a'].node.now;
+        cluster.run_until(holds);
+        cluster['a'].node.now.since(began).as_millis()
+    };
+
+    // Two new lives cannot do without the third, and say hello in vain.
+    let mut cluster = Cluster::founded_by("abc");
+    "abc".chars().for_each(|it| cluster.reboot(it));
+    cluster.split("ab");
+    assert!(messages_in_a_while(&mut cluster) <= 8);
+    cluster.split("abc");
+    assert!(milliseconds_until(&mut cluster, |it| it.primary().is_some()) < 200);
+
+    // A copy needs a snapshot, and is told so in vain.
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let machine = &mut cluster['a'];
+    (machine.group).trim(machine.group.commit(), &mut machine.node);
+    cluster.wipe('c');
+    cluster.split("abc");
+    assert!(milliseconds_until(&mut cluster, |it| it['c'].need.is_some()) < 200);
+    assert!(messages_in_a_while(&mut cluster) <= 12);
 }
 
 #[test]

@@ -68,6 +68,10 @@ const DIRECTED: &[(&str, &str)] = &[
         "turns-escape-the-share",
         "machine_dies_beside_many_sleepers",
     ),
+    (
+        "leave-voters-in-one-zone",
+        "zone_returns_and_another_is_lost",
+    ),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),

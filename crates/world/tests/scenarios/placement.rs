@@ -281,6 +281,7 @@ fn an_order_to_grow_does_not_take_the_node_that_a_drain_has_since_come_to_need()
 #[test]
 fn repair_waits_out_the_grace_and_takes_a_few_at_a_time_those_most_at_risk_first() {
     let mut fleet = Fleet::new(6, 6, 100);
+    (0..=100).for_each(|world| fleet.weigh(world, 64 << 20, 0));
     fleet.call(calls::drain(NodeId(6), true));
     fleet.survey.absent.insert(NodeId(5));
     let waiting = Plan::draw(fleet.tables(), &fleet.survey).orders;
@@ -455,7 +456,7 @@ fn a_crammed_node_does_not_put_two_of_a_new_worlds_voters_in_one_zone() {
 }
 
 #[test]
-fn a_new_node_is_given_no_world_that_is_young_or_has_just_moved_and_others_one_at_a_time() {
+fn a_new_node_is_given_no_world_that_is_young_or_has_just_moved_and_others_by_its_budget() {
     let mut fleet = Fleet::new(3, 3, 40);
     fleet.add_node(4);
     let games = || (1..=40).map(WorldId).collect();
@@ -467,8 +468,140 @@ fn a_new_node_is_given_no_world_that_is_young_or_has_just_moved_and_others_one_a
     assert_eq!(fleet.plan().orders, []);
 
     fleet.survey.lately_moved.clear();
-    assert_eq!(fleet.plan().orders.len(), 1);
+    (1..=40).for_each(|world| fleet.weigh(world, 64 << 20, 0));
+    assert_eq!(fleet.plan().orders.len(), MOVES_PER_NODE);
     assert_eq!(fleet.plan().orders, []);
+}
+
+/// A node of six is lost, and only one other is in its zone. Returns the first plan.
+fn first_repairs(prepare: impl Fn(&mut Fleet)) -> Plan {
+    let mut fleet = Fleet::new(6, 3, 200);
+    fleet.lose(6);
+    prepare(&mut fleet);
+    fleet.plan()
+}
+
+#[test]
+fn a_node_fetches_more_worlds_at_once_the_less_they_cost_and_fewer_while_it_struggles() {
+    let count = |bytes, work_us_per_s, struggling: &[u64]| {
+        let plan = first_repairs(|fleet| {
+            (1..=200).for_each(|world| fleet.weigh(world, bytes, work_us_per_s));
+            fleet.survey.struggling = struggling.iter().copied().map(NodeId).collect();
+        });
+        assert!(plan.has_more);
+        plan.orders.len()
+    };
+
+    assert_eq!(count(1 << 20, 0, &[]), 32);
+    assert_eq!(count(16 << 20, 0, &[]), 16);
+    assert_eq!(count(20 << 30, 0, &[]), 4);
+    assert_eq!(count(1 << 20, 100_000, &[]), 4);
+    assert_eq!(count(1 << 20, 0, &[3]), 8);
+}
+
+#[test]
+fn a_played_world_is_repaired_first_and_never_waits_for_the_moves_of_sleepers() {
+    let mut fleet = Fleet::new(6, 3, 200);
+    fleet.survey.asleep = (1..=200).map(WorldId).collect();
+    let lost = directory::votes_of(fleet.tables(), NodeId(6));
+    let [.., early, late] = lost[..] else {
+        panic!("it has many")
+    };
+    let play = |fleet: &mut Fleet, world: WorldId| {
+        fleet.survey.asleep.remove(&world);
+        fleet.weigh(world.0, 0, 10);
+    };
+    fleet.lose(6);
+
+    play(&mut fleet, early);
+    assert_eq!(fleet.plan().orders[0].world, early);
+    assert_eq!(fleet.plan().orders, []);
+
+    play(&mut fleet, late);
+    let orders = fleet.plan().orders;
+    assert_eq!(Vec::from_iter(orders.iter().map(|it| it.world)), [late]);
+}
+
+/// B6601.
+#[test]
+fn voters_in_one_zone_are_parted_at_once_however_young_or_lately_moved_and_the_directorys_first() {
+    let mut fleet = Fleet::new(6, 3, 200);
+    [3, 6].into_iter().for_each(|node| fleet.lose(node));
+    for placement in fleet.placements() {
+        let observed = fleet.survey.worlds.get_mut(&placement.world).unwrap();
+        observed.primary = *placement.goal.iter().find(|it| it.0 % 3 != 0).unwrap();
+    }
+    fleet.settle();
+    assert_eq!(directory::worlds_sharing_a_zone(fleet.tables()), 201);
+
+    let all = || (0..=200).map(WorldId).collect();
+    (fleet.survey.young, fleet.survey.lately_moved) = (all(), all());
+    (fleet.survey.absent, fleet.survey.lost) = Default::default();
+    fleet.survey.is_resting = true;
+    let first = Plan::draw(fleet.tables(), &fleet.survey).orders;
+    assert_eq!(first[0].world, WorldId::DIRECTORY);
+    assert_eq!(fleet.settle().1, 201);
+
+    assert_eq!(directory::worlds_sharing_a_zone(fleet.tables()), 0);
+    fleet.assert_zones_are_distinct();
+    let keeps_primary = |it: &Placement| it.involves(fleet.survey.worlds[&it.world].primary);
+    assert!(fleet.placements().iter().all(keeps_primary));
+}
+
+#[test]
+fn voters_share_a_zone_in_peace_if_there_is_no_third_or_its_node_has_been_stuck() {
+    let mut fleet = Fleet::new(4, 2, 20);
+    fleet.settle();
+    assert_eq!(directory::worlds_sharing_a_zone(fleet.tables()), 0);
+
+    let mut fleet = Fleet::new(4, 3, 1);
+    let stuck = (WorldId(1), NodeId(3));
+    fleet.survey.headway.insert(stuck, Headway::Stuck);
+    fleet.settle();
+    fleet.survey.headway.insert(stuck, Headway::WasStuck);
+    assert_eq!(fleet.settle().1, 0);
+    assert_eq!(directory::worlds_sharing_a_zone(fleet.tables()), 1);
+}
+
+#[test]
+fn a_new_node_gets_its_share_of_the_played_worlds_first_and_no_more_than_that() {
+    let mut fleet = Fleet::new(6, 3, 900);
+    (1..=90).for_each(|world| fleet.weigh(world, 0, 600_000 / (world + 9)));
+    fleet.settle();
+    let played_on = |fleet: &Fleet, node| {
+        let worlds = directory::votes_of(fleet.tables(), NodeId(node)).into_iter();
+        let works = worlds.map(|it| fleet.survey.worlds[&it].weight.work_us_per_s);
+        works.sum::<u64>()
+    };
+    fleet.add_node(7);
+
+    let first = Plan::draw(fleet.tables(), &fleet.survey).orders;
+    assert!(!first.is_empty() && first.iter().all(|it| it.world.0 <= 90));
+    fleet.settle();
+
+    let share = [1, 4, 7]
+        .map(|it| played_on(&fleet, it))
+        .iter()
+        .sum::<u64>()
+        / 3;
+    assert!(played_on(&fleet, 7).abs_diff(share) < share / 6);
+    assert!(fleet.copies().0 > 270);
+}
+
+#[test]
+fn played_worlds_fill_a_tripled_fleet_without_waiting_to_grow_old_or_to_rest() {
+    let mut fleet = Fleet::new(3, 3, 90);
+    let games = || (1..=90).map(WorldId).collect();
+    (1..=90).for_each(|world| fleet.weigh(world, 0, 100));
+    (fleet.survey.young, fleet.survey.lately_moved) = (games(), games());
+    (4..=9).for_each(|node| fleet.add_node(node));
+    assert_eq!(fleet.plan().orders, []);
+
+    fleet.survey.settling = games();
+    fleet.settle();
+
+    let (least, most) = fleet.copies();
+    assert!(least >= 24 && most <= 40, "{least} to {most}");
 }
 
 #[test]

@@ -22,7 +22,8 @@ use self::steady_time::Stopwatch;
 use crate::fleet::context::{FleetContext, FleetEffect};
 use crate::host::Host;
 use crate::limits::{
-    NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
+    NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, SETTLING_DIVISOR,
+    STEADY_ROUNDS, UNLISTED_ORDER_ROUNDS,
 };
 use crate::peers::message::{Body, Message};
 use crate::peers::reports::NodeReport;
@@ -63,6 +64,11 @@ struct ControllerState {
     look_at: Moment,
     plan_at: Moment,
     plan: Option<Pending<Plan>>,
+    /// When the last plan was begun, and whether it left moves waiting.
+    planned_at: Moment,
+    has_more: bool,
+    /// The last plan's orders, until the directory shows one of them. A plan that was drawn sooner would repeat them.
+    unlisted: Vec<(WorldId, u64)>,
 }
 
 /// What a world's primary last said.
@@ -92,10 +98,23 @@ impl FleetController {
     /// A move may have ended, and so made room for the next.
     pub(crate) fn on_listed(&mut self, now: Moment, host: &Host) {
         if let Some(state) = &mut self.state {
-            let soon = now + host.process.config.tuning.survey_interval / PLANS_PER_ROUND;
+            let gap = host.process.config.tuning.survey_interval / PLANS_PER_ROUND;
             state.look_at = now;
-            if state.worlds.len() <= PROMPTLY_PLANNED_WORLDS || !state.moved_at.is_empty() {
-                state.plan_at = state.plan_at.min(soon);
+            let is_listed = |&(world, order): &(WorldId, u64)| {
+                let placement = directory::placement(host.directory.tables(), world);
+                placement.is_none_or(|it| it.order >= order)
+            };
+            if state.unlisted.iter().any(is_listed) {
+                state.unlisted.clear();
+            }
+            if state.unlisted.is_empty() {
+                let is_small = state.worlds.len() <= PROMPTLY_PLANNED_WORLDS;
+                let next = match state.has_more {
+                    true => state.planned_at + gap,
+                    false if is_small => now + gap,
+                    false => state.planned_at + gap * PLANS_PER_ROUND,
+                };
+                state.plan_at = state.plan_at.min(next);
             }
         }
     }
@@ -204,9 +223,9 @@ impl FleetController {
             let calls = state.look(context.host, now);
             calls.into_iter().for_each(|it| context.call_directory(it));
         }
-        let plan = state.take_plan(now);
+        let plan = state.take_plan(&context.host.process.config.tuning, now);
         if now >= state.plan_at {
-            state.begin_plan(plan.is_some(), context.host, now, context.effects);
+            state.begin_plan(context.host, now, context.effects);
         }
         plan.into_iter().for_each(|it| carry_out(&it, context));
     }
@@ -304,9 +323,16 @@ impl ControllerState {
     }
 
     /// Until the nodes say otherwise, the plan's hand-overs are taken to have happened.
-    fn take_plan(&mut self, now: Moment) -> Option<Plan> {
+    fn take_plan(&mut self, tuning: &Tuning, now: Moment) -> Option<Plan> {
         let plan = self.plan.as_ref()?.take()?;
-        self.plan = None;
+        (self.plan, self.has_more) = (None, plan.has_more);
+        self.unlisted = Vec::from_iter(plan.orders.iter().map(|it| (it.world, it.order)));
+        // Orders that the directory passes over never show, so the wait for them has an end.
+        let rounds = match self.unlisted.is_empty() {
+            true => 1,
+            false => UNLISTED_ORDER_ROUNDS,
+        };
+        self.plan_at = now + tuning.survey_interval * rounds;
         self.moved_at
             .extend(plan.moving.iter().map(|&world| (world, now)));
         for (world, _, heir) in &plan.hand_overs {
@@ -315,13 +341,14 @@ impl ControllerState {
         Some(plan)
     }
 
-    /// A plan that has only just been drawn is not in the directory snapshot yet, so the next one waits.
-    fn begin_plan(&mut self, has_plan: bool, host: &Host, now: Moment, effects: &mut Vec<Effect>) {
+    fn begin_plan(&mut self, host: &Host, now: Moment, effects: &mut Vec<Effect>) {
         let tuning = &host.process.config.tuning;
         self.plan_at = now + tuning.survey_interval;
-        if has_plan || self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
+        if self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
             return;
         }
+        self.planned_at = now;
+        self.unlisted.clear();
         let life = tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS;
         self.reported_at.retain(|_, at| now < *at + life);
         self.worlds.retain(|_, it| {
@@ -348,7 +375,7 @@ impl ControllerState {
         let tuning = &host.process.config.tuning;
         self.moved_at
             .retain(|_, at| now < *at + tuning.settling_time);
-        let is_resting = now < self.balance_at;
+        let is_resting = now < self.balance_at && !self.has_more;
         if !is_resting {
             // Balancing weighs every world against every node, so a larger fleet does it less often.
             let rounds = self.worlds.len().div_ceil(PROMPTLY_PLANNED_WORLDS).max(1);
@@ -356,9 +383,21 @@ impl ControllerState {
             self.balance_at = now + tuning.survey_interval * rounds as u32;
         }
         let asleep = self.worlds.iter().filter(|it| it.1.is_asleep);
+        let asleep = asleep.map(|it| *it.0).collect();
+        let young = self.young(tuning, now);
+        let settled_by = |world| self.worlds[world].since + tuning.settling_time / SETTLING_DIVISOR;
+        let struggled = self.struggled_at.iter();
+        let struggling =
+            struggled.filter(|it| now < *it.1 + tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS);
         let mut survey = Survey {
-            asleep: asleep.map(|it| *it.0).collect(),
-            young: self.young(tuning, now),
+            asleep,
+            settling: young
+                .iter()
+                .filter(|it| now >= settled_by(it))
+                .copied()
+                .collect(),
+            young,
+            struggling: struggling.map(|it| *it.0).collect(),
             lately_moved: self.moved_at.keys().copied().collect(),
             is_resting,
             worlds: self

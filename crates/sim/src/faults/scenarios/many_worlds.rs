@@ -10,7 +10,8 @@ use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::Address;
+use crate::cluster::{Address, Ending};
+use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 const SLEEPERS: usize = 100;
@@ -23,6 +24,7 @@ const TIMEOUT: Duration = ms(20_000);
 impl Simulation {
     /// Play goes on, a slow directory is told of each world once, and every sleeper then bears a reboot.
     pub(super) fn machine_dies_beside_many_sleepers(&mut self) -> Checked {
+        self.settings.tuning.repair_grace = ms(3_600_000);
         let world = self.play_beside_sleepers()?;
         let [dead, rebooted, survivor] = self.cast(world);
         let position = |it: &Self| it.checker.histories[0].position().0;
@@ -69,9 +71,87 @@ impl Simulation {
         self.finish()
     }
 
+    /// The played world is repaired ahead of the sleepers, and so bears the death of one more machine.
+    pub(super) fn zone_is_lost_and_then_a_machine(&mut self) -> Checked {
+        let world = self.play_in_zones()?;
+        let [_, dead, away] = self.cast(world);
+        let zone = self.zone_of(away);
+        zone.iter().for_each(|&node| self.switch_off(node));
+        self.until_repaired(world, away)?;
+        let placements = directory::placements(self.directory());
+        let repaired = placements
+            .filter(|it| it.order > 0 && it.is_settled())
+            .count();
+        require!(
+            Promise::Upkeep,
+            repaired < SLEEPERS / 2,
+            "{repaired} worlds are repaired before the one that is played"
+        );
+
+        self.play_until(world, "every world to be repaired", |it| {
+            it.have_all_left(&zone)
+        })?;
+        self.switch_off(dead);
+        self.run_for(ms(500))?;
+        self.until_served(world)?;
+        (zone.into_iter().chain([dead])).try_for_each(|it| self.switch_on(it))?;
+        self.finish()
+    }
+
+    /// Every world has just moved, and a new fleet controller takes each for young. They are spread again all the same.
+    pub(super) fn zone_returns_and_another_is_lost(&mut self) -> Checked {
+        let world = self.play_in_zones()?;
+        let [_, first, second] = self.cast(world).map(|it| self.zone_of(it));
+        first.iter().for_each(|&node| self.switch_off(node));
+        self.play_until(world, "every world to be repaired", |it| {
+            it.have_all_left(&first)
+        })?;
+
+        self.inflict(
+            Fault::Stop(Ending::Crash),
+            self.leading_voter(WorldId::DIRECTORY),
+            self.now(),
+        );
+        first.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.play_until(world, "every world to be in three zones", |it| {
+            directory::worlds_sharing_a_zone(it.directory()) == 0
+        })?;
+        self.until_settled()?;
+
+        second.iter().for_each(|&node| self.switch_off(node));
+        self.play_until(world, "every world to go on without that zone", |it| {
+            let mut voters = directory::placements(it.directory()).flat_map(|it| it.seating.voters);
+            voters.all(|it| !second.contains(&it))
+        })?;
+        second.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.finish()
+    }
+
+    fn play_in_zones(&mut self) -> Checked<WorldId> {
+        self.settings.zones = 3;
+        let tuning = &mut self.settings.tuning;
+        (tuning.repair_grace, tuning.settling_time) = (ms(4000), ms(120_000));
+        tuning.moves_per_node = 1;
+        self.gather()?;
+        self.play_beside_sleepers()
+    }
+
+    fn zone_of(&self, node: NodeId) -> Vec<NodeId> {
+        let nodes = self.settings.node_ids();
+        nodes.filter(|it| it.0 % 3 == node.0 % 3).collect()
+    }
+
+    /// Whether every world has three voters, and none of these.
+    fn have_all_left(&self, nodes: &[NodeId]) -> bool {
+        directory::placements(self.directory()).all(|it| {
+            let voters = &it.seating.voters;
+            it.is_settled() && voters.len() == 3 && !nodes.iter().any(|it| voters.contains(it))
+        })
+    }
+
     fn play_beside_sleepers(&mut self) -> Checked<WorldId> {
         let tuning = &mut self.settings.tuning;
-        (tuning.sleep_after, tuning.repair_grace) = (Some(ms(500)), ms(3_600_000));
+        tuning.sleep_after = Some(ms(500));
         tuning.reviews_per_poll = 2;
         self.settings.has_quotas = false;
         let world = self.play()?;
@@ -83,17 +163,22 @@ impl Simulation {
                 self.run_for(ms(20))?;
             }
         }
-        let sleepers = |it: &Self, node: NodeId| {
-            let worlds = directory::placements(it.directory()).map(|it| it.world);
-            let is_asleep = |&world: &WorldId| {
-                it.copy(node, world).is_none() && it.position_at(node, world).is_some()
-            };
-            worlds.filter(is_asleep).count()
-        };
-        self.glance_until("the new worlds to sleep", |it| {
-            (it.settings.node_ids()).all(|node| sleepers(it, node) >= SLEEPERS)
-        })?;
+        self.until_asleep(world)?;
         Ok(world)
+    }
+
+    /// Until every copy sleeps, but for this world's and the directory's.
+    fn until_asleep(&mut self, played: WorldId) -> Checked {
+        self.glance_until("the other worlds to sleep", |it| {
+            let sleepers = directory::placements(it.directory()).filter(|placement| {
+                let is_asleep = |&node: &NodeId| {
+                    let world = placement.world;
+                    it.copy(node, world).is_none() && it.position_at(node, world).is_some()
+                };
+                placement.world != played && placement.goal.iter().all(is_asleep)
+            });
+            sleepers.count() >= SLEEPERS
+        })
     }
 
     /// For a condition that costs too much to test after every event.
