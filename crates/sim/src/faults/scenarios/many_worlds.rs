@@ -132,7 +132,6 @@ impl Simulation {
         let tuning = &mut self.settings.tuning;
         (tuning.repair_grace, tuning.settling_time) = (ms(4000), ms(120_000));
         tuning.moves_per_node = 1;
-        self.gather()?;
         self.play_beside_sleepers()
     }
 
@@ -154,6 +153,9 @@ impl Simulation {
         tuning.sleep_after = Some(ms(500));
         tuning.reviews_per_poll = 2;
         self.settings.has_quotas = false;
+        if self.settings.nodes > 3 {
+            self.gather()?;
+        }
         let world = self.play()?;
         self.callers.iter_mut().for_each(|it| it.set_idle(true));
         self.until_whole()?;
