@@ -53,6 +53,8 @@ pub struct Status {
     pub serves_local_reads: bool,
     /// Whether a peer has said that the world is closed. The refusal may be for some other trouble.
     pub is_closed_elsewhere: bool,
+    /// Whether the copy was lost, and has yet to be made again. The world's other copies would serve sooner.
+    pub is_being_rebuilt: bool,
     /// Whether it is asleep, or is still waking. An input or a sync wakes it, and waits for that.
     pub is_asleep: bool,
     /// Whether its executor has a world to read.

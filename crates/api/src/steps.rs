@@ -165,7 +165,7 @@ impl Api<'_> {
         }
     }
 
-    /// A copy that has only just been added may take minutes to catch up.
+    /// A copy that has only just been added, or was lost with its disk, may take minutes to catch up.
     fn is_better_served_elsewhere(&self, world: WorldId, kind: &RequestKind) -> bool {
         let Some(copy) = directory::copy(self.directory.tables(), world, self.process.config.node)
         else {
@@ -173,7 +173,12 @@ impl Api<'_> {
         };
         let is_about_copy = matches!(kind, RequestKind::Status);
         let is_serving = || (self.host.known_route(world)).is_some_and(|it| it.refusal().is_none());
-        !(copy.is_ready || is_about_copy || is_serving())
+        let route = self.host.known_route(world);
+        let is_lost = route
+            .and_then(|it| it.status())
+            .is_some_and(|it| it.is_being_rebuilt)
+            && self.other_holders(world).next().is_some();
+        !(copy.is_ready && !is_lost || is_about_copy || is_serving())
     }
 
     /// Counts a request to a match as use. Returns whether this copy has yet to be filled, which its primary may have

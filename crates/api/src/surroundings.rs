@@ -2,7 +2,7 @@
 
 use rand::seq::IndexedRandom;
 use reprise_actor::{Effect, ExecutorEvent, ReplicatorEvent, ToExecutor, ToReplicator};
-use reprise_types::{Error, ErrorCode, WorldId};
+use reprise_types::{Error, ErrorCode, NodeId, WorldId};
 
 use crate::Api;
 
@@ -10,13 +10,15 @@ impl Api<'_> {
     /// Where to send a request about a world of which this node has no copy. Its token goes along, so
     /// that is never a reader.
     pub(crate) fn any_holder(&mut self, world: WorldId) -> Option<String> {
-        let servers = self
-            .directory
-            .servers(world)
-            .filter(|&it| !self.directory.is_reader(it));
+        let servers = self.other_holders(world);
         let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.directory.is_up(node));
         let node = *(up.choose(self.random)).or(down.first())?;
         Some(self.directory.member(node, &self.process.config)?.url)
+    }
+
+    pub(crate) fn other_holders(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
+        let servers = self.directory.servers(world);
+        servers.filter(|&it| it != self.process.config.node && !self.directory.is_reader(it))
     }
 
     /// Where to send a request that is beyond a confined reader.

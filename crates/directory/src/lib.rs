@@ -47,7 +47,7 @@ pub use self::matches::{
 };
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::placer::{world_awaiting, worlds_sharing_a_zone};
-pub use self::plan::{Headway, Observed, Plan, Survey};
+pub use self::plan::{Headway, Observed, Plan, Survey, move_budget, move_cost};
 pub use self::restores::{
     EndedMatch, Expiry, Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line,
     NOT_COVERED, PENDING, PendingName, Place, Receiver, Record, Removal, ReplacedCluster,

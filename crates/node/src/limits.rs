@@ -207,6 +207,8 @@ pub(crate) const PROMPTLY_PLANNED_WORLDS: usize = 1000;
 pub(crate) const UNLISTED_ORDER_ROUNDS: u32 = 4;
 /// A played world that is no match is left where it was made for only one part in this many of `Tuning::settling_time`.
 pub(crate) const SETTLING_DIVISOR: u32 = 4;
+/// A played world's primary asks for a missing copy once in this many of `Tuning::peer_timeout`.
+pub(crate) const HURRY_TIMEOUTS: u32 = 3;
 /// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
 pub(crate) const SHUNNED_GRACES: u32 = 20;
 /// One step of a rebuild is given the time to go through the whole world at this rate.

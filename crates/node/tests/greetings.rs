@@ -349,6 +349,7 @@ fn asleep() -> Status {
         is_cut_off: false,
         serves_local_reads: false,
         is_closed_elsewhere: false,
+        is_being_rebuilt: false,
         is_asleep: true,
         has_state: false,
         revision: None,

@@ -55,6 +55,11 @@ impl Group {
         (self.configuration.nodes()).chain(learners.filter(|&it| !self.configuration.names(it)))
     }
 
+    /// Whether a node's copy is this one, or has been heard from.
+    pub fn has_met(&self, node: NodeId) -> bool {
+        node == self.life.node || self.peers.contains_key(&node)
+    }
+
     /// A node has a new process, whose copy may have a new life.
     pub fn forget(&mut self, node: NodeId) {
         if self.primary() == Some(node) {

@@ -237,7 +237,7 @@ impl Group {
     /// while only such copies are behind.
     fn heartbeat_wait(&mut self, host: &impl Host) -> Duration {
         let (last, base) = (self.last_index(), self.log().base().index.0);
-        let is_met = |life: VoterId| self.peers.contains_key(&life.node);
+        let is_met = |life: VoterId| self.has_met(life.node);
         let may_have_lost_some = self.progress(host).any(|(life, it)| {
             let is_behind = it.matched < last.0 || it.committed_index < self.commit.0;
             is_behind && it.next_idx > base && is_met(life)

@@ -278,6 +278,8 @@ features! {
     /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
     /// live world can be held still for a restore that is to replace it.
     records_restores: 8,
+    /// A primary tells a voter that has lost its copies which of its worlds are played.
+    played_copies_are_made_first: 8,
 
     // The archive.
 

@@ -85,7 +85,8 @@ impl Planner<'_> {
         from: NodeId,
         among_played: Option<&Placer>,
     ) -> Option<(i64, NodeId)> {
-        let has_rested = !self.survey.lately_moved.contains(&placement.world);
+        let has_rested = !self.survey.lately_moved.contains(&placement.world)
+            && !self.survey.young.contains(&placement.world);
         if !has_rested && among_played.is_none() {
             return None;
         }
@@ -95,7 +96,7 @@ impl Planner<'_> {
 
         let evens_played = |placer: &Placer, to| {
             let (here, there) = (&placer.nodes[&from], &placer.nodes[&to]);
-            // A fleet that has just grown must not wait for its worlds to rest between their first and second moves.
+            // A fleet that has just grown must not wait for its worlds to grow old, or to rest between two moves.
             let is_far_emptier = (there.burden.copies + 1) * 3 <= here.burden.copies * 2;
             here.gain(there, weight) > 0
                 && here.gain_by_weight(there, weight) >= 0

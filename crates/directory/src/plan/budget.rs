@@ -8,10 +8,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_types::NodeId;
 
 use super::{Observed, Survey};
+use crate::Weight;
 use crate::limits::{
     LARGE_MOVE_BYTES, LEAST_MOVE_BYTES, LENDING_FACTOR, REPLAY_BYTES_PER_WORK_US,
     STRUGGLING_DIVISOR,
 };
+
+/// The bytes that one copy's move counts for.
+pub fn move_cost(weight: Weight) -> u64 {
+    let replay = weight
+        .work_us_per_s
+        .saturating_mul(REPLAY_BYTES_PER_WORK_US);
+    (weight.bytes.saturating_add(replay)).clamp(LEAST_MOVE_BYTES, LARGE_MOVE_BYTES)
+}
+
+/// No move to a node begins while those that are under way count for this much.
+pub fn move_budget(moves_per_node: usize) -> u64 {
+    moves_per_node as u64 * LARGE_MOVE_BYTES
+}
 
 /// What one move takes.
 #[derive(Clone, Copy)]
@@ -24,10 +38,8 @@ pub(super) struct Cargo {
 
 impl Cargo {
     pub(super) fn new(Observed { primary, weight }: Observed, is_played: bool) -> Self {
-        let replay = (weight.work_us_per_s).saturating_mul(REPLAY_BYTES_PER_WORK_US);
-        let bytes = weight.bytes.saturating_add(replay);
         Self {
-            bytes: bytes.clamp(LEAST_MOVE_BYTES, LARGE_MOVE_BYTES),
+            bytes: move_cost(weight),
             primary,
             is_played,
         }
@@ -51,7 +63,7 @@ pub(super) struct Budget {
 impl Budget {
     pub(super) fn new(survey: &Survey) -> Self {
         Self {
-            bytes_per_node: survey.moves_per_node as u64 * LARGE_MOVE_BYTES,
+            bytes_per_node: move_budget(survey.moves_per_node),
             struggling: survey.struggling.clone(),
             fetching: BTreeMap::new(),
             lending: BTreeMap::new(),

@@ -16,6 +16,7 @@ use reprise_types::probe::planted;
 use reprise_types::{NodeId, WorldId};
 
 use self::budget::Budget;
+pub use self::budget::{move_budget, move_cost};
 use super::placer::Placer;
 use super::{Placement, Weight, calls};
 use crate::limits::{LEAST_NEWS, ORDERS_PER_PLAN, WAITING_MOVES_PER_PLAN, WEIGHINGS_PER_PLAN};

@@ -34,6 +34,10 @@ impl WorldCopy {
             self.record_nonce(row.nonce, context);
         }
 
+        if !super::rebuild::is_founder(context) {
+            self.sleep.forget_use();
+        }
+
         // Looking for its snapshots would mean listing every world's.
         if (context.host.worlds_with_files.as_ref()).is_some_and(|it| !it.contains(&context.world))
         {
@@ -108,7 +112,7 @@ impl WorldCopy {
             self.apply_lag,
             self.last_primary,
         ) = Default::default();
-        (self.beginner, self.skips, self.sleep) = Default::default();
+        (self.beginner, self.skips, self.sleep, self.audience) = Default::default();
 
         let mut log = self.empty_log(1);
         // Its epoch is of the other history too, and may be far beyond the world's.

@@ -16,22 +16,22 @@ use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
 use crate::state::Sources;
 
-/// Whether a sleeping copy must wake for it.
-fn needs_state(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Forward { .. }
-            | Message::AwaitArchive
-            | Message::Snapshot(SnapshotMessage::Want { .. })
-    )
-}
-
 impl WorldCopy {
+    /// Whether a sleeping copy must wake for it. It can lend the snapshot that it has.
+    fn must_wake_for(&self, message: &Message) -> bool {
+        match message {
+            Message::Snapshot(SnapshotMessage::Want { first, .. }) => {
+                (self.state_manager.proven()).is_none_or(|it| it.label().index < *first)
+            }
+            other => matches!(other, Message::Forward { .. } | Message::AwaitArchive),
+        }
+    }
+
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
         if let Some(request) = message.end_request() {
             return self.on_end_request(from, request, context);
         }
-        if needs_state(&message) {
+        if self.must_wake_for(&message) {
             self.wake(context);
         }
         match message {
@@ -46,7 +46,7 @@ impl WorldCopy {
             Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
             Message::NoCopy { has_left: false } => self.group.forget(from),
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
-            Message::ShutOut | Message::Relayed { .. } => {}
+            Message::ShutOut | Message::Relayed { .. } | Message::Played => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.note_forwarded(!inputs.is_empty() || checks.is_empty(), context);
                 self.courier.on_checks(&checks);

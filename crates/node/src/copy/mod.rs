@@ -15,6 +15,7 @@ mod messages;
 pub(crate) mod moves;
 mod pacing;
 mod phase;
+mod rebuild;
 pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
@@ -90,6 +91,8 @@ pub(crate) struct WorldCopy {
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
     moves: Moves,
+    rebuild: rebuild::Rebuild,
+    audience: pacing::Audience,
     matches: Matches,
     removed_copies: RemovedCopies,
     scale: Scale,
@@ -146,6 +149,8 @@ impl WorldCopy {
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
+            rebuild: Default::default(),
+            audience: Default::default(),
             matches: Matches::default(),
             removed_copies: RemovedCopies::default(),
             scale: Scale::default(),
@@ -267,6 +272,7 @@ impl WorldCopy {
                 self.fence.review(&self.group);
                 self.keep_state(context);
             }
+            self.review_rebuild(context);
             return self.review_service(context);
         }
         // A leaver that has won a forced election must first hand its log to the voters, and any must
@@ -274,7 +280,7 @@ impl WorldCopy {
         if self.group.is_forced() && self.group.is_primary() || self.archiver.is_on_duty() {
             self.lifecycle.linger(context);
         }
-        let transition = match self.may_let_go(context) {
+        let transition = match self.may_let_go(context) && !self.awaits_its_turn(context) {
             true => self.lifecycle.advance(&self.group, self.nonce, context),
             false => None,
         };
@@ -301,6 +307,9 @@ impl WorldCopy {
         }
         self.keep_matches(context);
         self.offer_services(context);
+        self.review_audience();
+        self.review_rebuild(context);
+        self.hurry_absent_copies(context);
     }
 
     fn review_service(&mut self, context: &mut Context<'_>) {
@@ -313,6 +322,7 @@ impl WorldCopy {
             lifecycle: &self.lifecycle,
             archiver: &self.archiver,
             sleep: &self.sleep,
+            is_being_rebuilt: self.rebuild.is_under_way(),
         };
         self.service.review(parts, &mut self.reads, context);
         let memory = self.memory_use();

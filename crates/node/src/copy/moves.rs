@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use rand::seq::IteratorRandom;
-use reprise_directory::{self as directory, Duty, Placement, calls};
+use reprise_directory::{self as directory, Duty, Placement, Weight, calls};
 use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, LEAST_SEATS};
@@ -40,6 +40,18 @@ impl Moves {
     /// Returns whether that is news.
     pub(crate) fn on_listed(&mut self, placement: Option<Placement>) -> bool {
         std::mem::replace(&mut self.placement, placement) != self.placement
+    }
+
+    /// The nodes that should vote.
+    pub(crate) fn goal(&self) -> impl Iterator<Item = NodeId> {
+        self.placement.iter().flat_map(|it| &it.goal).copied()
+    }
+
+    pub(crate) fn listed_weight(&self) -> Weight {
+        self.placement
+            .as_ref()
+            .map(|it| it.weight)
+            .unwrap_or_default()
     }
 
     /// Whether an order that has yet to be carried out gives this node a seat.

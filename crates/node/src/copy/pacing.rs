@@ -8,12 +8,43 @@ use super::WorldCopy;
 use crate::host::Host;
 use crate::host::context::Context;
 
+/// Whether anyone has used a world since it was made, or last slept. Making it is no use, and nor is upkeep.
+#[derive(Default)]
+pub(super) struct Audience {
+    is_present: bool,
+    /// The world's position at the last review, if it was served and had its module.
+    position: Option<Position>,
+}
+
+impl Audience {
+    pub(super) fn on_use(&mut self) {
+        self.is_present = true;
+    }
+
+    pub(super) fn is_present(&self) -> bool {
+        self.is_present
+    }
+}
+
 impl WorldCopy {
-    /// Whether players may be waiting for it. They wait for the directory, templates and receivers of messages too.
+    /// Whether players may be waiting for it. They wait for a new match, the directory, templates and receivers of
+    /// messages too.
     pub(crate) fn is_played(&self, world: WorldId, host: &Host) -> bool {
-        !self.sleep.is_idle()
+        let tables = host.directory.tables();
+        let is_awaited =
+            || world == WorldId::DIRECTORY || directory::match_of(tables, world).is_some();
+        !self.sleep.is_idle() && (self.audience.is_present || is_awaited())
             || host.receivers.contains_key(&world)
-            || directory::template(host.directory.tables(), world).is_some()
+            || directory::template(tables, world).is_some()
+    }
+
+    /// A copy that no client reaches knows of them only by what it runs.
+    pub(super) fn review_audience(&mut self) {
+        let (progress, is_serving) = (self.delivery.progress(), self.is_serving());
+        let position = (is_serving && progress.is_published).then_some(progress.position);
+        let before = std::mem::replace(&mut self.audience.position, position);
+        let has_moved = before.is_some_and(|it| it < progress.last_use);
+        self.audience.is_present |= has_moved || is_serving && !progress.processes.is_empty();
     }
 
     /// Whether a peer's coming or going can matter to it while it sleeps.

@@ -73,6 +73,7 @@ pub(crate) struct Parts<'a> {
     pub lifecycle: &'a Lifecycle,
     pub archiver: &'a Archiver,
     pub sleep: &'a Sleep,
+    pub is_being_rebuilt: bool,
 }
 
 fn role(group: &Group, is_stopped: bool) -> Role {
@@ -116,6 +117,7 @@ impl Service {
             lifecycle,
             archiver,
             sleep,
+            is_being_rebuilt,
         } = parts;
         let stop = poison::stop(state_manager, fence, group, context);
         let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
@@ -166,6 +168,7 @@ impl Service {
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
             is_asleep: sleep.is_resting() && !is_current,
+            is_being_rebuilt,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
             is_out_of_room: context.is_out_of_room(),

@@ -130,6 +130,11 @@ impl Sleep {
         self.is_asleep() || self.is_drowsy() && self.unused_from.is_some()
     }
 
+    /// That a copy has been moved or made again is no use of its world, so it may sleep as soon as it has caught up.
+    pub(super) fn forget_use(&mut self) {
+        self.used_at = None;
+    }
+
     pub(super) fn want_upkeep(&mut self) {
         self.wants_upkeep = self.is_asleep();
     }
@@ -171,6 +176,9 @@ impl WorldCopy {
         let record = record.filter(|_| idle_time(context).is_some());
         let summary = record.and_then(|it| Summary::recovered(it, self.group.log(), context.now()));
         let Some((record, summary)) = record.zip(summary) else {
+            if self.group.last_index() > LogIndex(0) {
+                self.audience.on_use();
+            }
             return self.sleep.used_at = Some(context.now());
         };
         reached("node: a copy starts asleep");
@@ -190,11 +198,15 @@ impl WorldCopy {
     /// Wakes the copy if need be, and starts its idle time again.
     pub(super) fn stay_awake(&mut self, context: &mut Context<'_>) {
         (self.sleep.used_at, self.sleep.unused_from) = (Some(context.now()), None);
+        if self.sleep.is_resting() || self.delivery.progress().is_published {
+            self.audience.on_use();
+        }
         self.wake(context);
     }
 
     /// Only the state can tell whether a sender is accepted, so mail waits for it.
     pub(super) fn wake_for_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        self.audience.on_use();
         self.wake(context);
         if self.sleep.mail.len() < MAX_WAKING_MAIL {
             self.sleep.mail.push((from, mail));
@@ -270,6 +282,10 @@ impl WorldCopy {
             || log
                 .between(summary.through.index, log.last().index, usize::MAX)
                 .any(must_be_run);
+        let has_inputs = has_entries
+            && log.contains(summary.through)
+            && !(log.between(summary.through.index, log.last().index, usize::MAX))
+                .all(has_no_input);
         if !has_entries && self.group.commit() > summary.through.index {
             summary.through = log.at(self.group.commit()).unwrap_or(summary.through);
         }
@@ -292,6 +308,9 @@ impl WorldCopy {
             self.archiver.doubt();
         }
         let has_new_facts = summary.unlogged.is_none() && self.archiver.has_new_facts();
+        if has_inputs || has_timer {
+            self.audience.on_use();
+        }
         if has_entries || has_timer || is_upkeep_due || has_new_facts || self.needs_state(context) {
             self.wake(context);
         } else {
@@ -469,6 +488,7 @@ impl WorldCopy {
         self.group.set_quiet(false);
         self.reads.doubt();
         (self.intake, self.system_inputs, self.apply_lag, self.scale) = Default::default();
+        self.audience = Default::default();
         self.review_service(context);
         context.again();
     }

@@ -15,6 +15,7 @@ pub(crate) mod disk_health;
 pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
+pub(crate) mod rebuild_queue;
 pub(crate) mod requests;
 pub(crate) mod round_robin;
 pub(crate) mod shard;

@@ -12,6 +12,7 @@ use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 use crate::host::activity::Activity;
 use crate::host::clock::WorldClock;
 use crate::host::directory_news::NewsQueue;
+use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
 
@@ -19,6 +20,7 @@ pub(crate) struct ShardState {
     pub writes: Writes,
     pub activity: Activity,
     pub news: NewsQueue,
+    pub rebuilds: RebuildQueue,
     pub random: ChaCha12Rng,
     /// The first moment that no copy has booked to trim its log.
     pub next_trim_at: Moment,
@@ -39,6 +41,7 @@ impl ShardState {
             writes: Writes::default(),
             activity: Activity::default(),
             news: NewsQueue::default(),
+            rebuilds: RebuildQueue::default(),
             random,
             next_trim_at: now,
             next_wake_at: now,
@@ -69,6 +72,7 @@ impl ShardState {
     /// Drops what is kept here for a world whose copy has gone.
     pub(crate) fn forget(&mut self, world: WorldId) {
         self.jobs.remove(&world);
+        self.rebuilds.remove(world);
         self.world_clocks.remove(&world);
     }
 }

@@ -250,6 +250,8 @@ pub(crate) enum Message {
     ForceEnd,
     /// A restore waits for the primary to complete its archive. The answer is an `Ending`. From revision 8.
     AwaitArchive,
+    /// The world is played, so a receiver that has yet to make its copy should do so first. From revision 8.
+    Played,
 }
 
 /// The revisions brought these requests one at a time, so each has a message of its own.

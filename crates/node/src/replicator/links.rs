@@ -336,6 +336,10 @@ impl Replicator {
             self.host.deletions.answer(world, ending, *reach, effects);
         } else if let Message::Abandoning(answer) = message {
             self.host.abandonments.hear(world, from, answer);
+        } else if let Message::Played = message {
+            let copy = self.copies.get_mut(&world);
+            let is_news = copy.is_some_and(|it| it.on_played_elsewhere());
+            self.woken.extend(is_news.then_some(world));
         } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
             self.wake(world, message.is_routine());
             self.lend_turn(world, now, effects, |copy, context| {

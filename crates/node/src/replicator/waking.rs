@@ -134,6 +134,10 @@ impl Replicator {
             while let Some((world, message)) = self.shard.take_local_message() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
+            let budget =
+                reprise_directory::move_budget(self.host.process.config.tuning.moves_per_node);
+            self.woken
+                .extend(std::iter::from_fn(|| self.shard.rebuilds.admit(budget)));
             self.routine.dedup();
             while let Some(world) = self.routine.pop() {
                 self.enqueue(world, Lane::Continuing, true);

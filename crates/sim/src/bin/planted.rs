@@ -72,6 +72,10 @@ const DIRECTED: &[(&str, &str)] = &[
         "leave-voters-in-one-zone",
         "zone_returns_and_another_is_lost",
     ),
+    (
+        "rebuild-all-at-once",
+        "node_returns_empty_beside_many_sleepers",
+    ),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),

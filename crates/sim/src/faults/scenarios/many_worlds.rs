@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reprise_directory as directory;
 use reprise_node::FleetRequest;
-use reprise_types::{NodeId, WorldId};
+use reprise_types::{NodeId, Position, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
@@ -127,6 +127,33 @@ impl Simulation {
         self.finish()
     }
 
+    /// Its copies are made a few at a time, the played world's first, and its peers' players hardly notice.
+    pub(super) fn node_returns_empty_beside_many_sleepers(&mut self) -> Checked {
+        self.settings.tuning.moves_per_node = 1;
+        let world = self.play_beside_sleepers()?;
+        let [.., wiped] = self.cast(world);
+        self.settings.review_time = REVIEW_TIME / 3;
+        self.inflict(Fault::Wipe, wiped, self.now());
+        let games = |it: &Self| Vec::from_iter(it.checker.worlds().skip(1).map(|it| it.0));
+        let is_made = |it: &Self, world| it.position_at(wiped, world) > Some(Position(0));
+        let is_begun = |it: &Self, world| it.checker.ledger.holds(wiped, world);
+        let deadline = self.now() + TIMEOUT * 2;
+        while !games(self).into_iter().all(|it| is_made(self, it)) {
+            let under_way = games(self).into_iter();
+            let under_way = under_way
+                .filter(|&it| is_begun(self, it) && !is_made(self, it))
+                .count();
+            require!(
+                Promise::Upkeep,
+                under_way < SLEEPERS / 4 && self.now() < deadline,
+                "node {wiped} is making {under_way} copies"
+            );
+            self.require_prompt_service(world)?;
+        }
+        self.settings.review_time = Duration::ZERO;
+        self.finish()
+    }
+
     fn play_in_zones(&mut self) -> Checked<WorldId> {
         self.settings.zones = 3;
         let tuning = &mut self.settings.tuning;
@@ -195,17 +222,19 @@ impl Simulation {
         goal: &str,
         is_done: impl Fn(&Self) -> bool,
     ) -> Checked {
-        self.repeat_until(goal, is_done, |it| {
-            let began = it.now();
-            it.until_served(world)?;
-            let wait = it.now().since(began);
-            require!(
-                Promise::Progress,
-                wait < LONGEST_WAIT,
-                "players wait {wait:?} beside sleeping worlds"
-            );
-            Ok(())
-        })
+        self.repeat_until(goal, is_done, |it| it.require_prompt_service(world))
+    }
+
+    fn require_prompt_service(&mut self, world: WorldId) -> Checked {
+        let began = self.now();
+        self.until_served(world)?;
+        let wait = self.now().since(began);
+        require!(
+            Promise::Progress,
+            wait < LONGEST_WAIT,
+            "players wait {wait:?} beside sleeping worlds"
+        );
+        Ok(())
     }
 
     fn repeat_until(
