@@ -137,6 +137,7 @@ impl Simulation {
         let games = |it: &Self| Vec::from_iter(it.checker.worlds().skip(1).map(|it| it.0));
         let is_made = |it: &Self, world| it.position_at(wiped, world) > Some(Position(0));
         let is_begun = |it: &Self, world| it.checker.ledger.holds(wiped, world);
+        self.until("the empty disk to be seen", |it| !is_begun(it, world))?;
         let deadline = self.now() + TIMEOUT * 2;
         while !games(self).into_iter().all(|it| is_made(self, it)) {
             let under_way = games(self).into_iter();
