@@ -114,7 +114,7 @@ Some events still *read* every copy, with no turn: a peer's new process, lost me
 | Waiting to trim | One for each world | Now booked |
 | The controller's sightings and plans; lapsing fences; filing and expiring matches | One sender in the cluster, each interval | Kept. A slow directory is sent a plan again, which repair's pacing should end |
 | A forced deletion's call | One for each that an operator is waiting for | Kept |
-| Hellos and pre-votes of a copy with no primary, from 40 ms | **One for each world** | Counted, but a hello has no back-off. A node that is cut off keeps a thread busy with them |
+| Hellos and pre-votes of a copy with no primary, from 40 ms | **One for each world** | Counted. Hellos have [since](quick-repair.md) been given a back-off |
 | Looking again whether an absent voter's seat can go | One for each world | Backs off to 8 s |
 | A sleeping primary that waits for room to lift its cap, or for a far timer | One for each such world | Every 2 s or more, in the last lane |
 | Volunteering for a seat; asking for snapshots and entries | One for each move | Bounded by the moves for each node |
@@ -122,7 +122,7 @@ Some events still *read* every copy, with no turn: a peer's new process, lost me
 
 ## What is left
 
-- A world that has just been made counts as played until it prepares to sleep, so a burst shares the first lane with players.
+- A world that has just been made counts as played until it prepares to sleep, so a burst shares the first lane with players. That has [since](quick-repair.md) been changed.
 - A sleeping receiver counts as played only on the nodes that send to it. On the others it does once mail has woken it.
 - Messages are handled in the order in which they arrive, before any turn. Only the sender's share keeps those of sleepers from delaying the others.
 - The simulator charges nothing for a message or a short turn. Nothing here was run on more than three real nodes.
