@@ -23,7 +23,10 @@ impl WorldCopy {
             Message::Snapshot(SnapshotMessage::Want { first, .. }) => {
                 (self.state_manager.proven()).is_none_or(|it| it.label().index < *first)
             }
-            other => matches!(other, Message::Forward { .. } | Message::AwaitArchive),
+            other => matches!(
+                other,
+                Message::Forward { .. } | Message::Trace(_) | Message::AwaitArchive
+            ),
         }
     }
 
