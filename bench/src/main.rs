@@ -55,6 +55,8 @@ enum Scenario {
     Groups,
     /// The busy world with top lists and totals, while a job rewrites them and the primary is killed
     Rankings(scenarios::shapes::Rankings),
+    /// The live queries of 39 kinds of game, each with 5,000 watchers, and again over ten times the rows
+    Queries(scenarios::queries::Plan),
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
     Failover(scenarios::failover::Plan),
     /// 400 worlds of every size on 12 nodes, and then the loss of a node
@@ -220,6 +222,7 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
         Scenario::LaunchNight(plan) => {
             measure(|options, seed| plan.run(options, seed), options, seed)
         }
+        Scenario::Queries(plan) => measure(|options, seed| plan.run(options, seed), options, seed),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, options, seed),
         Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, options, seed),
         Scenario::LargeModule => measure(scenarios::large_module::run, options, seed),

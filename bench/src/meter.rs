@@ -150,7 +150,7 @@ impl CopyUsage {
 }
 
 /// A value on a page of metrics.
-fn metric(page: &str, name: &str, labels: &[(&str, &str)]) -> Option<f64> {
+pub(crate) fn metric(page: &str, name: &str, labels: &[(&str, &str)]) -> Option<f64> {
     page.lines().find_map(|line| {
         let (found, value) = line
             .strip_prefix(name)?

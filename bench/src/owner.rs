@@ -12,6 +12,7 @@ use crate::venue::Venue;
 
 /// Enough of a long job's calls to keep the world busy, and few enough not to swamp it.
 const CALLS_IN_FLIGHT: usize = 4;
+const ORDERED_CALLS_IN_FLIGHT: usize = 13;
 /// The wait after a passing refusal that names none.
 const RETRY_MILLIS: u32 = 100;
 const PAGE_ROWS: usize = 5000;
@@ -41,6 +42,41 @@ impl Owner {
         let calls = stream::iter(calls).map(|arguments| self.commit(reducer, arguments));
         let all = calls.buffer_unordered(CALLS_IN_FLIGHT).try_collect();
         self.runtime.block_on(all)
+    }
+
+    /// Makes a call after each gap, unless many are waiting. Returns whether each committed, or else was refused.
+    pub(crate) fn call_in_order<A: Data>(
+        &self,
+        reducer: &str,
+        calls: impl IntoIterator<Item = A>,
+        gap: Duration,
+    ) -> Result<Vec<bool>> {
+        let start = tokio::time::Instant::now();
+        let calls = stream::iter((0..).zip(calls)).then(async |(number, arguments)| {
+            tokio::time::sleep_until(start + gap * number).await;
+            arguments
+        });
+        let call = async |arguments| match in_time(reducer, self.client.call(reducer, &arguments))
+            .await?
+        {
+            Verdict::Committed { .. } => Ok(true),
+            Verdict::Refused(_) => Ok(false),
+            verdict => bail!("{reducer} {verdict}"),
+        };
+        let all = calls.map(|it| call(it)).buffered(ORDERED_CALLS_IN_FLIGHT);
+        self.runtime.block_on(all.try_collect())
+    }
+
+    /// Whether a new guest is given this live query.
+    pub(crate) fn guest_may_watch(&self, venue: &Venue, sql: &str) -> bool {
+        self.runtime.block_on(async {
+            let Ok(guest) = Client::connect(venue.guest(), &venue.world).await else {
+                return false;
+            };
+            let is_given = matches!(in_time(sql, guest.set_view([sql])).await, Ok(Ok(_)));
+            guest.close().await;
+            is_given
+        })
     }
 
     async fn commit(&self, reducer: &str, arguments: impl Data) -> Result<()> {

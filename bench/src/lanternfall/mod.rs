@@ -42,6 +42,7 @@ pub(crate) use map::USUAL_TOWN;
 use model::Model;
 use notes::Notes;
 pub(crate) use outage::Outage;
+pub(crate) use player::skim::skim;
 pub(crate) use shape::Shape;
 pub(crate) use stages::{Comeback, Stages};
 

@@ -12,6 +12,7 @@ pub(crate) mod hostile;
 pub(crate) mod large_module;
 pub(crate) mod large_world;
 pub(crate) mod overload;
+pub(crate) mod queries;
 pub(crate) mod runaway;
 pub(crate) mod rush;
 pub(crate) mod shapes;

@@ -4,7 +4,7 @@
 
 mod habits;
 pub(super) mod presence;
-mod skim;
+pub(super) mod skim;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

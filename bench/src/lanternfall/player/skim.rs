@@ -4,7 +4,7 @@ use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Bytes, Malformed, Position, QueryId, wire};
 
 /// Parses every message and every operation, and returns the frame with only some queries' changes.
-pub(super) fn skim(frame: &[u8], keeps: impl Fn(QueryId) -> bool) -> Result<Bytes, Malformed> {
+pub(crate) fn skim(frame: &[u8], keeps: impl Fn(QueryId) -> bool) -> Result<Bytes, Malformed> {
     let (mut rest, mut out) = (frame, Vec::new());
     while !rest.is_empty() {
         let mut message = wire::take(&mut rest)?;
