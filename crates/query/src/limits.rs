@@ -132,8 +132,17 @@ pub(crate) const OPENING_WORK: usize = 2048;
 pub(crate) const LEAST_KIN: usize = 8;
 /// What following another in that counts as.
 pub(crate) const KIN_UPDATE_CHARGE: usize = 16;
-/// The largest query that is kept for finding out which they are.
-pub(crate) const MAX_KINSHIP_BYTES: usize = 2 << 10;
+/// What sending a feed its new totals counts as, in updates.
+pub(crate) const TOTALS_UPDATE_CHARGE: usize = 8;
+/// A list of first rows keeps this many more, and one more for each so many of its limit...
+pub(crate) const LEAST_SPARE_ROWS: usize = 8;
+pub(crate) const ROWS_PER_SPARE_ROW: usize = 8;
+/// ...unless finding them in an index would mean reading over this many times as many rows as it keeps.
+pub(crate) const SPARE_READ_FACTOR: usize = 32;
+/// A list whose filter has no more values than this is anchored only as far as its last row...
+pub(crate) const MAX_EAGERLY_NARROWED_SIZE: usize = 8;
+/// ...and any is, once this many rows for each value have found it from beyond there.
+pub(crate) const MISSES_PER_NARROWED_VALUE: usize = 16;
 /// Updates that one batch may yield, counting one for each feed that gets it. One row's may pass this, so
 /// it is short of the power of two at which their list would double...
 pub const MAX_BATCH_UPDATES: usize = 16_000_000;

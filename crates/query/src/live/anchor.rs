@@ -10,6 +10,7 @@ use std::hash::{Hash, Hasher};
 use reprise_types::Table;
 use rustc_hash::FxHasher;
 
+use super::sorted::select;
 use super::ways::Way;
 use crate::limits::{ANCHOR_BYTES, GATE_BYTES, MAX_COMBINED_ANCHORS};
 use crate::plan::{ColumnSet, Datum, Region, RowRef, Selection, ValueSet, narrowness};
@@ -143,6 +144,11 @@ impl Anchors {
             anchors.ways = Way::all_of(rows, side, table);
         }
         Some(anchors)
+    }
+
+    /// Those that the others do not have.
+    pub(super) fn lacking_in<'a>(&'a self, others: &'a Self) -> impl Iterator<Item = &'a Anchor> {
+        select(&self.list, &others.list, false)
     }
 
     /// About the memory that they take, with their places in a matcher.

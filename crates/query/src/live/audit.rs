@@ -33,8 +33,8 @@ impl Feeds {
     /// Checks the feeds from the id `from` on, until it has done that much `work`, which is in comparisons.
     /// A large feed overdraws it. Returns where to go on from, unless it came to the end. It panics if anything is wrong.
     pub fn audit(&self, from: u32, work: &mut isize) -> Option<u32> {
-        let triggers = &self.derived.triggers;
-        let end = self.open.id_count().max(triggers.id_count()) as u32;
+        let probes = &self.derived.probes;
+        let end = self.open.id_count().max(probes.id_count()) as u32;
         for id in (from..end).map(FeedId) {
             if *work <= 0 {
                 return Some(id.0);
@@ -44,7 +44,7 @@ impl Feeds {
                 self.audit_feed(id, feed);
                 bytes += feed.bytes();
             }
-            bytes += triggers.audit(id, &self.derived);
+            bytes += probes.audit(id, |feed, probe| self.derived.has_probe(feed, probe));
             *work -= 1 + (bytes / AUDIT_BYTES_PER_WORK) as isize;
         }
         None
@@ -64,13 +64,13 @@ impl Feeds {
     fn audit_feed(&self, id: FeedId, feed: &Feed) {
         let watched: usize = feed.watchers.values().map(|&it| it as usize).sum();
         check(feed.holders >= watched + feed.followers.len(), "holders");
-        let mut counters = 0;
         for follower in &feed.followers {
             let binding = self.derived.bound.get(follower);
-            check(binding.is_some_and(|it| it.plain == id), "followers");
-            counters += u32::from(binding.is_some_and(|it| it.is_count));
+            check(
+                binding.is_some_and(|it| it.plain() == Some(id)),
+                "followers",
+            );
         }
-        check(counters == feed.counters, "followers");
 
         check(
             feed.has_ended || feed.is_given_up == feed.is_silent,

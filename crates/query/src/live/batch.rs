@@ -14,7 +14,7 @@ use super::finder::Finder;
 use super::join::{Join, PartialSteps};
 use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
-use super::sorted::{drop_shared, sort_from};
+use super::sorted::sort_from;
 use super::step::{Event, NetSteps, Step};
 use super::{ChangeLog, FeedChanges, FeedId, Feeds};
 use crate::limits::{LEAST_WARMED_FEEDS, MAX_WARMED_CHANGES};
@@ -51,7 +51,7 @@ impl Feeds {
 
         let has_derived = !self.derived.is_empty();
         if has_derived {
-            self.rebind(tables, &steps);
+            self.follow_derived(tables, &steps, &net);
         }
         for (id, steps) in net.by_table() {
             self.follow_table((id, tables.schema().table(id)), steps);
@@ -78,7 +78,7 @@ impl Feeds {
         }
         let mut changes = self.outbox.deal(self.open.id_count());
         if has_derived {
-            self.pass_on(&mut changes, tables, &net);
+            self.pass_on(&mut changes, tables);
         }
         self.name_overrun(&mut changes);
         self.count_sending(&changes, steps.len());
@@ -122,7 +122,7 @@ impl Feeds {
             let joins = self.joins.iter();
             let joins = joins.filter(|(link, _)| link.iter().any(|end| end.table == table));
             let payers = payers.chain(joins.flat_map(|(_, join)| join.exception_payers()));
-            for (feed, work) in payers.chain(self.derived.triggers.gate_payers(table)) {
+            for (feed, work) in payers.chain(self.derived.probes.gate_payers(table)) {
                 self.open.charge(feed, work * count);
             }
         }
@@ -130,7 +130,6 @@ impl Feeds {
 
     fn follow_table(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>]) {
         let (mut had, mut have, mut steps) = (Vec::new(), Vec::new(), steps.iter());
-        let is_read_by_derived = self.is_read_by_derived(id);
         while steps.len() > 0 {
             self.silence();
             let (watched, open) = (&self.tables[&id], &mut self.open);
@@ -145,10 +144,6 @@ impl Feeds {
                 if step.touches(table, watched.tested.columns()) {
                     watched.find(table, step.before, open, &mut had);
                     open.work_budget.count_once(&had, &have);
-                    if is_read_by_derived {
-                        // A rank changes only for those who are overtaken, though the row stays in the range of many more.
-                        drop_shared(&mut had, &mut have, |it| open.get(it).is_only_counted());
-                    }
                     self.outbox.send_step(table, step, &had, &have);
                 } else {
                     self.outbox.send_step(table, step, &have, &have);

@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
 use super::FeedId;
-use super::anchor::{Anchors, Shape};
+use super::anchor::{Anchor, Anchors, Shape};
 use super::boxes::Boxes;
 use crate::limits::MAX_COMBINED_SHAPES;
 use crate::plan::RowRef;
@@ -55,7 +55,15 @@ impl Buckets {
         let Some(anchors) = anchors else {
             return self.unanchored.push(feed);
         };
-        for anchor in &anchors.list {
+        self.add_all(feed, &anchors.list);
+    }
+
+    pub(super) fn add_all<'a>(
+        &mut self,
+        feed: FeedId,
+        anchors: impl IntoIterator<Item = &'a Anchor>,
+    ) {
+        for anchor in anchors {
             match self.place_of(anchor.shape) {
                 Some(place) => self.shapes[place].1 += 1,
                 None => self.shapes.push((anchor.shape, 1)),
@@ -76,11 +84,19 @@ impl Buckets {
         let Some(anchors) = anchors else {
             return self.unanchored.retain(|&other| other != feed);
         };
+        self.remove_all(feed, &anchors.list);
+    }
+
+    pub(super) fn remove_all<'a>(
+        &mut self,
+        feed: FeedId,
+        anchors: impl IntoIterator<Item = &'a Anchor>,
+    ) {
         let is_emptied = |bucket: &mut Bucket| {
             bucket.remove(bucket.binary_search(&feed).expect("it was inserted"));
             bucket.is_empty()
         };
-        for anchor in &anchors.list {
+        for anchor in anchors {
             let place = self.place_of(anchor.shape).expect("it was inserted");
             self.shapes[place].1 -= 1;
 

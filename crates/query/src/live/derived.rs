@@ -1,49 +1,56 @@
 //! Following the queries that are not plain.
 //!
-//! At any moment such a query comes to a plain one: a subquery to a list of values, and a limit to
-//! a bound on the columns of the order. Its feed is *bound* to the feed of that plain query, which
-//! others may share, and passes on its operations. When a trigger says that the plain query may be
-//! out of date, the feed is bound afresh, and for that batch gets the difference between the two.
+//! Such a feed is *bound* to a [probe](super::probes) for each of its subqueries, and to an *end*. The end is a probe
+//! too if the query has a limit or totals. Otherwise it is the plain query that the feed comes to with its subqueries'
+//! values filled in, which others may share, and whose operations the feed passes on.
+//!
+//! A batch goes in three parts, which read only the tables as they are after it:
+//!
+//! 1. Each changed row finds the probes that had it or have it, as those stood before the batch.
+//! 2. Those probes are [settled](settling), and so stand as they do after it.
+//! 3. The feeds whose subqueries now have other values are [moved](moving). Only the difference between the old
+//!    selection and the new is read, so a player who leaves a party never sees its later rows.
 //!
 //! Opening a feed reads no table, so it is first bound in the next batch, as of that batch's start.
 
+mod kin;
+mod moving;
 mod passing;
-mod sliding;
+mod settling;
 mod totals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
 use reprise_types::{Error, probe};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 pub use self::totals::Loader;
 use self::totals::RunningTotals;
 use super::audit::check;
-use super::form::Form;
-use super::kin::{Kinship, Leaders};
 use super::open::{Feed, OpenFeeds};
+use super::probes::{Gives, Ladder, ProbeId, Probes};
 use super::replay::Replay;
-use super::segment::Time;
-use super::step::Step;
-use super::triggers::{Fired, TriggerId, Triggers};
+use super::step::{NetSteps, Step};
 use super::{FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
-    ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION,
-    MAX_BATCH_UPDATES, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
-    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE, REBINDING_NS,
-    ROW_NS,
+    JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_BATCH_UPDATES, OWN_BATCH_ROWS,
+    OWN_BATCH_ROWS_WHEN_OVERDRAWN, ROW_NS,
 };
-use crate::plan::{Dependency, Edge};
+use crate::plan::Selection;
 
 pub(super) struct Derived {
-    pub(super) bound: BTreeMap<FeedId, Binding>,
+    pub(super) bound: FxHashMap<FeedId, Binding>,
     unbound: BTreeSet<FeedId>,
-    pub(super) triggers: Triggers,
-    /// The running totals of those that have some.
+    pub(super) probes: Probes,
+    /// The running totals of those that have some...
     totals: FxHashMap<FeedId, RunningTotals>,
+    /// ...and the feeds whose totals this batch may have changed.
+    unannounced: Vec<FeedId>,
     /// Those whose operations in this batch are not those of their plain feeds.
     replayed: BTreeSet<FeedId>,
     /// The rows that they may still read in this batch, beyond what each has to itself.
@@ -52,30 +59,53 @@ pub(super) struct Derived {
     rows_read: usize,
 }
 
+#[derive(Default)]
 pub(super) struct Binding {
-    pub(super) plain: FeedId,
-    pub(super) kinship: Option<Kinship>,
-    /// Where its first rows end, if that can [slide](sliding).
-    edge: Option<Edge>,
-    /// Whether the feed only counts rows.
-    pub(super) is_count: bool,
-    /// Sorted.
-    triggers: Vec<TriggerId>,
+    /// One for each subquery, after those of the subqueries inside it. One may come more than once.
+    inputs: SmallVec<[ProbeId; 4]>,
+    /// There is none while it is being bound, or once it has been given up on.
+    end: Option<End>,
+}
+
+enum End {
+    Plain(FeedId),
+    List(ProbeId),
+    /// With the rows that are added up. If they are ranked, the probe has more.
+    Totals(ProbeId, Box<Selection>),
+}
+
+/// What is being followed.
+struct Batch<'a> {
+    /// As they are after it.
+    tables: &'a Tables,
+    net: &'a NetSteps<'a>,
 }
 
 impl Binding {
-    pub(super) fn has(&self, trigger: TriggerId) -> bool {
-        self.triggers.binary_search(&trigger).is_ok()
+    pub(super) fn plain(&self) -> Option<FeedId> {
+        match self.end {
+            Some(End::Plain(plain)) => Some(plain),
+            _ => None,
+        }
+    }
+
+    fn probes(&self) -> impl Iterator<Item = ProbeId> {
+        let end = match self.end {
+            Some(End::List(probe) | End::Totals(probe, _)) => Some(probe),
+            _ => None,
+        };
+        self.inputs.iter().copied().chain(end)
     }
 }
 
 impl Derived {
     pub(super) fn new(hasher: FixedState) -> Self {
         Self {
-            bound: BTreeMap::new(),
+            bound: FxHashMap::default(),
             unbound: BTreeSet::new(),
-            triggers: Triggers::new(hasher),
+            probes: Probes::new(hasher),
             totals: FxHashMap::default(),
+            unannounced: Vec::new(),
             replayed: BTreeSet::new(),
             shared_rows: 0,
             rows_read: 0,
@@ -90,31 +120,65 @@ impl Derived {
         self.unbound.insert(id);
     }
 
+    pub(super) fn has_probe(&self, id: FeedId, probe: ProbeId) -> bool {
+        (self.bound.get(&id)).is_some_and(|it| it.probes().any(|it| it == probe))
+    }
+
     /// Checks that a feed is waiting to be bound, or else is known to all that it is bound to.
     pub(super) fn check_binding(&self, id: FeedId, open: &OpenFeeds) {
         let Some(binding) = self.bound.get(&id) else {
             return check(self.unbound.contains(&id), "binding");
         };
-        let plain = open.find(binding.plain);
-        check(
-            plain.is_some_and(|it| it.followers.contains(&id)),
-            "binding",
-        );
-        let is_set = |&it| self.triggers.is_for(it, id);
-        check(binding.triggers.iter().all(is_set), "triggers");
-        if let Some(Kinship { query, own, common }) = &binding.kinship {
-            query.check_seal();
-            check(own.iter().chain(common).all(|&it| binding.has(it)), "kin");
+        let has_it = |it| (self.probes.try_get(it)).is_some_and(|it| it.feeds.contains(&id));
+        check(binding.probes().all(has_it), "probes");
+        let is_known = match &binding.end {
+            Some(End::Plain(plain)) => {
+                (open.find(*plain)).is_some_and(|it| it.followers.contains(&id))
+            }
+            Some(End::Totals(probe, rows)) => {
+                let probe = self.probes.get(*probe);
+                match probe.key.gives {
+                    Gives::Ranks { .. } => Ladder::place_of(rows).is_some_and(|(key, rung)| {
+                        key == probe.key && probe.kept.ladder.has(id, rung)
+                    }),
+                    _ => **rows == probe.key.rows,
+                }
+            }
+            Some(End::List(_)) => true,
+            None => open.find(id).is_none_or(|it| it.is_given_up),
+        };
+        check(is_known, "binding");
+    }
+
+    /// Leaves a feed with only the plain one that it has, if any.
+    pub(super) fn stop_probing(&mut self, id: FeedId) {
+        self.unbound.remove(&id);
+        let Some(binding) = self.bound.get_mut(&id) else {
+            return;
+        };
+        let end = binding.end.take_if(|it| !matches!(it, End::Plain(_)));
+        let inputs = BTreeSet::from_iter(binding.inputs.drain(..));
+        (inputs.into_iter()).for_each(|it| self.probes.leave(id, it));
+        match end {
+            Some(End::Totals(probe, rows)) => {
+                self.step_off(id, probe, &rows);
+                self.probes.leave(id, probe);
+            }
+            Some(End::List(probe)) => self.probes.leave(id, probe),
+            _ => {}
         }
     }
 
-    /// Leaves a feed with the plain one that it has, if any.
-    pub(super) fn stop_triggering(&mut self, id: FeedId) {
-        self.unbound.remove(&id);
-        let binding = self.bound.get_mut(&id).into_iter();
-        for trigger in binding.flat_map(|it| it.triggers.drain(..)) {
-            self.triggers.remove(id, trigger);
+    /// Takes a feed off its probe's ladder, if that has one.
+    fn step_off(&mut self, id: FeedId, probe: ProbeId, rows: &Selection) {
+        let probe = self.probes.get_mut(probe);
+        if let (Gives::Ranks { .. }, Some((_, rung))) = (probe.key.gives, Ladder::place_of(rows)) {
+            probe.kept.ladder.remove(id, rung);
         }
+    }
+
+    fn binding(&mut self, id: FeedId) -> &mut Binding {
+        self.bound.entry(id).or_default()
     }
 }
 
@@ -131,234 +195,100 @@ impl Feeds {
 
     /// Unbinds the feeds that an upgrade concerns.
     pub(super) fn unbind_unless(&mut self, stays: impl Fn(&Feed) -> bool) {
-        for id in Vec::from_iter(self.derived.bound.keys().copied()) {
+        for id in BTreeSet::from_iter(self.derived.bound.keys().copied()) {
             if !stays(self.open.get(id)) {
                 self.unbind(id);
             }
         }
-        self.derived.triggers.forget_idle_tables();
-    }
-
-    /// Begins a batch: binds the feeds that are new, and those that it has put out of date.
-    pub(super) fn rebind(&mut self, tables: &Tables, steps: &[Step<'_>]) {
-        self.derived.shared_rows = self
-            .ceiling
-            .rows
-            .min(self.open.work_budget.limits.derived_rows);
-        self.derived.rows_read = 0;
-        let mut stale = self.fire(tables, steps);
-        if stale.0.is_empty() && self.derived.unbound.is_empty() {
-            return;
-        }
-
-        let is_needed = |step: &&Step<'_>| self.is_read_by_derived(step.table);
-        let past = Past::of(steps.iter().filter(is_needed).copied());
-        let mut replay = Replay::new(&past, tables);
-        if !self.derived.unbound.is_empty() {
-            for id in self.derived.unbound.clone() {
-                self.bind_as_of(id, past.from, &mut replay, tables);
-            }
-            stale = self.fire(tables, steps);
-        }
-        if !probe::planted("subquery-misses-changes") {
-            self.refresh(stale, &mut replay, tables);
-        }
-    }
-
-    fn fire(&mut self, tables: &Tables, steps: &[Step<'_>]) -> Fired {
-        loop {
-            self.silence();
-            let stale = (self.derived.triggers).fire(tables.schema(), steps, &mut self.open);
-            if !self.open.is_interrupted() {
-                return stale;
-            }
-        }
-    }
-
-    fn refresh(&mut self, (stale, fired): Fired, replay: &mut Replay<'_>, tables: &Tables) {
-        // By the plain feeds that they go from and to. The old ones are held until the end, so that
-        // no id is used twice.
-        let mut moves = BTreeMap::<[FeedId; 2], Vec<FeedId>>::new();
-        let (mut held, mut leaders) = (Vec::new(), Leaders::default());
-        for id in stale {
-            let (query, old) = (self.query(id), self.derived.bound[&id].plain);
-            self.open.get_mut(old).holders += 1;
-            held.push((old, id));
-            if self.slide(id, replay, tables) {
-                continue;
-            }
-
-            let new = self.follow_kin(id, &fired, &mut leaders).or_else(|| {
-                let before = self.open.work_budget.idle_work(id);
-                let new = self.bind_as_of(id, Time::NOW, replay, tables)?;
-                let work = self.open.work_budget.idle_work(id).saturating_sub(before);
-                self.lead(id, work, &mut leaders);
-                Some(new)
-            });
-            match new {
-                Some(_) if query.is_on_events() => {
-                    self.derived.replayed.insert(id);
-                    self.work_for(&[id], |feeds, budget| {
-                        replay.send_events(&query, id, &mut feeds.outbox, budget)
-                    });
-                }
-                Some(new) if new != old => moves.entry([old, new]).or_default().push(id),
-                _ => {}
-            }
-        }
-        self.share_out(leaders);
-        for (ends, mut ids) in moves {
-            probe::reached("query: a feed comes to another plain query");
-            let [old, new] = ends.map(|id| self.query(id));
-            self.silence();
-            ids.retain(|&id| self.open.is_wanted(id));
-            self.derived.replayed.extend(&ids);
-            self.work_for(&ids, |feeds, budget| {
-                replay.send_rows([&old, &new], &ids, &mut feeds.outbox, budget)
-            });
-        }
-        for (old, id) in held {
-            // A feed cannot shed what it has cost by moving on.
-            if self.open.get(old).holders == 1 {
-                self.open.work_budget.pass_charge(old, id);
-            }
-            self.close(old);
-        }
-    }
-
-    /// Returns the plain feed, unless finding it costs too much.
-    fn bind_as_of(
-        &mut self,
-        id: FeedId,
-        time: Time,
-        replay: &mut Replay<'_>,
-        tables: &Tables,
-    ) -> Option<FeedId> {
-        self.silence();
-        let query = self.query(id);
-        let (inner, (plain, dependencies)) = self.work_for(&[id], |_, budget| {
-            let inner = replay.resolve_inner(&query, time, budget)?;
-            let rest = replay.resolve(inner.as_ref().map_or(&query, |it| &it.0), time, budget)?;
-            Ok((inner, rest))
-        })?;
-        let plain = self.bind(id, plain, dependencies, inner, tables)?;
-        self.set_edge(
-            id,
-            replay
-                .take_edge(time)
-                .filter(|_| sliding::can_slide(&query, tables)),
-        );
-        Some(plain)
-    }
-
-    /// `inner` is the feed's query with only the subqueries of its subqueries resolved.
-    fn bind(
-        &mut self,
-        id: FeedId,
-        plain: LiveQuery,
-        dependencies: Vec<Dependency>,
-        inner: Option<(LiveQuery, Vec<Dependency>)>,
-        tables: &Tables,
-    ) -> Option<FeedId> {
-        let query = self.query(id);
-        // The new is taken before the old is let go, since they are mostly the same.
-        let Some(plain) = self.hold(plain, id) else {
-            self.open.give_up_on(id);
-            return None;
-        };
-        let feed = self.open.get(plain);
-        let anchors = feed.anchors.as_ref().filter(|_| feed.holders == 1);
-        let anchors = anchors.map_or(0, |anchors| anchors.list.len());
-        let size: usize = query.sides().map(|side| side.filter.size()).sum();
-        let charge = REBINDING_CHARGE + size * REBINDING_CHARGE_PER_VALUE + anchors * ANCHOR_CHARGE;
-        // A crowd may open its views all at once, and each is bound once for that.
-        let is_first = !self.derived.bound.contains_key(&id);
-        let opening = usize::from(is_first) * charge.min(OPENING_WORK);
-
-        let common = self.add_triggers(id, dependencies, tables);
-        let (inner, own) = inner.unzip();
-        let own = self.add_triggers(id, own.unwrap_or_default(), tables);
-        let triggers = [&own[..], &common].concat();
-        let bytes = |it: &LiveQuery| it.sides().map(|side| side.filter.bytes()).sum::<usize>();
-        let inner = inner.filter(|it| bytes(it) <= MAX_KINSHIP_BYTES);
-        self.set_binding(
-            id,
-            plain,
-            triggers,
-            inner.map(|query| Kinship { query, own, common }),
-        );
-        self.open.usage.add_matching(id, REBINDING_NS);
-        self.open.charge(id, charge - opening);
-        (self.open).charge_updates(id, opening / COMPARISONS_PER_UPDATE);
-        Some(plain)
-    }
-
-    /// Gives up on the feed if there is no memory for them all.
-    fn add_triggers(&mut self, id: FeedId, on: Vec<Dependency>, tables: &Tables) -> Vec<TriggerId> {
-        let wanted = on.len();
-        let lease = |bytes| self.open.watchers.lease_for(self.open.get(id), bytes);
-        let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema(), lease);
-        let triggers: Vec<_> = on.into_iter().map_while(add).collect();
-        if triggers.len() < wanted {
-            self.open.give_up_on(id);
-        }
-        triggers
-    }
-
-    /// The feed has taken the plain one and the triggers already, and now lets go of its old ones.
-    pub(super) fn set_binding(
-        &mut self,
-        id: FeedId,
-        plain: FeedId,
-        mut triggers: Vec<TriggerId>,
-        kinship: Option<Kinship>,
-    ) {
-        triggers.sort_unstable();
-        triggers.dedup();
-        if let Some(mut old) = self.derived.bound.remove(&id) {
-            old.triggers.retain(|it| !triggers.contains(it));
-            self.let_go(id, old);
-        }
-        let is_count = self.open.get(id).query.form().is_some_and(Form::is_count);
-        self.open.get_mut(plain).followers.insert(id);
-        self.open.get_mut(plain).counters += u32::from(is_count);
-        self.derived.unbound.remove(&id);
-        self.derived.bound.insert(
-            id,
-            Binding {
-                plain,
-                triggers,
-                kinship,
-                edge: None,
-                is_count,
-            },
-        );
+        self.derived.probes.forget_idle_tables();
     }
 
     fn unbind(&mut self, id: FeedId) {
         self.derived.totals.remove(&id);
-        if let Some(binding) = self.derived.bound.remove(&id) {
-            self.let_go(id, binding);
-            self.derived.unbound.insert(id);
+        if !self.derived.bound.contains_key(&id) {
+            return;
         }
+        self.derived.stop_probing(id);
+        if let Some(plain) = self.derived.bound.remove(&id).and_then(|it| it.plain()) {
+            self.stop_following(id, plain);
+        }
+        self.derived.unbound.insert(id);
     }
 
-    fn let_go(
-        &mut self,
-        id: FeedId,
-        Binding {
-            plain,
-            triggers,
-            is_count,
-            ..
-        }: Binding,
-    ) {
-        for trigger in triggers {
-            self.derived.triggers.remove(id, trigger);
-        }
+    fn stop_following(&mut self, id: FeedId, plain: FeedId) {
         check(self.open.get_mut(plain).followers.remove(&id), "binding");
-        self.open.get_mut(plain).counters -= u32::from(is_count);
         self.close(plain);
+    }
+
+    /// Begins a batch: does all but pass on what plain feeds will get. `net` is the effect of the changes among `steps`.
+    pub(super) fn follow_derived(
+        &mut self,
+        tables: &Tables,
+        steps: &[Step<'_>],
+        net: &NetSteps<'_>,
+    ) {
+        let limits = &self.open.work_budget.limits;
+        self.derived.shared_rows = self.ceiling.rows.min(limits.derived_rows);
+        self.derived.rows_read = 0;
+        let (batch, past) = (Batch { tables, net }, OnceCell::new());
+        let past_of = |feeds: &Self| {
+            let is_needed = |step: &&Step<'_>| feeds.is_read_by_derived(step.table);
+            Past::of(steps.iter().filter(is_needed).copied())
+        };
+
+        self.silence();
+        if self.has_unbound() {
+            let past = past.get_or_init(|| past_of(self));
+            self.bind_new(&mut Replay::new(past, tables), tables);
+        }
+        let stirred = self.search_probes(tables, steps, net);
+        let has_events = steps.iter().any(|it| it.as_event().is_some());
+        let mut stale = self.settle_values(&stirred, has_events, &batch);
+        if probe::planted("subquery-misses-changes") {
+            stale.clear();
+        }
+        let lists = self.leave_lists(&stale);
+        self.settle_ends(&stirred, &batch);
+
+        self.silence();
+        let has_plain = |id| {
+            self.derived
+                .bound
+                .get(id)
+                .and_then(Binding::plain)
+                .is_some()
+        };
+        let past = (stale.iter().any(has_plain)).then(|| past.get_or_init(|| past_of(self)));
+        let replay = past.map(|past| Replay::new(past, tables));
+        self.move_feeds(&stale, lists, replay, &batch);
+        self.announce_totals(tables);
+    }
+
+    /// Returns the probes that the batch has stirred.
+    fn search_probes(
+        &mut self,
+        tables: &Tables,
+        steps: &[Step<'_>],
+        net: &NetSteps<'_>,
+    ) -> Vec<ProbeId> {
+        let changes = || steps.iter().filter(|it| it.as_event().is_none());
+        let placed = net
+            .by_table()
+            .flat_map(|(_, steps)| steps.iter().zip((0..).map(Some)));
+        // A player who joins and leaves within one batch is owed the events in between.
+        let has_hidden_stays = (net.len() + 1..steps.len()).contains(&changes().count())
+            && (steps.iter())
+                .any(|it| it.as_event().is_some() && self.is_read_by_derived(it.table));
+        let unplaced = changes()
+            .take_while(|_| has_hidden_stays)
+            .map(|it| (it, None));
+        for (step, place) in placed.chain(unplaced) {
+            self.silence();
+            let table = tables.schema().table(step.table);
+            (self.derived.probes).search(table, step, place, &mut self.open);
+        }
+        self.silence();
+        self.derived.probes.take_stirred()
     }
 
     /// Does work for some feeds, charges them for what it reads beyond what it sends, and gives up

@@ -10,7 +10,7 @@ use reprise_types::{Error, ErrorCode, SessionId, TableId};
 
 use super::anchor::{Anchors, Detail};
 use super::audit::check;
-use super::derived::Derived;
+use super::derived::{Binding, Derived};
 use super::finder::Finder;
 use super::join::Join;
 use super::open::{Feed, OpenFeeds};
@@ -216,6 +216,43 @@ impl Feeds {
         })
     }
 
+    /// Whether a plain feed that one derived feed has come to can become another query where it stands.
+    pub(super) fn can_shift(&self, id: FeedId, query: &LiveQuery) -> bool {
+        let feed = self.open.get(id);
+        let is_own = feed.holders == 1 && !feed.is_given_up && feed.unindexed_comparisons() == 0;
+        is_own && query.link().is_none() && !self.by_query.contains_key(query)
+    }
+
+    /// Does that, unless the follower's watchers lack the memory. Returns how many anchors it has.
+    pub(super) fn shift(
+        &mut self,
+        id: FeedId,
+        query: LiveQuery,
+        follower: FeedId,
+    ) -> Option<usize> {
+        self.check_found(id, self.open.get(id));
+        let anchors = self.choose_anchors(&query);
+        let mut new = Feed::new(query, anchors, 0);
+        if new.bytes() != self.open.get(id).bytes() {
+            new.lease = Some((self.open.watchers).lease_for(self.open.get(follower), new.bytes())?);
+        }
+        let old = self.open.get_mut(id).shift(new);
+        let new = self.open.get(id);
+        self.by_query.remove(&old.query);
+        self.by_query.insert(new.query.clone(), id);
+
+        let watched = self
+            .tables
+            .get_mut(&new.query.table())
+            .expect("it was checked");
+        watched
+            .plain
+            .replace(id, old.anchors.as_ref(), new.anchors.as_ref());
+        let [had, has] = [&old, new].map(|it| it.query.side(OUTPUT).filter.columns(OUTPUT));
+        watched.tested.replace(had, has);
+        Some(new.anchors.as_ref().map_or(0, |it| it.list.len()))
+    }
+
     fn hold_again(&mut self, query: &LiveQuery) -> Option<FeedId> {
         let id = *self.by_query.get(query)?;
         let feed = self.open.get_mut(id);
@@ -304,7 +341,8 @@ impl Feeds {
     /// The memory that letting go of an open feed would free, with what it has come to. The time goes by that.
     pub fn bytes_freed_by_closing(&self, id: FeedId) -> usize {
         let feed = self.open.get(id);
-        let plain = (self.derived.bound.get(&id)).map(|it| self.bytes_freed_by_closing(it.plain));
+        let plain = self.derived.bound.get(&id).and_then(Binding::plain);
+        let plain = plain.map(|it| self.bytes_freed_by_closing(it));
         match feed.holders {
             1 => feed.bytes() + plain.unwrap_or(0),
             _ => 0,
@@ -368,7 +406,7 @@ impl Feeds {
         self.check_found(id, feed);
         self.by_query.remove(&feed.query);
         if !feed.query.is_plain() {
-            self.derived.stop_triggering(id);
+            self.derived.stop_probing(id);
         } else if let Some(link) = feed.query.link() {
             let join = self.joins.get_mut(link).expect("it was registered");
             join.remove(id, &feed.query, feed.anchors.as_ref());

@@ -58,6 +58,10 @@ impl Finder {
         (self.twins.iter_mut()).for_each(|it| it.remove(feed, anchors));
     }
 
+    pub(super) fn replace(&mut self, feed: FeedId, old: Option<&Anchors>, new: Option<&Anchors>) {
+        (self.twins.iter_mut()).for_each(|it| it.replace(feed, old, new));
+    }
+
     #[inline]
     pub(super) fn candidates(&self, row: RowRef<'_>, mut visit: impl FnMut(FeedId)) {
         // A feed that is missed or mistaken changes the sum, whatever the order.

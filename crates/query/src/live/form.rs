@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use super::audit::{check, seal_of};
 use super::query::OUTPUT;
 use crate::once::{Selected, Tally, Total};
-use crate::plan::{Column, RowRef, Scope, Selection};
+use crate::plan::{Column, ColumnSet, RowRef, Scope, Selection};
 use crate::sql::{Item, Select};
 use crate::{Budget, bad_query};
 
@@ -42,6 +42,23 @@ impl Tallies {
 
     pub(super) fn minus(&self, other: &Self) -> Self {
         self.combine(other, Tally::subtract)
+    }
+
+    /// For totals that only count rows.
+    pub(super) fn count(&mut self, growth: isize) {
+        self.check_seal();
+        let rows = Tally::of_rows(growth.unsigned_abs() as u64);
+        let change = if growth < 0 {
+            Tally::subtract
+        } else {
+            Tally::absorb
+        };
+        self.0.iter_mut().for_each(|it| change(it, &rows));
+        self.1 = seal_of(&self.0);
+    }
+
+    pub(super) fn has_numbers_of(&self, other: &Self) -> bool {
+        (self.0.iter().zip(&other.0)).all(|(own, other)| own.has_numbers_of(other))
     }
 
     fn combine(&self, other: &Self, change: fn(&mut Tally<'static>, &Tally<'_>)) -> Self {
@@ -192,26 +209,39 @@ impl Form {
         Ok(tallies)
     }
 
-    /// The columns that its totals read, as in the mask of a patch. A wider table than that has no patches, so
-    /// its further columns share the last bit.
-    pub(super) fn totalled_columns(&self) -> u64 {
-        let bit = |total: &Total| match total {
-            Total::Count(column) | Total::Sum(column) => {
-                1 << usize::from(column.place).min(MAX_PATCHED_COLUMNS - 1)
-            }
-            _ => 0,
-        };
-        self.totals.iter().fold(0, |mask, total| mask | bit(total))
+    /// How much the totals of the second selection exceed those of the first. It reads only the rows that one lacks.
+    pub(super) fn add_up_difference(
+        &self,
+        [old, new]: [&Selection; 2],
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<Tallies, Error> {
+        let mut growth = self.zeros();
+        for part in new.except(old, tables.schema()) {
+            growth = growth.plus(&self.add_up(&part, tables, budget)?);
+        }
+        for part in old.except(new, tables.schema()) {
+            growth = growth.minus(&self.add_up(&part, tables, budget)?);
+        }
+        Ok(growth)
     }
 
-    /// Counts each row as it is after a change, in place of how it was before. Says whether that altered anything.
+    /// The columns that its totals read.
+    pub(super) fn totalled_columns(&self) -> ColumnSet {
+        let column = |total: &Total| match total {
+            Total::Count(column) | Total::Sum(column) => Some(column.place),
+            _ => None,
+        };
+        self.totals.iter().filter_map(column).collect()
+    }
+
+    /// Counts each row as it is after a change, in place of how it was before.
     pub(super) fn replace<'a>(
         &self,
         tallies: &mut Tallies,
         changes: impl Iterator<Item = [Option<RowRef<'a>>; 2]>,
-    ) -> bool {
+    ) {
         tallies.check_seal();
-        let old = tallies.0.clone();
         for [before, after] in changes {
             for (tally, &total) in tallies.0.iter_mut().zip(&self.totals) {
                 let share = |row: Option<RowRef<'a>>| {
@@ -224,9 +254,6 @@ impl Form {
             }
         }
         tallies.1 = seal_of(&tallies.0);
-        old.iter()
-            .zip(&tallies.0)
-            .any(|(old, new)| !old.has_numbers_of(new))
     }
 
     /// It fails if a sum does not fit its column.

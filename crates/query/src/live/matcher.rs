@@ -109,6 +109,21 @@ impl Matcher {
         }
     }
 
+    /// Does both, and leaves alone what is the same.
+    pub(super) fn replace(&mut self, feed: FeedId, old: Option<&Anchors>, new: Option<&Anchors>) {
+        match (old, new) {
+            (None, None) => {}
+            (Some(old), Some(new)) if old.ways.is_empty() && new.ways.is_empty() => {
+                self.direct.add_all(feed, new.lacking_in(old));
+                self.direct.remove_all(feed, old.lacking_in(new));
+            }
+            _ => {
+                self.remove(feed, old);
+                self.insert(feed, new);
+            }
+        }
+    }
+
     /// Every feed that might want `row`. Some may come more than once.
     #[inline]
     pub(super) fn candidates(&self, row: RowRef<'_>, mut visit: impl FnMut(FeedId)) {

@@ -5,8 +5,8 @@
 //! the same for a client that has been away.
 //!
 //! A query is *plain* if it gives whole rows under conditions on constants. Any other is *derived*:
-//! it has subqueries, a limit, or columns of its own. `derived` follows one by way of the plain
-//! query that it comes to for the time being.
+//! it has subqueries, a limit, or columns of its own. `derived` follows one as a chain of `probes`, which keep
+//! what its subqueries have found, its first rows, or its bound among other ranks.
 
 mod allowance;
 mod anchor;
@@ -23,20 +23,19 @@ mod finder;
 mod form;
 mod history;
 mod join;
-mod kin;
 mod link;
 mod matcher;
 mod merge;
 mod open;
 mod outbox;
 mod past;
+mod probes;
 mod query;
 mod replay;
 mod segment;
 mod semijoin;
 mod sorted;
 mod step;
-mod triggers;
 mod usage;
 mod watchers;
 mod ways;

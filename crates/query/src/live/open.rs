@@ -28,8 +28,6 @@ pub(super) struct Feed {
     patterns: usize,
     /// How many of its holds are those of watchers.
     pub(super) watcher_holds: usize,
-    /// How many of its followers only count its rows.
-    pub(super) counters: u32,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     /// Whether it has missed changes, so that it too only waits to be closed...
@@ -122,7 +120,6 @@ impl Feed {
             anchors,
             holders: 1,
             watcher_holds: 0,
-            counters: 0,
             followers: BTreeSet::new(),
             watchers: BTreeMap::new(),
             lease: None,
@@ -140,16 +137,18 @@ impl Feed {
         (self.query, self.anchors) = (query, anchors);
     }
 
+    /// Takes another query, and keeps all who hold it. Returns what it was.
+    pub(super) fn shift(&mut self, new: Self) -> Self {
+        let mut old = std::mem::replace(self, new);
+        (self.holders, self.followers) = (old.holders, std::mem::take(&mut old.followers));
+        self.lease = self.lease.take().or(old.lease.take());
+        old
+    }
+
     pub(super) fn check_seals(&self) {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         check(seal == self.seal, "anchors");
-    }
-
-    /// Whether no one needs to hear of a change to a row that stays in it.
-    #[inline]
-    pub(super) fn is_only_counted(&self) -> bool {
-        self.watcher_holds == 0 && self.holders == self.counters as usize
     }
 
     /// About the memory that it takes.

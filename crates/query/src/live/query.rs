@@ -234,6 +234,25 @@ impl LiveQuery {
             .filter(|it| it.is_totals())
     }
 
+    /// Its form, if it names columns.
+    pub(super) fn named_columns(&self) -> Option<&Form> {
+        (!self.is_plain())
+            .then(|| self.form())?
+            .filter(|it| !it.is_totals())
+    }
+
+    /// Whether it has a limit or totals, and so comes to no plain query.
+    pub(super) fn has_own_end(&self) -> bool {
+        self.side(OUTPUT).top.is_some() || self.totals().is_some()
+    }
+
+    /// Whether the two make the same tests, apart from what their subqueries read.
+    pub(super) fn has_template_of(&self, other: &Self) -> bool {
+        let mut sides = self.sides().zip(other.sides());
+        self.link() == other.link()
+            && sides.all(|(own, other)| own.filter.has_template_of(&other.filter))
+    }
+
     /// Reads its totals, unless that could not be done again within a batch.
     pub(super) fn add_up(&self, tables: &Tables, budget: &mut Budget) -> Result<Tallies, Error> {
         budget.capped(MAX_JOIN_BATCH_ROWS, |budget| {
@@ -283,7 +302,8 @@ impl LiveQuery {
     }
 
     /// How many comparisons it makes on every change. A whole table makes none, so it can always be
-    /// watched. A derived query is judged by the kinds of plain one that it may come to.
+    /// watched. A derived query is judged by the kinds of plain one that it may come to. A veto
+    /// counts for nothing, since a test that it alone decides nearly always leads to an update.
     pub(super) fn unindexed_comparisons(&self) -> usize {
         if self.is_plain() {
             let comparisons = self.sides().map(|side| side.filter.written_comparisons());
@@ -291,7 +311,9 @@ impl LiveQuery {
         }
         let of_example = |does_caller_pass| {
             let Ok(example) = self.with_sides(|side| {
-                Ok::<_, Infallible>(side.with_filter(side.filter.example(does_caller_pass)))
+                Ok::<_, Infallible>(
+                    side.with_filter(side.filter.without_vetoes().example(does_caller_pass)),
+                )
             });
             example.unindexed_comparisons()
         };

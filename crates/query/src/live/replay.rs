@@ -17,7 +17,7 @@ use super::segment::Time;
 use super::step::NetSteps;
 use super::{FeedId, LiveQuery, Past};
 use crate::Budget;
-use crate::plan::{Column, Dependency, Edge, Filter, Resolver, RowRef, Selection, Undo, ValueSet};
+use crate::plan::{Column, Dependency, Filter, Resolver, RowRef, Selection, Undo, ValueSet};
 
 pub(super) struct Replay<'a> {
     past: &'a Past,
@@ -51,26 +51,13 @@ impl<'a> Replay<'a> {
     ) -> Result<(LiveQuery, Vec<Dependency>), Error> {
         let resolver = self.resolver(time);
         resolver.dependencies.clear();
-        resolver.edge = None;
         let plain = query.resolve(resolver, budget)?;
         Ok((plain, std::mem::take(&mut resolver.dependencies)))
     }
 
-    /// The same for only the subqueries that are inside others. There is nothing if it has none.
-    pub(super) fn resolve_inner(
-        &mut self,
-        query: &LiveQuery,
-        time: Time,
-        budget: &mut Budget,
-    ) -> Result<Option<(LiveQuery, Vec<Dependency>)>, Error> {
-        let mut outer = query.sides().flat_map(|side| side.filter.subqueries());
-        if outer.all(|it| it.rows.filter.subqueries().is_empty()) {
-            return Ok(None);
-        }
-        let resolver = self.resolver(time);
-        resolver.dependencies.clear();
-        let query = query.with_sides(|side| resolver.inner(side, budget))?;
-        Ok(Some((query, std::mem::take(&mut resolver.dependencies))))
+    /// It reads the tables as they were before the changes.
+    pub(super) fn resolver_at_start(&mut self) -> &mut Resolver<'a> {
+        self.resolver(self.past.from)
     }
 
     /// Takes `feeds` from the rows that one plain query had to those that another has now. Without
@@ -84,24 +71,10 @@ impl<'a> Replay<'a> {
     ) -> Result<(), Error> {
         let old = self.without_join(old, self.past.from, budget)?;
         let new = self.without_join(new, Time::NOW, budget)?;
-        let table = self.tables.schema().table(new.table);
-        let mut only_in = |one: &Selection, other: &Selection| {
-            one.with_filter(one.filter.except(&other.filter, table))
-                .read(self.tables, budget)
-        };
-        let moved = [only_in(&old, &new)?, only_in(&new, &old)?];
-        self.send_difference([&old, &new], &moved, feeds, outbox, budget)
-    }
+        let (old, new) = (&old, &new);
+        let leaving = old.read_except(new, self.tables, budget)?;
+        let entering = new.read_except(old, self.tables, budget)?;
 
-    /// The same, given the present rows that only the old selection has, and those that only the new one has.
-    pub(super) fn send_difference(
-        &self,
-        [old, new]: [&Selection; 2],
-        [leaving, entering]: &[Vec<RowRef<'_>>; 2],
-        feeds: &[FeedId],
-        outbox: &mut Outbox,
-        budget: &mut Budget,
-    ) -> Result<(), Error> {
         let table = self.tables.schema().table(new.table);
         let net = (self.since(self.past.from)).net_steps(&[old, new], budget)?;
         // Each update is at least a byte.
@@ -128,31 +101,6 @@ impl<'a> Replay<'a> {
             }
         }
         Ok(())
-    }
-
-    /// How many more rows a resolved selection has than it had.
-    pub(super) fn growth(
-        &self,
-        selection: &Selection,
-        budget: &mut Budget,
-    ) -> Result<isize, Error> {
-        let (table, mut growth) = (self.tables.schema().table(selection.table), 0);
-        let net = (self.since(self.past.from)).net_steps(&[selection], budget)?;
-        for step in net.of(selection.table) {
-            for (row, sign) in [(step.before, -1), (step.after, 1)] {
-                if let Some(row) = row
-                    && selection.filter.admits(RowRef::new(table, row), budget)?
-                {
-                    growth += sign;
-                }
-            }
-        }
-        Ok(growth)
-    }
-
-    /// Where the first rows of the query that was last resolved at this time ended.
-    pub(super) fn take_edge(&mut self, time: Time) -> Option<Edge> {
-        self.resolver(time).edge.take()
     }
 
     /// Sends a feed the events that its query wanted when they happened.

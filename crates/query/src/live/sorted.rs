@@ -36,11 +36,11 @@ pub(super) fn sort_from(feeds: &mut Vec<FeedId>, start: usize) {
 }
 
 /// Those of `feeds` that are among `others` or, unless `is_shared`, those that are not. Both are sorted.
-pub(super) fn select<'a>(
-    feeds: &'a [FeedId],
-    mut others: &'a [FeedId],
+pub(super) fn select<'a, T: Ord>(
+    feeds: &'a [T],
+    mut others: &'a [T],
     is_shared: bool,
-) -> impl Iterator<Item = &'a FeedId> {
+) -> impl Iterator<Item = &'a T> {
     feeds.iter().filter(move |&feed| {
         while let [other, rest @ ..] = others
             && other < feed
@@ -51,17 +51,19 @@ pub(super) fn select<'a>(
     })
 }
 
-/// Takes out of two sorted lists the feeds that are in both, and pass a test.
-pub(super) fn drop_shared(
-    one: &mut Vec<FeedId>,
-    other: &mut Vec<FeedId>,
-    test: impl Fn(FeedId) -> bool,
-) {
-    let dropped = Vec::from_iter(select(one, other, true).copied().filter(|&it| test(it)));
-    for feeds in [one, other].into_iter().filter(|_| !dropped.is_empty()) {
-        let mut dropped = dropped.iter().peekable();
-        feeds.retain(|feed| dropped.next_if(|&it| it == feed).is_none());
-    }
+/// The feeds of two sorted lists, each with whether it is in the first and whether in the second.
+pub(super) fn union<'a>(
+    one: &'a [FeedId],
+    other: &'a [FeedId],
+) -> impl Iterator<Item = (FeedId, [bool; 2])> {
+    let mut lists = [one, other].map(|it| it.iter().copied().peekable());
+    std::iter::from_fn(move || {
+        let feed = lists.iter_mut().filter_map(|it| it.peek().copied()).min()?;
+        Some((
+            feed,
+            lists.each_mut().map(|it| it.next_if_eq(&feed).is_some()),
+        ))
+    })
 }
 
 #[cfg(test)]

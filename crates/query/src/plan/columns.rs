@@ -55,6 +55,13 @@ impl ColumnCounts {
         self.seal = self.fresh_seal();
     }
 
+    pub(crate) fn replace(&mut self, old: ColumnSet, new: ColumnSet) {
+        if old != new {
+            self.add(new);
+            self.remove(old);
+        }
+    }
+
     pub(crate) fn covers(&self, columns: ColumnSet) -> bool {
         self.check_seal();
         columns.places().all(|it| self.columns.contains(it))

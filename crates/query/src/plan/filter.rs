@@ -113,6 +113,11 @@ impl Filter {
         }
     }
 
+    /// For those of a filter that is in normal form, perhaps with other values.
+    pub(super) fn of_conjuncts(parts: Vec<Self>) -> Self {
+        <[Self; 1]>::try_from(parts).map_or_else(Self::All, |[only]| only)
+    }
+
     /// The filters that must all hold for this one to.
     pub(crate) fn into_conjuncts(self) -> Vec<Self> {
         match self {
@@ -121,7 +126,7 @@ impl Filter {
         }
     }
 
-    pub(super) fn conjuncts(&self) -> &[Self] {
+    pub(crate) fn conjuncts(&self) -> &[Self] {
         match self {
             Self::All(parts) => parts,
             _ => std::slice::from_ref(self),
@@ -220,6 +225,15 @@ impl Filter {
         example
     }
 
+    /// The same without its tests that are `NOT IN` a subquery.
+    pub(crate) fn without_vetoes(&self) -> Self {
+        let Ok(wider) = self.replace(&mut |test| match test {
+            Self::Subquery(subquery) if subquery.is_veto() => Ok::<_, Infallible>(Self::ALWAYS),
+            _ => Ok(test.clone()),
+        });
+        wider
+    }
+
     /// Its subqueries, without those inside them.
     pub(crate) fn subqueries(&self) -> Vec<&Subquery> {
         match self {
@@ -229,6 +243,19 @@ impl Filter {
                 parts.iter().flat_map(Self::subqueries).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// Whether the two are the same, apart from what their subqueries read.
+    pub(crate) fn has_template_of(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Subquery(own), Self::Subquery(other)) => own.has_template_of(other),
+            (Self::Rule(own), Self::Rule(other)) => own.has_template_of(other),
+            (Self::All(own), Self::All(other)) | (Self::Any(own), Self::Any(other)) => {
+                own.len() == other.len()
+                    && own.iter().zip(other).all(|it| it.0.has_template_of(it.1))
+            }
+            _ => self == other,
         }
     }
 

@@ -124,36 +124,13 @@ impl Top {
             .collect()
     }
 
-    /// The same order, from its other end.
-    pub(crate) fn reversed(&self) -> Self {
-        let reverse = |key: &SortKey| SortKey {
-            is_descending: !key.is_descending,
-            ..*key
-        };
-        Self {
-            order: self.order.iter().map(reverse).collect(),
-            limit: self.limit,
-        }
-    }
-
     /// Holds for the row at `edge`, and for those that come before it.
     pub(crate) fn through(&self, edge: &Edge, fields: &[Field]) -> Filter {
-        Filter::any(self.stretches_before(edge, true, fields))
-    }
-
-    /// Filters for consecutive stretches of the order, which between them hold for all that comes before `edge`.
-    /// Each can be read as one range of an index.
-    pub(crate) fn stretches_before(
-        &self,
-        edge: &Edge,
-        is_inclusive: bool,
-        fields: &[Field],
-    ) -> Vec<Filter> {
         let (mut stretches, mut tied) = (Vec::new(), Vec::new());
         for (place, key) in self.order.iter().enumerate() {
             let [before, after] = Cut::around(edge[place].clone());
             let among = |span| Filter::among(key.column, ValueSet::of([span]));
-            let has_edge = is_inclusive && place + 1 == self.order.len();
+            let has_edge = place + 1 == self.order.len();
             let first = match fields[usize::from(key.column.place)].ty {
                 Type::Option(_) => Cut::before(Datum::Null),
                 _ => Cut::FIRST,
@@ -167,7 +144,7 @@ impl Top {
             stretches.push(Filter::all([&tied[..], &[among(earlier)]].concat()));
             tied.push(among([before, after]));
         }
-        stretches
+        Filter::any(stretches)
     }
 }
 

@@ -3,19 +3,13 @@
 use std::collections::BTreeMap;
 
 use reprise_store::Tables;
-use reprise_types::{Error, ErrorCode};
+use reprise_types::Error;
 use rustc_hash::FxHashMap;
 
 use super::subquery::Found;
 use super::{ColumnSet, Datum, Edge, Filter, RowRef, Selection, Subquery, Top, ValueSet};
 use crate::Budget;
-use crate::limits::{
-    BYTES_PER_ROW_CHARGE, MAX_FOUND_VALUES, ROWS_PER_JOINED_VALUE, TEXT_BYTES_PER_ROW_CHARGE,
-    VALUES_PER_ROW_CHARGE,
-};
-
-pub(crate) const FINDS_TOO_MUCH: &str =
-    "a subquery, in the query or in a visibility rule, finds more than";
+use crate::limits::TEXT_BYTES_PER_ROW_CHARGE;
 
 /// The changes that have been made since some moment.
 pub(crate) trait Undo<'a> {
@@ -44,35 +38,33 @@ pub(crate) struct Resolver<'a> {
     known: FxHashMap<Selection, Reading<'a>>,
     /// Of all that has been resolved since they were last taken.
     pub(crate) dependencies: Vec<Dependency>,
-    /// Where the last selection with a limit ended, unless it has all of its rows.
-    pub(crate) edge: Option<Edge>,
 }
 
 struct Reading<'a> {
     /// It has the same rows, and no limit.
     resolved: Selection,
     rows: Vec<RowRef<'a>>,
-    /// Set if `resolved` ends there, and so has exactly as many rows as the limit.
-    edge: Option<Edge>,
     /// By column.
     found: BTreeMap<u16, Found>,
 }
 
 impl Dependency {
-    /// On the rows that are first in some order, and on some of their columns.
-    pub(crate) fn new(rows: Selection, top: Option<&Top>, selected: ColumnSet) -> Self {
+    /// The columns that matter to the rows that are first in some order, and to some of their values.
+    pub(crate) fn columns_of(
+        rows: &Selection,
+        top: Option<&Top>,
+        selected: ColumnSet,
+    ) -> ColumnSet {
         let order = top
             .iter()
             .flat_map(|top| &top.order)
             .map(|key| key.column.place);
-        let columns = rows
-            .filter
+        rows.filter
             .columns(0)
             .places()
             .chain(order)
             .chain(selected.places())
-            .collect();
-        Self { rows, columns }
+            .collect()
     }
 }
 
@@ -83,7 +75,6 @@ impl<'a> Resolver<'a> {
             undo,
             known: FxHashMap::default(),
             dependencies: Vec::new(),
-            edge: None,
         }
     }
 
@@ -101,12 +92,7 @@ impl<'a> Resolver<'a> {
     ) -> Result<Selection, Error> {
         Ok(match selection.top {
             None => selection.with_filter(self.filter(&selection.filter, budget)?),
-            Some(_) => {
-                let reading = self.read(selection, ColumnSet::default(), budget)?;
-                let resolved = reading.resolved.clone();
-                self.edge = reading.edge.clone();
-                resolved
-            }
+            Some(_) => (self.read(selection, ColumnSet::default(), budget)?.resolved).clone(),
         })
     }
 
@@ -122,25 +108,17 @@ impl<'a> Resolver<'a> {
             .clone())
     }
 
-    /// Resolves only the subqueries that are inside others.
-    pub(crate) fn inner(
-        &mut self,
-        selection: &Selection,
+    pub(crate) fn tables(&self) -> &'a Tables {
+        self.tables
+    }
+
+    /// Pays for a copy of the texts among what a subquery has found.
+    pub(crate) fn pay_for_keeping<'v>(
+        values: impl Iterator<Item = Datum<'v>>,
         budget: &mut Budget,
-    ) -> Result<Selection, Error> {
-        let filter = selection.filter.replace(&mut |test| match test {
-            Filter::Subquery(outer) => {
-                let mut outer = Subquery::clone(outer);
-                outer.rows.filter = self.filter(&outer.rows.filter, budget)?;
-                Ok::<_, Error>(Filter::Subquery(outer.into()))
-            }
-            _ => Ok(test.clone()),
-        })?;
-        let top = selection.top.clone();
-        Ok(Selection {
-            top,
-            ..selection.with_filter(filter)
-        })
+    ) -> Result<(), Error> {
+        let text_bytes: usize = values.map(|value| value.text_bytes()).sum();
+        budget.spend_rows(text_bytes / TEXT_BYTES_PER_ROW_CHARGE)
     }
 
     /// The rows of a resolved selection.
@@ -166,28 +144,18 @@ impl<'a> Resolver<'a> {
     }
 
     fn subquery(&mut self, subquery: &Subquery, budget: &mut Budget) -> Result<Filter, Error> {
-        let (table, column) = (subquery.rows.table, subquery.column);
-        let ty = &self.tables.schema().table(table).columns[usize::from(column)].ty;
+        let (schema, column) = (self.tables.schema(), subquery.column);
         let Reading { rows, found, .. } =
             self.read(&subquery.rows, ColumnSet::default().with(column), budget)?;
         let values = rows.iter().map(|row| row.datum(column));
         if !found.contains_key(&column) {
-            let text_bytes: usize = values.clone().map(|value| value.text_bytes()).sum();
-            budget.spend_rows(text_bytes / TEXT_BYTES_PER_ROW_CHARGE)?;
+            Self::pay_for_keeping(values.clone(), budget)?;
         }
         let found = found.entry(column).or_insert_with(|| Found {
             has_null: values.clone().any(|value| value == Datum::Null),
             values: ValueSet::list(values),
         });
-        if found.values.spans().len() > MAX_FOUND_VALUES && !subquery.is_join {
-            return Err(ErrorCode::QueryTooCostly
-                .because(format!("{FINDS_TOO_MUCH} {MAX_FOUND_VALUES} values")));
-        }
-        let beyond = found.values.spans().len().saturating_sub(MAX_FOUND_VALUES);
-        budget.spend_rows(beyond * ROWS_PER_JOINED_VALUE)?;
-        budget.spend_rows(found.values.spans().len() / VALUES_PER_ROW_CHARGE)?;
-        budget.spend_rows(found.values.text_bytes() / BYTES_PER_ROW_CHARGE)?;
-        Ok(subquery.given(found, ty))
+        subquery.answered(found, schema, budget)
     }
 
     fn read(
@@ -208,18 +176,15 @@ impl<'a> Resolver<'a> {
             let reading = Reading {
                 resolved: selection.through(edge.as_ref(), self.tables.schema()),
                 rows,
-                edge,
                 found: BTreeMap::new(),
             };
             self.known.insert(selection.clone(), reading);
         }
 
         let reading = self.known.get_mut(&selection).expect("it was just read");
-        (self.dependencies).push(Dependency::new(
-            reading.resolved.clone(),
-            selection.top.as_ref(),
-            selected,
-        ));
+        let rows = reading.resolved.clone();
+        let columns = Dependency::columns_of(&rows, selection.top.as_ref(), selected);
+        self.dependencies.push(Dependency { rows, columns });
         Ok(reading)
     }
 
@@ -227,7 +192,7 @@ impl<'a> Resolver<'a> {
     ///
     /// The rows that were first at an earlier moment may since have been overtaken. So it takes the
     /// first rows of the present and undoes their changes, and takes more until there are enough.
-    fn first_rows(
+    pub(crate) fn first_rows(
         &self,
         all: &Selection,
         top: &Top,

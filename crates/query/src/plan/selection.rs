@@ -94,7 +94,66 @@ impl Selection {
         self.read_up_to(usize::MAX, &access, tables, budget)
     }
 
-    /// How many those are, if that can be told without reading them.
+    /// Those of them that another selection of the same table does not have.
+    pub(crate) fn read_except<'a>(
+        &self,
+        other: &Self,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        let mut rows = Vec::new();
+        for part in self.except(other, tables.schema()) {
+            rows.append(&mut part.read(tables, budget)?);
+        }
+        Ok(rows)
+    }
+
+    /// Selections that between them have each of those rows once.
+    pub(crate) fn except(&self, other: &Self, schema: &Schema) -> Vec<Self> {
+        let whole = || vec![self.filter.except(&other.filter, schema.table(self.table))];
+        let parts = self.strips_outside(&other.filter).unwrap_or_else(whole);
+        parts.into_iter().map(|it| self.with_filter(it)).collect()
+    }
+
+    /// If the two filters differ only in their sets of values, that is a strip for each set. A strip is far
+    /// quicker to plan than a negation.
+    fn strips_outside(&self, other: &Filter) -> Option<Vec<Filter>> {
+        let (mut rest, others) = (self.filter.conjuncts().to_vec(), other.conjuncts());
+        if rest.len() != others.len() {
+            return None;
+        }
+        let mut strips = Vec::new();
+        for (place, other) in others.iter().enumerate() {
+            let own = &rest[place];
+            let (Filter::In(column, ours), Filter::In(theirs, values)) =
+                (own.unmarked(), other.unmarked())
+            else {
+                (own == other).then_some(())?;
+                continue;
+            };
+            let (column, is_rule) = (*column, matches!(own, Filter::Rule(_)));
+            let outside = (column == *theirs).then(|| ours.minus(values))?;
+            if outside.is_empty() {
+                continue;
+            }
+            // The planner keeps hidden rows secret by the form of a rule, which only a list is sure to keep.
+            (!is_rule || ours.is_list() && !self.cover.is_exception(own)).then_some(())?;
+            let test = |values| match is_rule {
+                true => Filter::Rule(Box::new(Filter::In(column, values))),
+                false => Filter::In(column, values),
+            };
+            let inside = (place + 1 < others.len()).then(|| ours.minus(&outside));
+            rest[place] = test(outside);
+            strips.push(Filter::of_conjuncts(rest.clone()));
+            match inside.filter(|it| !it.is_empty()) {
+                Some(inside) => rest[place] = test(inside),
+                None => break,
+            }
+        }
+        Some(strips)
+    }
+
+    /// How many rows pass the filter, if that can be told without reading them.
     pub(crate) fn count(&self, tables: &Tables, budget: &mut Budget) -> Option<Result<u64, Error>> {
         if self.filter == Filter::ALWAYS {
             return Some(Ok(tables.len(self.table)));
@@ -159,25 +218,6 @@ impl Selection {
         }
         let keys = if best.is_ordered() { keys } else { &[] };
         (best, keys)
-    }
-
-    /// The first `count` rows that come after `edge` in an order, or at it too if `is_inclusive`.
-    pub(crate) fn read_after<'a>(
-        &self,
-        count: usize,
-        top: &Top,
-        edge: &Edge,
-        is_inclusive: bool,
-        tables: &'a Tables,
-        budget: &mut Budget,
-    ) -> Result<Vec<RowRef<'a>>, Error> {
-        let (fields, mut rows) = (&tables.schema().table(self.table).columns, Vec::new());
-        let mut stretches = top.reversed().stretches_before(edge, is_inclusive, fields);
-        while let Some(stretch) = stretches.pop().filter(|_| rows.len() < count) {
-            let stretch = self.with_filter(Filter::all(vec![self.filter.clone(), stretch]));
-            rows.extend(stretch.read_first(count - rows.len(), top, tables, budget)?);
-        }
-        Ok(rows)
     }
 
     fn read_up_to<'a>(

@@ -5,14 +5,20 @@
 
 use std::sync::Arc;
 
-use reprise_types::{Error, Field, Type};
+use reprise_types::{Error, ErrorCode, Field, Schema, Type};
 
 use super::literal::{integer_range, locate_integer};
 use super::{
     Column, Cut, Datum, Filter, Scope, Selection, Top, ValueSet, is_comparable, without_option,
 };
-use crate::bad_query;
+use crate::limits::{
+    BYTES_PER_ROW_CHARGE, MAX_FOUND_VALUES, ROWS_PER_JOINED_VALUE, VALUES_PER_ROW_CHARGE,
+};
 use crate::sql::{Comparison, Item, Literal, Operand, Select, Term};
+use crate::{Budget, bad_query};
+
+pub(crate) const FINDS_TOO_MUCH: &str =
+    "a subquery, in the query or in a visibility rule, finds more than";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Subquery {
@@ -44,9 +50,9 @@ pub(super) enum Test {
 
 /// What a subquery has found.
 #[derive(Clone, Debug)]
-pub(super) struct Found {
-    pub(super) values: ValueSet,
-    pub(super) has_null: bool,
+pub(crate) struct Found {
+    pub(crate) values: ValueSet,
+    pub(crate) has_null: bool,
 }
 
 impl Subject {
@@ -127,8 +133,33 @@ impl Subquery {
         }))
     }
 
-    /// The test that it comes to. `ty` is that of the column that it selects.
-    pub(super) fn given(&self, found: &Found, ty: &Type) -> Filter {
+    /// The test that it comes to, unless it has found too much.
+    pub(crate) fn answered(
+        &self,
+        found: &Found,
+        schema: &Schema,
+        budget: &mut Budget,
+    ) -> Result<Filter, Error> {
+        let count = found.values.spans().len();
+        if count > MAX_FOUND_VALUES && !self.is_join {
+            return Err(ErrorCode::QueryTooCostly
+                .because(format!("{FINDS_TOO_MUCH} {MAX_FOUND_VALUES} values")));
+        }
+        budget.spend_rows(count.saturating_sub(MAX_FOUND_VALUES) * ROWS_PER_JOINED_VALUE)?;
+        budget.spend_rows(count / VALUES_PER_ROW_CHARGE)?;
+        budget.spend_rows(found.values.text_bytes() / BYTES_PER_ROW_CHARGE)?;
+        let columns = &schema.table(self.rows.table).columns;
+        Ok(self.given(found, &columns[usize::from(self.column)].ty))
+    }
+
+    /// Whether the two come to the same test when they find the same.
+    pub(super) fn has_template_of(&self, other: &Self) -> bool {
+        let template = |it: &Self| (it.test, it.shift, it.is_join);
+        self.subject == other.subject && template(self) == template(other)
+    }
+
+    /// `ty` is that of the column that it selects.
+    fn given(&self, found: &Found, ty: &Type) -> Filter {
         let passing = match (self.test, found.values.listed().next()) {
             (Test::In, _) => found.values.clone(),
             (Test::NotIn, _) if found.has_null => return Filter::NEVER,
@@ -155,6 +186,11 @@ impl Subquery {
             Subject::Column(_) => self.given(&found, &Type::Bool),
             Subject::Caller(_) => Filter::constant(does_caller_pass),
         }
+    }
+
+    /// Whether it only takes out the rows that have some values.
+    pub(crate) fn is_veto(&self) -> bool {
+        self.test == Test::NotIn && self.subject.column().is_some()
     }
 
     /// A set of the shape that its subject will be tested against, for judging a rule before there are any

@@ -50,6 +50,15 @@ impl ValueSet {
         Self::of(values.map(|datum| Cut::around(datum.into_owned())))
     }
 
+    /// The same for values that are in order, with no repeats and no null.
+    pub(crate) fn sorted_list<'a>(values: impl Iterator<Item = &'a Datum<'a>>) -> Self {
+        Self(
+            values
+                .map(|it| Cut::around(it.clone().into_owned()))
+                .collect(),
+        )
+    }
+
     /// The values that compare so with the constant between two cuts.
     pub(crate) fn that_compare(comparison: Comparison, [before, after]: [Cut; 2]) -> Self {
         match comparison {
@@ -90,6 +99,30 @@ impl ValueSet {
             spans.extend_from_slice(run);
             spans[place][0] = first.max(start).clone();
             spans[place + run.len() - 1][1] = last.min(end).clone();
+        }
+        Self(spans.into())
+    }
+
+    /// Its values that the other does not have.
+    pub(crate) fn minus(&self, other: &Self) -> Self {
+        let (mut spans, mut others) = (Vec::new(), other.spans());
+        for [start, end] in self.spans() {
+            let mut start = start;
+            while let [[from, to], rest @ ..] = others
+                && from < end
+            {
+                if start < from {
+                    spans.push([start.clone(), from.clone()]);
+                }
+                start = start.max(to);
+                if to > end {
+                    break;
+                }
+                others = rest;
+            }
+            if start < end {
+                spans.push([start.clone(), end.clone()]);
+            }
         }
         Self(spans.into())
     }

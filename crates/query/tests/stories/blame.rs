@@ -58,7 +58,10 @@ fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them(
         let overrun = (1..1000).find_map(|turn| {
             Some(tick(&mut game, turn).overrun().to_vec()).filter(|it| !it.is_empty())
         });
-        assert_eq!(overrun.as_deref(), Some(&wasteful[spared..]));
+        // The budget may run out in the middle of a row, when the older have been tried once more than the newer.
+        let halves =
+            [spared, usize::saturating_sub(spared, each as usize)].map(|it| Some(&wasteful[it..]));
+        assert!(halves.contains(&overrun.as_deref()));
         assert!(tick(&mut game, 1000).get(honest).is_some());
 
         // What was spared is within the budget, over several of its windows.

@@ -170,7 +170,7 @@ fn a_leaderboard_costs_the_same_in_a_table_of_any_size_even_if_all_are_tied() {
 }
 
 #[test]
-fn leaderboards_that_no_index_serves_are_given_up_on_and_one_that_it_does_is_kept() {
+fn leaderboards_that_no_index_can_refill_are_given_up_on_and_one_that_it_can_is_kept() {
     let mut game = Game::new();
     (0..3000).for_each(|id| game.put("monster", json!([id, id, id])));
     game.commit();
@@ -178,8 +178,18 @@ fn leaderboards_that_no_index_serves_are_given_up_on_and_one_that_it_does_is_kep
     let wasteful = Vec::from_iter((1..=50).map(|limit| game.watch(ANN, &top("y", limit))));
     let honest = game.watch(BOB, &top("x", 100));
 
-    let overrun = (1..100).find_map(|round| {
+    for round in 1..100 {
         game.put("monster", json!([0, 5000 + round, 5000 + round]));
+        assert_eq!(
+            game.advance().overrun(),
+            [],
+            "a list that keeps its rows reads none"
+        );
+    }
+    game.put("monster", json!([0, 0, 0]));
+    let overrun = (1..100).find_map(|round| {
+        // Each time, these are more than the spares.
+        (0..20).for_each(|it| game.put("monster", json!([3000 - round * 20 + it, 0, 0])));
         let changes = game.advance();
         assert!(changes.get(honest).is_some());
         Some(changes.overrun().to_vec()).filter(|feeds| !feeds.is_empty())
@@ -378,7 +388,7 @@ fn long_queries_that_are_resolved_again_for_nothing_are_given_up_on() {
     let wasteful = Vec::from_iter((0..20).map(|n| game.watch(ANN, &long(n))));
 
     let overrun = (1..50).find_map(|round| {
-        game.put("location", json!([0, 0, round, 0]));
+        game.put("location", json!([round, 0, round, 0]));
         Some(game.advance().overrun().to_vec()).filter(|feeds| !feeds.is_empty())
     });
     assert_eq!(overrun, Some(wasteful));

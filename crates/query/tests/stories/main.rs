@@ -12,6 +12,7 @@ mod game;
 mod guessing;
 mod many_to_one;
 mod needed_indexes;
+mod probes;
 mod prying;
 mod rankings;
 mod refits;

@@ -8,6 +8,7 @@ use reprise_types::{Field, Identity, Index, Schema, Table, TableId, TableKind, T
 
 use super::*;
 use crate::Catalog;
+use crate::live::probes::{Gives, Ladder, Probe};
 use crate::plan::{Cover, Filter};
 
 const TABLE: TableId = TableId(0);
@@ -146,14 +147,37 @@ fn a_flip_in_a_flag_is_caught() {
 
 #[test]
 fn a_flip_in_what_a_derived_feed_has_come_to_is_caught() {
-    let plain = |feeds: &Feeds| feeds.derived.bound[&FEED].plain;
+    let plain = |feeds: &Feeds| feeds.derived.bound[&FEED].plain().unwrap();
     assert_caught(DERIVED, |feeds| {
         feeds.open.get_mut(plain(feeds)).query.flip_bit();
     });
     assert_caught(DERIVED, |feeds| {
         feeds.open.get_mut(plain(feeds)).followers = [FeedId(2)].into();
     });
-    assert_caught(DERIVED, |feeds| feeds.derived.triggers.flip_bit());
+}
+
+#[test]
+fn a_flip_in_what_a_probe_keeps_is_caught() {
+    fn first(feeds: &mut Feeds) -> &mut Probe {
+        feeds.derived.probes.first_mut()
+    }
+    let top = "SELECT * FROM spot ORDER BY x LIMIT 3";
+    let sum = "SELECT SUM(y) FROM spot WHERE x > 3";
+    for sql in [DERIVED, top, sum] {
+        assert_caught(sql, |feeds| first(feeds).key.gives = Gives::Values(0));
+    }
+    assert_caught(DERIVED, |feeds| {
+        first(feeds).kept.values.as_mut().unwrap().flip_bit()
+    });
+    assert_caught(top, |feeds| {
+        first(feeds).kept.list.as_mut().unwrap().flip_bit()
+    });
+
+    for step in [audit, |feeds: &mut Feeds| feeds.close(FEED)] {
+        let mut feeds = watching("SELECT COUNT(*) FROM spot WHERE x > 3", Visibility::Public);
+        first(&mut feeds).kept.ladder = Ladder::default();
+        assert_caught_by(feeds, step);
+    }
 }
 
 /// A join has a copy of its far table's cover, by which it passes over that table's rows.

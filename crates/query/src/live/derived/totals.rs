@@ -7,20 +7,24 @@
 use std::sync::{Arc, OnceLock};
 
 use reprise_store::Tables;
+use reprise_types::protocol::delta;
 use reprise_types::{Bytes, Error, probe};
 
 use crate::Budget;
+use crate::limits::TOTALS_UPDATE_CHARGE;
 use crate::live::form::{Form, Tallies};
 use crate::live::{FeedId, Feeds, LiveQuery};
 
 #[derive(Clone)]
 pub(super) struct RunningTotals {
-    pub(super) change: Tallies,
+    change: Tallies,
+    /// What that was before this batch, if the batch has come to it.
+    announced: Option<Tallies>,
     base: Arc<OnceLock<Tallies>>,
     /// At least this many of the feed's holds are for views that are being loaded, until there is a base.
-    pub(super) loading_holds: usize,
+    loading_holds: usize,
     /// Whether it has ever changed without an update, since all its watchers were waiting for their loads.
-    pub(super) has_kept_quiet: bool,
+    has_kept_quiet: bool,
 }
 
 /// Reads a feed's rows as they were when this was made.
@@ -33,6 +37,7 @@ impl RunningTotals {
     pub(super) fn new(form: &Form) -> Self {
         Self {
             change: form.zeros(),
+            announced: None,
             base: Arc::default(),
             loading_holds: 0,
             has_kept_quiet: false,
@@ -102,6 +107,62 @@ impl Feeds {
         self.running_totals(id)
             .expect("it has totals")
             .learn(totals);
+    }
+
+    /// Its watchers are told at the end of the batch.
+    pub(super) fn change_totals(&mut self, id: FeedId, change: impl FnOnce(&Form, &mut Tallies)) {
+        let form = self.open.get(id).query.totals().expect("it has totals");
+        let running = (self.derived.totals.entry(id)).or_insert_with(|| RunningTotals::new(form));
+        if running.announced.is_none() {
+            running.announced = Some(running.change.clone());
+            self.derived.unannounced.push(id);
+        }
+        change(form, &mut running.change);
+    }
+
+    /// Sends the totals that this batch has changed, and gives up on a feed whose sum no longer fits.
+    pub(super) fn announce_totals(&mut self, tables: &Tables) {
+        for id in std::mem::take(&mut self.derived.unannounced) {
+            if self.announce(id, tables).is_none() {
+                self.open.give_up_on(id);
+            }
+        }
+    }
+
+    fn announce(&mut self, id: FeedId, tables: &Tables) -> Option<()> {
+        let running = self.derived.totals.get_mut(&id)?;
+        let announced = running.announced.take()?;
+        if announced.has_numbers_of(&running.change) || !self.open.is_wanted(id) {
+            return Some(());
+        }
+        let feed = self.open.get(id);
+        // Other totals may show as they did, though the rows behind them are more or fewer.
+        let base = running
+            .base
+            .get()
+            .filter(|_| !feed.query.form().is_some_and(Form::is_count));
+        let old = base.map(|it| it.plus(&announced));
+        let totals = match running.get() {
+            Some(totals) => totals,
+            None if running.loading_holds == feed.holders => {
+                running.has_kept_quiet = true;
+                return Some(());
+            }
+            None => {
+                let query = self.query(id);
+                let totals = self.work_for(&[id], |_, budget| query.add_up(tables, budget))?;
+                self.derived.totals[&id].learn(&totals);
+                totals
+            }
+        };
+        let form = self.open.get(id).query.totals()?;
+        let new = form.put(&totals).ok()?;
+        if old.is_none_or(|it| form.put(&it).as_ref() != Ok(&new)) {
+            let put = delta::operations(&new).next()?.ok()?;
+            self.outbox.send(put, [id].iter());
+            self.open.charge_updates(id, TOTALS_UPDATE_CHARGE);
+        }
+        Some(())
     }
 
     fn running_totals(&mut self, id: FeedId) -> Option<&mut RunningTotals> {
