@@ -15,6 +15,7 @@ pub(crate) mod overload;
 pub(crate) mod queries;
 pub(crate) mod runaway;
 pub(crate) mod rush;
+mod search;
 pub(crate) mod shapes;
 pub(crate) mod thinkers;
 pub(crate) mod timers;
