@@ -8,7 +8,7 @@
 //!
 //! Identities are free, so the guests of an address also have a debt together.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use reprise_limits::{Class, Meter, Principal, RateLimiter, ShareId};
@@ -62,7 +62,8 @@ pub struct Permit {
     meter: Meter,
     /// The same for a guest's address.
     address_meter: Option<Meter>,
-    jobs: Arc<()>,
+    /// It counts among those only [once it has a job](Self::begin_job), however long it waits for one.
+    jobs: Weak<()>,
     recipient: Option<Recipient>,
 }
 
@@ -145,7 +146,7 @@ impl Debts {
             rows_per_s: tuning.reader_rows_per_s,
             meter: self.reads.meter(own, now),
             address_meter: address.map(|it| self.reads.meter(it, now)),
-            jobs: self.jobs.clone(),
+            jobs: Arc::downgrade(&self.jobs),
             recipient: None,
         })
     }
@@ -206,7 +207,7 @@ impl Permit {
 
     /// Fails if the guests of its address have their share of large reads running.
     pub fn check_address(&self) -> Result<(), Error> {
-        let free = MAX_QUERY_JOBS.saturating_sub(others(&self.jobs));
+        let free = MAX_QUERY_JOBS.saturating_sub(self.running_jobs());
         match self.address_meter.as_ref().map_or(0, Meter::others) * ADDRESS_JOBS_DIVISOR > free {
             true => Err(ErrorCode::Throttled
                 .because("too many large queries from your address are running")),
@@ -214,24 +215,35 @@ impl Permit {
         }
     }
 
-    /// Whether the read may move to a job. No number of players can leave the owner without one.
-    /// Fails if its reader may start no more jobs for now.
-    pub fn check_room_for_job(&self) -> Result<(), Error> {
+    /// Fails if its reader, or the guests of its address, may start no more jobs for now.
+    pub fn check_own_jobs(&self) -> Result<(), Error> {
         self.check_address()?;
-        let (own, all) = (self.meter.others(), others(&self.jobs));
-        if !self.is_owners && own >= MAX_READER_JOBS {
-            Err(ErrorCode::Throttled.because("too many of your large queries are running"))
-        } else if MAX_QUERY_JOBS <= if self.is_owners { own } else { all } {
+        match !self.is_owners && self.meter.others() >= MAX_READER_JOBS {
+            true => Err(ErrorCode::Throttled.because("too many of your large queries are running")),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the read may move to a job. No number of players can leave the owner without one.
+    pub fn check_room_for_job(&self) -> Result<(), Error> {
+        self.check_own_jobs()?;
+        let (own, all) = (self.meter.others(), self.running_jobs());
+        if MAX_QUERY_JOBS <= if self.is_owners { own } else { all } {
             Err(ErrorCode::Overloaded.because("too many large queries are running"))
         } else {
             Ok(())
         }
     }
-}
 
-/// How many other permits hold a count, beside this one and the debts.
-fn others<T>(count: &Arc<T>) -> usize {
-    Arc::strong_count(count).saturating_sub(2)
+    /// Counts its read among the copy's jobs, until the result is dropped.
+    pub(crate) fn begin_job(&self) -> Option<Arc<()>> {
+        self.jobs.upgrade()
+    }
+
+    /// The debts have one reference.
+    fn running_jobs(&self) -> usize {
+        self.jobs.strong_count().saturating_sub(1)
+    }
 }
 
 #[cfg(test)]
@@ -289,11 +301,24 @@ mod tests {
     }
 
     #[test]
+    fn views_that_wait_to_be_resumed_take_no_job_from_others() {
+        let mut debts = Debts::default();
+        let waiting = Vec::from_iter((0..5000).map(|it| ask(&mut debts, it, None).unwrap()));
+        assert!(waiting[0].check_room_for_job().is_ok());
+
+        let _running = Vec::from_iter(waiting[..MAX_QUERY_JOBS].iter().map(Permit::begin_job));
+        assert!(waiting[MAX_QUERY_JOBS].check_room_for_job().is_err());
+    }
+
+    #[test]
     fn the_guests_of_an_address_leave_most_jobs_to_others() {
         let mut debts = Debts::default();
         let mut begin = |guest, address| {
             let permit = ask(&mut debts, guest, Some(address)).unwrap();
-            permit.check_room_for_job().ok().map(|()| permit)
+            permit
+                .check_room_for_job()
+                .ok()
+                .map(|()| (permit.begin_job(), permit))
         };
 
         let running = Vec::from_iter((0..999).map_while(|it| begin(it, 1)));

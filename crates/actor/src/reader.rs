@@ -72,7 +72,9 @@ impl<'a> Reader<'a> {
             bytes,
             ..Budget::UNLIMITED
         };
+        let counted = permit.begin_job();
         Ok(Effect::read_job(permit.reader, move || {
+            let _counted = counted;
             read(&frozen, budget, &permit)
         }))
     }

@@ -226,6 +226,30 @@ fn a_view_that_is_too_costly_to_follow_before_it_is_ready_is_loaded_in_another_l
     }
 }
 
+#[test]
+fn a_crowd_of_large_views_wait_their_turn_for_jobs() {
+    const CROWD: usize = 600;
+    let mut rig = Rig::with_tuned_mischief(reading_inline(0));
+    rig.log([note(1)]);
+    rig.catch_up();
+    rig.slow_loads = Some(Vec::new());
+    for number in 1..=CROWD {
+        rig.viewer = Identity::guest(number as u128);
+        rig.watcher = Ticket::new(GatewayId(0), number, number as u64);
+        rig.ask_to_watch("SELECT * FROM note", 1, None);
+    }
+
+    let mut heard = rig.catch_up();
+    while let Some(job) = rig.slow_loads.as_mut().unwrap().pop() {
+        assert!(rig.slow_loads.iter().flatten().count() < CROWD / 4);
+        rig.deliver(job.run());
+        heard.extend(rig.catch_up());
+    }
+
+    assert_eq!(heard.len(), CROWD);
+    assert!(heard.iter().all(|it| *it == Heard::Watching));
+}
+
 fn note(length: usize) -> Action {
     Action::Invoke(Invocation {
         reducer: "write".into(),
@@ -280,6 +304,8 @@ struct Rig {
     jobs: usize,
     /// While there is a list, lanes' rounds wait in it.
     slow_rounds: Option<Vec<Job>>,
+    /// The same for players' reads.
+    slow_loads: Option<Vec<Job>>,
     viewer: Identity,
     /// Of the connection that asks for views.
     watcher: Ticket,
@@ -332,6 +358,7 @@ impl Rig {
             executed: LogIndex(0),
             jobs: 0,
             slow_rounds: None,
+            slow_loads: None,
             viewer: Identity::OWNER,
             watcher: ticket(),
             was_paced: false,
@@ -486,6 +513,9 @@ impl Rig {
                 }
                 Effect::Run(job) if job.is_urgent && self.slow_rounds.is_some() => {
                     self.slow_rounds.get_or_insert_default().push(job)
+                }
+                Effect::Run(job) if job.reader.is_some() && self.slow_loads.is_some() => {
+                    self.slow_loads.get_or_insert_default().push(job)
                 }
                 Effect::Run(job) => {
                     self.jobs += 1;

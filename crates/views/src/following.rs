@@ -324,11 +324,11 @@ impl Following {
                 effects.extend(effect);
             }
             ToViews::Loaded { ticket, rows, .. } => {
-                effects.extend(watches.on_loaded(ticket, rows, &reader))
+                watches.on_loaded(ticket, rows, &reader, effects)
             }
             ToViews::Resumed { views, .. } => {
                 let finish = |(ticket, missed)| watches.on_resumed(ticket, missed, &reader);
-                effects.extend(views.into_iter().map(finish));
+                effects.extend(views.into_iter().filter_map(finish));
             }
             _ => unreachable!("it reads no table"),
         }
@@ -407,7 +407,7 @@ impl Following {
     fn has_waiting_views(&self) -> bool {
         !self.lanes.is_empty()
             || !self.waiting.is_empty()
-            || self.watches.has_waiting_resumes()
+            || self.watches.has_waiting_views()
             || self.watches.is_opening()
     }
 

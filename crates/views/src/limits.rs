@@ -63,9 +63,10 @@ pub(crate) const RESUME_ROWS_FACTOR: usize = 25;
 pub(crate) const VOUCHED_RESUME_ROWS_FACTOR: usize = 2;
 /// A view that has to be loaded counts as this many more in its round, unless a job does that.
 pub(crate) const RESUMES_PER_LOAD: usize = 16;
-/// Any more than this in one turn are loaded by jobs, while fewer than so many are out.
+/// Any more than this in one turn are loaded by jobs, while there is room for those.
 pub(crate) const INLINE_RELOADS_PER_TURN: usize = 2;
-pub(crate) const MAX_RELOAD_JOBS: usize = 96;
+/// The views that jobs load for one lane at once. Others wait their turn.
+pub(crate) const MAX_LOAD_JOBS: usize = 96;
 /// Views that wait to be resumed. More are reloaded.
 pub(crate) const MAX_WAITING_RESUMES: usize = 1 << 15;
 /// The views that are resumed from one frozen state, and by one job.

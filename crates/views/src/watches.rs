@@ -34,7 +34,7 @@ use super::unindexed::Unindexed;
 use crate::limits::{
     AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, CRAMPED_HISTORY_BYTES, FRESH_HISTORY,
     INLINE_RELOADS_PER_TURN, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
-    MAX_HISTORY_BYTES, MAX_RELOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD,
+    MAX_HISTORY_BYTES, MAX_LOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD,
     ROWS_PER_RESUME,
 };
 
@@ -57,6 +57,8 @@ pub(super) struct Watches {
     /// How many views have been loaded in place of a resume in this turn.
     reloads: usize,
     loading: BTreeMap<Ticket, Loading>,
+    /// Views that need a job too, and wait for one of those to end. They have no feeds yet.
+    queued: VecDeque<(Watch, Permit)>,
     frozen_views: FrozenViews,
     resumes: Resumes,
     /// Changes of view that begin again in another lane, once their jobs here have ended.
@@ -84,6 +86,7 @@ impl Watches {
             unindexed: Unindexed::default(),
             reloads: 0,
             loading: BTreeMap::new(),
+            queued: VecDeque::new(),
             frozen_views: FrozenViews::new(&place.process.frozen),
             resumes: Resumes::default(),
             interrupted: BTreeMap::new(),
@@ -118,6 +121,7 @@ impl Watches {
             self.release(watch.ticket, &feeds);
         }
         self.stop_opening();
+        self.queued.clear();
         self.interrupted.clear();
     }
 
@@ -137,8 +141,9 @@ impl Watches {
         self.feeds.flip_bit()
     }
 
-    pub(super) fn has_waiting_resumes(&self) -> bool {
-        self.resumes.has_waiting()
+    /// Whether any view has yet to open its feeds, to be resumed or loaded.
+    pub(super) fn has_waiting_views(&self) -> bool {
+        self.resumes.has_waiting() || !self.queued.is_empty()
     }
 
     /// Whether a round could begin.
@@ -281,7 +286,7 @@ impl Watches {
             Some(from) if self.lane == LaneId::PROMPT && self.resumes.has_room() => {
                 self.resumes.add(from, watch, permit)
             }
-            _ => return Some(self.load(watch, permit, reader)),
+            _ => return self.load(watch, permit, reader),
         }
         None
     }
@@ -294,8 +299,8 @@ impl Watches {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
             let Some(past) = self.recorder.history().since_for(from, &watch.queries) else {
                 let effect = self.load(watch, permit, reader);
-                size += RESUMES_PER_LOAD * usize::from(!matches!(effect, Effect::Run(_)));
-                effects.push(effect);
+                size += RESUMES_PER_LOAD * usize::from(!matches!(effect, Some(Effect::Run(_))));
+                effects.extend(effect);
                 continue;
             };
             match self.open(&watch) {
@@ -323,9 +328,9 @@ impl Watches {
         ticket: Ticket,
         missed: Missed,
         reader: &Reader<'_>,
-    ) -> Effect {
+    ) -> Option<Effect> {
         if let Some(again) = self.begin_again(ticket) {
-            return again;
+            return Some(again);
         }
         let (
             Resume {
@@ -343,14 +348,14 @@ impl Watches {
         };
         reached("node: a view is resumed");
         let watching = self.watching(feeds, missed, reader);
-        ticket.done(reader.world, Done::Watching(Ok(watching)))
+        Some(ticket.done(reader.world, Done::Watching(Ok(watching))))
     }
 
-    fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
-        match self.open(&watch) {
-            Ok(feeds) => self.fill(watch, permit, feeds, reader),
-            Err(refusal) => watch.ticket.done(reader.world, refused(refusal)),
-        }
+    /// There is no effect if it has to wait for a job.
+    fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Option<Effect> {
+        let is_for_a_job =
+            self.is_one_of_many_reloads(&watch, &permit) || is_slow_to_plan(&watch.queries);
+        self.fill(watch, permit, is_for_a_job, reader)
     }
 
     /// After a restart there may be no history, and every player's view must be loaded. This thread cannot do
@@ -360,20 +365,28 @@ impl Watches {
         watch.resume_from.is_some()
             && self.lane == LaneId::PROMPT
             && self.reloads > INLINE_RELOADS_PER_TURN
-            && self.loading.len() < MAX_RELOAD_JOBS
+            && self.loading.len() < MAX_LOAD_JOBS
             && permit.check_room_for_job().is_ok()
     }
 
-    /// Loads the rows of feeds that are open.
+    /// Whether a view that needs a job should wait for one that is out. If there is none, it is refused.
+    fn must_wait_for_job(&self, permit: &Permit) -> bool {
+        let is_full = self.loading.len() >= MAX_LOAD_JOBS || permit.check_room_for_job().is_err();
+        is_full && !self.loading.is_empty()
+    }
+
+    /// Opens a view's feeds, and loads their rows.
     fn fill(
         &mut self,
         watch: Watch,
         permit: Permit,
-        feeds: Vec<FeedId>,
+        is_for_a_job: bool,
         reader: &Reader<'_>,
-    ) -> Effect {
-        let is_for_a_job =
-            self.is_one_of_many_reloads(&watch, &permit) || is_slow_to_plan(&watch.queries);
+    ) -> Option<Effect> {
+        let feeds = match self.open(&watch) {
+            Ok(feeds) => feeds,
+            Err(refusal) => return Some(watch.ticket.done(reader.world, refused(refusal))),
+        };
         let restoring = Restoring::of(&watch);
         let (ticket, load) = (watch.ticket, self.plan_load(&watch, &feeds));
         let loading = Loading::new(watch, feeds, load.past.is_some());
@@ -381,7 +394,13 @@ impl Watches {
         let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
         if let Some(rows) = (!is_for_a_job).then(inline).flatten() {
             let rows = rows.map_err(|it| restoring.refusal(it));
-            return self.finish(ticket, loading, rows, reader);
+            return Some(self.finish(ticket, loading, rows, reader));
+        }
+        if self.must_wait_for_job(&permit) && permit.check_own_jobs().is_ok() {
+            reached("views: a view waits its turn for a job");
+            self.release(ticket, &loading.feeds);
+            self.queued.push_back((loading.watch, permit));
+            return None;
         }
         let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
         let job = reader.elsewhere(permit, &self.frozen_views, move |tables, budget, permit| {
@@ -392,7 +411,7 @@ impl Watches {
                 rows: rows.map_err(|it| restoring.refusal(it)),
             })
         });
-        match job {
+        Some(match job {
             Ok(mut job) => {
                 // It panics if it finds a plan corrupted.
                 if let Effect::Run(job) = &mut job {
@@ -402,7 +421,7 @@ impl Watches {
                 job
             }
             Err(error) => self.finish(ticket, loading, Err(error.into()), reader),
-        }
+        })
     }
 
     /// Rows can be read again and events cannot, so a view that is not resumed whole may still have those.
@@ -436,11 +455,18 @@ impl Watches {
         ticket: Ticket,
         rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
-    ) -> Option<Effect> {
-        let Some(loading) = self.loading.remove(&ticket) else {
-            return self.begin_again(ticket);
-        };
-        Some(self.finish(ticket, loading, rows, reader))
+        effects: &mut Vec<Effect>,
+    ) {
+        effects.extend(match self.loading.remove(&ticket) {
+            Some(loading) => Some(self.finish(ticket, loading, rows, reader)),
+            None => self.begin_again(ticket),
+        });
+        while let Some((_, permit)) = self.queued.front()
+            && !self.must_wait_for_job(permit)
+            && let Some((watch, permit)) = self.queued.pop_front()
+        {
+            effects.extend(self.fill(watch, permit, true, reader));
+        }
     }
 
     fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {

@@ -192,13 +192,14 @@ impl Round {
         let mut reader = Reader::new(world, &self.tables, self.to, self.catalog_version, tuning);
         reader.inline.rows *= LANE_ROWS_FACTOR;
         for request in requests {
-            let effect = match request {
+            match request {
                 Request::Watch(watch) => {
-                    watches.admit(watch, &self.read_limiter, &reader, self.now, effects)
+                    let effect =
+                        watches.admit(watch, &self.read_limiter, &reader, self.now, effects);
+                    effects.extend(effect);
                 }
-                Request::Loaded(ticket, rows) => watches.on_loaded(ticket, rows, &reader),
-            };
-            effects.extend(effect);
+                Request::Loaded(ticket, rows) => watches.on_loaded(ticket, rows, &reader, effects),
+            }
             watches.tell_of_displaced(effects);
         }
         effects.extend(watches.do_slice(&reader));

@@ -13,6 +13,7 @@ impl Watches {
     pub(crate) fn changing_views(&self) -> BTreeSet<Ticket> {
         let loading = self.loading.keys().copied();
         loading
+            .chain(self.queued.iter().map(|it| it.0.ticket))
             .chain(self.resumes.tickets())
             .chain(self.slices.tickets())
             .collect()
@@ -52,7 +53,8 @@ impl Watches {
 
     /// Whether a view that is being restored has yet to be answered.
     pub(crate) fn is_restoring(&self) -> bool {
-        self.is_opening() || self.loading.values().any(|it| it.is_resuming_events)
+        let is_queued = self.queued.iter().any(|it| it.0.resume_from.is_some());
+        self.is_opening() || is_queued || self.loading.values().any(|it| it.is_resuming_events)
     }
 
     fn moved(

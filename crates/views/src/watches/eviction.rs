@@ -20,7 +20,8 @@ impl Watches {
             let waiting = self
                 .slices
                 .take(ticket)
-                .or_else(|| self.resumes.take_waiting(ticket));
+                .or_else(|| self.resumes.take_waiting(ticket))
+                .or_else(|| self.take_queued(ticket));
             effects.extend(waiting.map(|it| self.place.tell_self(ToViews::Watch(it))));
 
             let loading = self.loading.remove(&ticket).map(|it| (it.watch, it.feeds));
@@ -36,6 +37,11 @@ impl Watches {
             }
         }
         views
+    }
+
+    fn take_queued(&mut self, ticket: Ticket) -> Option<Watch> {
+        let place = self.queued.iter().position(|it| it.0.ticket == ticket)?;
+        self.queued.remove(place).map(|it| it.0)
     }
 
     /// Whether a job is still at work on a change of view that has been taken back.
