@@ -221,9 +221,7 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
         Scenario::FleetCapacity(plan) => {
             measure(|options, seed| plan.run(options, seed), options, seed)
         }
-        Scenario::IdleFleet(plan) => {
-            measure(|options, seed| plan.run(options, seed), options, seed)
-        }
+        Scenario::IdleFleet(plan) => measure(|it, seed| plan.run(it, seed), options, seed),
         Scenario::LaunchNight(plan) => {
             measure(|options, seed| plan.run(options, seed), options, seed)
         }

@@ -63,7 +63,7 @@ impl Owner {
             Verdict::Refused(_) => Ok(false),
             verdict => bail!("{reducer} {verdict}"),
         };
-        let all = calls.map(|it| call(it)).buffered(ORDERED_CALLS_IN_FLIGHT);
+        let all = calls.map(&call).buffered(ORDERED_CALLS_IN_FLIGHT);
         self.runtime.block_on(all.try_collect())
     }
 

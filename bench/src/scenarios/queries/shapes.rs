@@ -11,7 +11,7 @@ use super::game::Table::{
 };
 use super::game::{CHANNELS, Game, Table, Tables};
 
-type Packed = Vec<Vec<u8>>;
+pub(super) type Packed = Vec<Vec<u8>>;
 
 pub(super) struct Shape {
     pub(super) name: &'static str,

@@ -8,6 +8,7 @@ use reprise_client::{Config, Core, Event, Verdict, ViewChange};
 use reprise_types::input::Invocation;
 use reprise_types::{Bytes, Data, Moment};
 
+use super::shapes::Packed;
 use crate::lanternfall::skim;
 use crate::swarm::Bot;
 
@@ -50,7 +51,7 @@ pub(super) struct Notes {
     /// Connections, views and queries that were lost.
     pub(super) losses: u32,
     /// For each watcher that is checked, the packed rows of each of its queries. There are none if it has lost some.
-    pub(super) views: Vec<(u32, Option<Vec<Vec<Vec<u8>>>>)>,
+    pub(super) views: Vec<(u32, Option<Vec<Packed>>)>,
 }
 
 pub(super) fn is_checked(number: u32) -> bool {
@@ -94,7 +95,7 @@ impl Watcher {
         core.call(Invocation { reducer, arguments }, None);
     }
 
-    fn rows(&self, core: &Core) -> Option<Vec<Vec<Vec<u8>>>> {
+    fn rows(&self, core: &Core) -> Option<Vec<Packed>> {
         let rows = |sql: &String| {
             let (id, _) = core.view().find(|it| it.1 == sql)?;
             Some(core.cache().rows_of(id).map(<[u8]>::to_vec).collect())

@@ -335,7 +335,9 @@ impl Probes {
 
     /// Forgets the tables that have no probe left, whose numbers may be about to change.
     pub(super) fn forget_idle_tables(&mut self) {
-        self.tables.retain(|_, (finder, _)| finder.len() > 0);
+        // A finder is empty even if it has probes that no row can find.
+        let used = BTreeSet::from_iter(self.ids.keys().map(|it| it.rows.table));
+        self.tables.retain(|table, _| used.contains(table));
     }
 
     /// As for a [`Finder`].
