@@ -56,6 +56,8 @@ pub(crate) const MAX_LEVELS: u128 = 128;
 pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
+/// A strip of a box is read by an index of its own if the box is this many times as wide.
+pub(crate) const THIN_STRIP_FACTOR: u64 = 2 * ENTRIES_PER_ROW_CHARGE as u64;
 /// An index that gives the order is tried for one row in this many of those that a narrower index has.
 pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
 /// An index that gives only the start of an order is looked for with up to this many of its columns.
@@ -181,6 +183,9 @@ pub(crate) const MAX_DOUBLED_DELIVERIES: usize = 2 << 20;
 pub(crate) const LEAST_WARMED_FEEDS: usize = 512;
 /// ...unless it has so many changes that they would be pushed out again.
 pub(crate) const MAX_WARMED_CHANGES: usize = 2048;
+
+/// A pass over feeds or probes starts to fetch the one that is this many ahead.
+pub(crate) const PREFETCH_DISTANCE: usize = 4;
 
 /// The memory of the least feed, with the rows that a mirror may keep for it.
 pub(crate) const FEED_BYTES: usize = 3 << 10;

@@ -287,8 +287,12 @@ impl Following {
             effects.extend(self.watches.do_slice(&reader));
             self.watches.tell_of_displaced(effects);
         }
-        // In a quiet world, the next change would otherwise wait for those of every slice to be bound.
-        let tables = self.rows.tables().filter(|_| self.watches.is_opening());
+        self.bind_new(now, effects);
+    }
+
+    /// In a quiet world, the next change would otherwise wait for every feed that has been opened since the last.
+    pub(super) fn bind_new(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        let tables = self.rows.tables();
         let changes = tables.and_then(|tables| self.watches.bind_new(tables));
         if let Some(changes) = changes.filter(|it| !it.is_empty()) {
             let advance = Advance {

@@ -156,6 +156,7 @@ impl Actor for ViewActor {
             following.follow_queued(now.steady, effects);
             following.poll_lanes(!self.deferred.is_empty(), now.steady, effects);
             following.end_turn(effects);
+            following.bind_new(now.steady, effects);
         }
     }
 

@@ -64,7 +64,7 @@ impl Feeds {
     fn audit_feed(&self, id: FeedId, feed: &Feed) {
         let watched: usize = feed.watchers.values().map(|&it| it as usize).sum();
         check(feed.holders >= watched + feed.followers.len(), "holders");
-        for follower in &feed.followers {
+        for follower in feed.followers.iter() {
             let binding = self.derived.bound.get(follower);
             check(
                 binding.is_some_and(|it| it.plain() == Some(id)),

@@ -1,11 +1,12 @@
 //! The open feeds by id, and testing rows for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::audit::{check, seal_of};
 use super::query::PARTNER;
+use super::sorted::FeedSet;
 use super::usage::Usage;
 use super::watchers::{Lease, Watchers};
 use super::work_budget::WorkBudget;
@@ -18,7 +19,7 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
-/// What each update reads comes first, so that it lies in two cache lines.
+/// What each update reads comes first, so that it lies in few cache lines.
 #[repr(C, align(64))]
 pub(super) struct Feed {
     /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
@@ -34,7 +35,11 @@ pub(super) struct Feed {
     pub(super) is_given_up: bool,
     /// ...and has been taken out of everything by which a row or an equal query would find it.
     pub(super) is_silent: bool,
+    /// Whether its operations have to be cut down to some columns.
+    pub(super) names_columns: bool,
     pub(super) holders: usize,
+    /// The derived feeds that come to this one. Each is one of its holders.
+    pub(super) followers: FeedSet,
     pub(super) query: LiveQuery,
     /// How many holds each connection has.
     pub(super) watchers: BTreeMap<u64, u32>,
@@ -42,8 +47,6 @@ pub(super) struct Feed {
     pub(super) anchors: Option<Anchors>,
     /// It stays in the name of whoever first needed the feed.
     pub(super) lease: Option<Lease>,
-    /// The derived feeds that come to this one. Each is one of its holders.
-    pub(super) followers: BTreeSet<FeedId>,
     /// Of the shortcuts and the anchors.
     seal: u64,
 }
@@ -115,12 +118,13 @@ impl Feed {
             seal: seal_of((&shortcuts, &anchors)),
             unindexed_comparisons,
             patterns: query.sides().map(|side| side.filter.patterns()).sum(),
+            names_columns: query.named_columns().is_some(),
             shortcuts,
             query,
             anchors,
             holders: 1,
             watcher_holds: 0,
-            followers: BTreeSet::new(),
+            followers: FeedSet::default(),
             watchers: BTreeMap::new(),
             lease: None,
             has_ended: false,
@@ -149,6 +153,7 @@ impl Feed {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         check(seal == self.seal, "anchors");
+        check(self.names_columns == self.query.named_columns().is_some(), "plan");
     }
 
     /// About the memory that it takes.
@@ -239,7 +244,7 @@ impl OpenFeeds {
     /// Starts to fetch what a [test](Self::test) reads and writes.
     #[inline]
     pub(super) fn prefetch(&self, id: FeedId) {
-        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 2);
+        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 3);
         reprise_store::prefetch(&self.usage.matching[id.place()]);
     }
 

@@ -12,22 +12,24 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
 use reprise_types::{Schema, Table, TableId};
+use smallvec::SmallVec;
 
 pub(super) use self::ladder::Ladder;
-pub(super) use self::list::{Edit, List, Place};
+pub(super) use self::list::{Edit, Edits, List, Place};
+use self::list::LastOrder;
 pub(super) use self::values::Values;
 use super::FeedId;
 use super::anchor::{Anchors, Detail};
 use super::audit::{check, seal_of};
 use super::finder::Finder;
 use super::open::{OpenFeeds, work_if_hidden, work_on};
-use super::sorted::{sort_from, union};
+use super::sorted::{FeedSet, sort_from, union};
 use super::step::Step;
 use super::watchers::Lease;
 use crate::limits::{
     COMPARISONS_PER_UPDATE, FEED_BYTES, MAX_EAGERLY_NARROWED_SIZE, MISSES_PER_NARROWED_VALUE,
 };
-use crate::plan::{ColumnCounts, ColumnSet, Dependency, Edge, RowRef, Selection, Top};
+use crate::plan::{ColumnCounts, ColumnSet, Dependency, Edge, RowRef, Selection};
 
 /// Probes are numbered as feeds are, apart from them, so that a [`Finder`] can hold them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,24 +56,40 @@ pub(super) enum Gives {
     Ranks { column: u16, is_above: bool },
 }
 
+/// What each change reads comes first.
+#[repr(C, align(64))]
 pub(super) struct Probe {
-    pub(super) key: Key,
-    /// Those in which a change matters.
-    columns: ColumnSet,
-    anchors: Option<Anchors>,
-    /// Of those three.
-    seal: u64,
-    pub(super) kept: Kept,
+    pub(super) feeds: FeedSet,
     /// The changes of this batch that concern it, until it is settled.
-    pub(super) hits: Vec<Hit>,
+    pub(super) hits: Hits,
     /// The rows that have found it from beyond the end of its list, since it was anchored.
     misses: usize,
     /// Whether it is among the [stirred](Probes::take_stirred).
     is_stirred: bool,
-    pub(super) feeds: BTreeSet<FeedId>,
+    summary: Summary,
+    pub(super) kept: Kept,
+    pub(super) key: Key,
+    anchors: Option<Anchors>,
+    /// Of those two and the summary.
+    seal: u64,
     leased_bytes: usize,
     lease: Option<Lease>,
 }
+
+/// What follows from a probe's key and anchors, and would take several cache misses to work out.
+#[derive(Hash)]
+struct Summary {
+    /// Those in which a change matters.
+    columns: ColumnSet,
+    comparisons: usize,
+    patterns: usize,
+    size: usize,
+    bytes: usize,
+    has_rule: bool,
+    gives_values: bool,
+}
+
+pub(super) type Hits = SmallVec<[Hit; 2]>;
 
 /// What a probe remembers between batches.
 #[derive(Default)]
@@ -121,21 +139,34 @@ impl Key {
     }
 }
 
+impl Summary {
+    fn of(key: &Key, anchors: Option<&Anchors>, schema: &Schema) -> Self {
+        let filter = &key.rows.filter;
+        Self {
+            columns: key.columns(schema.table(key.rows.table)),
+            comparisons: filter.comparisons().max(1),
+            patterns: filter.patterns(),
+            size: filter.size(),
+            bytes: FEED_BYTES + filter.bytes() + anchors.map_or(0, Anchors::bytes),
+            has_rule: key.rows.has_rule(),
+            gives_values: matches!(key.gives, Gives::Values(_)),
+        }
+    }
+}
+
 impl Probe {
     /// Whether so many rows have found it in vain that moving its anchors would cost less.
     pub(super) fn is_too_wide(&self) -> bool {
-        self.misses > MISSES_PER_NARROWED_VALUE * (1 + self.key.rows.filter.size())
+        self.misses > MISSES_PER_NARROWED_VALUE * (1 + self.summary.size)
     }
 
     /// The rows within its limit.
-    pub(super) fn shown(&self) -> &[Place] {
-        let list = self.kept.list.as_ref().zip(self.key.rows.top.as_ref());
-        list.map_or(&[], |(list, top)| list.shown(top))
+    pub(super) fn shown(&self) -> impl Iterator<Item = &Place> {
+        self.kept.list.iter().flat_map(List::shown)
     }
 
-    pub(super) fn list_mut(&mut self) -> (&mut List, &Top) {
-        let list = self.kept.list.as_mut().zip(self.key.rows.top.as_ref());
-        list.expect("it has a limit")
+    pub(super) fn list_mut(&mut self) -> &mut List {
+        self.kept.list.as_mut().expect("it has a limit")
     }
 
     pub(super) fn anchor_count(&self) -> usize {
@@ -143,9 +174,7 @@ impl Probe {
     }
 
     fn bytes(&self) -> usize {
-        FEED_BYTES
-            + self.key.rows.filter.bytes()
-            + self.anchors.as_ref().map_or(0, Anchors::bytes)
+        self.summary.bytes
             + self.kept.list.as_ref().map_or(0, List::bytes)
             + self.kept.values.as_ref().map_or(0, Values::bytes)
     }
@@ -168,21 +197,26 @@ impl Probe {
     }
 
     fn fresh_seal(&self) -> u64 {
-        seal_of((&self.key, self.columns, &self.anchors))
+        seal_of((&self.key, &self.summary, &self.anchors))
     }
 
     /// Whether it keeps a row that has found it. One of its feeds pays for the test.
-    fn keeps(&mut self, row: RowRef<'_>, open: &mut OpenFeeds) -> bool {
-        let filter = &self.key.rows.filter;
-        let is_passed = filter.accepts(row);
-        let whole = || work_on(row, filter.comparisons().max(1), filter.patterns());
-        let work = (!is_passed).then(|| work_if_hidden(filter, row)).flatten();
-        let work = work.unwrap_or_else(whole);
-
-        let top = self.kept.list.as_ref().zip(self.key.rows.top.as_ref());
-        let is_kept = is_passed && top.is_none_or(|(list, top)| list.reaches(top, row));
-        self.misses += usize::from(is_passed && !is_kept);
-        match is_kept && !matches!(self.key.gives, Gives::Values(_)) {
+    fn keeps(&mut self, row: RowRef<'_>, place: &mut LastOrder, open: &mut OpenFeeds) -> bool {
+        let (filter, summary) = (&self.key.rows.filter, &self.summary);
+        // Nothing else may be asked of a hidden row.
+        if summary.has_rule
+            && let Some(work) = work_if_hidden(filter, row)
+        {
+            open.charge(self.payer(), work);
+            return false;
+        }
+        if (self.kept.list.as_ref()).is_some_and(|it| !it.reaches(row, place)) {
+            self.misses += 1;
+            open.charge(self.payer(), 1);
+            return false;
+        }
+        let (is_kept, work) = (filter.accepts(row), work_on(row, summary.comparisons, summary.patterns));
+        match is_kept && !summary.gives_values {
             true => open.charge_updates(self.payer(), work / COMPARISONS_PER_UPDATE),
             false => open.charge(self.payer(), work),
         }
@@ -220,6 +254,11 @@ impl Probes {
         (self.probes[id.0.place()].as_mut()).expect("the probe is open")
     }
 
+    /// Starts to fetch what a change reads.
+    pub(super) fn prefetch(&self, id: ProbeId) {
+        reprise_store::prefetch_lines(&raw const self.probes[id.0.place()], 8);
+    }
+
     /// Opens a probe for one feed. No row after `edge` will find it.
     pub(super) fn open(
         &mut self,
@@ -236,21 +275,21 @@ impl Probes {
         let (finder, counts) = (self.tables.entry(key.rows.table))
             .or_insert_with(|| (Finder::new(self.ids.hasher()), ColumnCounts::default()));
         let anchors = choose_anchors(&key.rows, edge, finder, schema);
-        let columns = key.columns(schema.table(key.rows.table));
+        let summary = Summary::of(&key, anchors.as_ref(), schema);
         finder.insert(id.0, anchors.as_ref());
-        counts.add(columns);
+        counts.add(summary.columns);
         self.ids.insert(key.clone(), id);
 
         let mut probe = Probe {
             key,
-            columns,
+            summary,
             anchors,
             seal: 0,
             kept,
-            hits: Vec::new(),
+            hits: Hits::new(),
             misses: 0,
             is_stirred: false,
-            feeds: [feed].into(),
+            feeds: FeedSet::of(feed),
             leased_bytes: 0,
             lease: None,
         };
@@ -272,15 +311,15 @@ impl Probes {
         let table = probe.key.rows.table;
         let (finder, counts) = self.tables.get_mut(&table).expect("it was checked");
         if let Some(key) = key {
-            let columns = key.columns(schema.table(table));
-            counts.replace(std::mem::replace(&mut probe.columns, columns), columns);
             self.ids.remove(&probe.key);
             self.ids.insert(key.clone(), id);
             probe.key = key;
         }
         let anchors = choose_anchors(&probe.key.rows, edge, finder, schema);
         finder.replace(id.0, probe.anchors.as_ref(), anchors.as_ref());
-        (probe.anchors, probe.misses) = (anchors, 0);
+        let summary = Summary::of(&probe.key, anchors.as_ref(), schema);
+        counts.replace(probe.summary.columns, summary.columns);
+        (probe.anchors, probe.summary, probe.misses) = (anchors, summary, 0);
         probe.seal = probe.fresh_seal();
     }
 
@@ -298,7 +337,7 @@ impl Probes {
         let (finder, counts) =
             (self.tables.get_mut(&probe.key.rows.table)).expect("it was checked");
         finder.remove(id.0, probe.anchors.as_ref());
-        counts.remove(probe.columns);
+        counts.remove(probe.summary.columns);
         self.ids.remove(&probe.key);
         self.free.push(id);
     }
@@ -329,7 +368,7 @@ impl Probes {
     fn check_found(&self, id: ProbeId, probe: &Probe) {
         check(probe.fresh_seal() == probe.seal, "probes");
         let is_found = (self.tables.get(&probe.key.rows.table))
-            .is_some_and(|(finder, counts)| counts.covers(probe.columns) && finder.has(id.0));
+            .is_some_and(|(finder, counts)| counts.covers(probe.summary.columns) && finder.has(id.0));
         check(is_found, "probes");
     }
 
@@ -365,13 +404,18 @@ impl Probes {
             (row.into_iter()).for_each(|row| finder.candidates(row, |id| found.push(id)));
             sort_from(found, 0);
         }
+        (self.found.iter().flatten()).for_each(|&id| self.prefetch(ProbeId(id)));
+        // Probes mostly have the same order and the same columns as the one before.
+        let (mut orders, mut touched) = (<[LastOrder; 2]>::default(), None);
         for (id, is_found) in union(&self.found[0], &self.found[1]) {
             let probe = self.probes[id.place()].as_mut().expect("the probe is open");
             let [had, has] = [0, 1].map(|it| {
                 let row = rows[it].filter(|_| is_found[it]);
-                row.is_some_and(|row| probe.keeps(row, open))
+                row.is_some_and(|row| probe.keeps(row, &mut orders[it], open))
             });
-            let is_hit = (had || has) && step.touches(table, probe.columns);
+            let columns = probe.summary.columns;
+            touched.take_if(|it: &mut (ColumnSet, bool)| it.0 != columns);
+            let is_hit = (had || has) && touched.get_or_insert_with(|| (columns, step.touches(table, columns))).1;
             if let Some(step) = place.filter(|_| is_hit) {
                 probe.hits.push(Hit { step, had, has });
                 // Hits wait in memory, as updates do.

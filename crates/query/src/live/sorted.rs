@@ -8,6 +8,39 @@ use super::FeedId;
 const LEAST_DENSE: usize = 48;
 const MOST_SPARSE: usize = 512;
 
+/// Most have one or two, which are then found without another cache miss.
+#[derive(Clone, Default)]
+pub(super) struct FeedSet(SmallVec<[FeedId; 4]>);
+
+impl FeedSet {
+    pub(super) fn of(feed: FeedId) -> Self {
+        Self(smallvec![feed])
+    }
+
+    pub(super) fn insert(&mut self, feed: FeedId) {
+        if let Err(place) = self.0.binary_search(&feed) {
+            self.0.insert(place, feed);
+        }
+    }
+
+    /// Says whether it was there.
+    pub(super) fn remove(&mut self, feed: &FeedId) -> bool {
+        (self.0.binary_search(feed).map(|place| self.0.remove(place))).is_ok()
+    }
+
+    pub(super) fn contains(&self, feed: &FeedId) -> bool {
+        self.0.binary_search(feed).is_ok()
+    }
+}
+
+impl std::ops::Deref for FeedSet {
+    type Target = [FeedId];
+
+    fn deref(&self) -> &[FeedId] {
+        &self.0
+    }
+}
+
 /// Sorts the end of a list, from the place `start`, and drops its repeats.
 pub(super) fn sort_from(feeds: &mut Vec<FeedId>, start: usize) {
     let part = &mut feeds[start..];

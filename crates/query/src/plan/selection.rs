@@ -5,7 +5,7 @@ use reprise_types::{Error, Schema, TableId};
 
 use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top};
 use crate::Budget;
-use crate::limits::MAX_PARTIAL_ORDER_KEYS;
+use crate::limits::{MAX_PARTIAL_ORDER_KEYS, THIN_STRIP_FACTOR};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Selection {
@@ -103,9 +103,24 @@ impl Selection {
     ) -> Result<Vec<RowRef<'a>>, Error> {
         let mut rows = Vec::new();
         for part in self.except(other, tables.schema()) {
-            rows.append(&mut part.read(tables, budget)?);
+            let access = part.access_for_strip(tables.schema());
+            rows.append(&mut part.read_up_to(usize::MAX, &access, tables, budget)?);
         }
         Ok(rows)
+    }
+
+    /// An index on `(x, y)` would be read along the whole of a strip that is thin in `y`, so one on `y` is preferred.
+    fn access_for_strip(&self, schema: &Schema) -> Access {
+        let width = |test: &Filter| match test {
+            Filter::In(_, values) if !values.is_list() && values.closed_ends() == 2 => Some(values.width()),
+            _ => None,
+        };
+        let thin = match self.filter.conjuncts() {
+            [first, second] => width(first).zip(width(second)).and_then(|(wide, thin)| (thin < wide / THIN_STRIP_FACTOR).then_some(second)),
+            _ => None,
+        };
+        let along = thin.map(|it| self.with_filter(it.clone()).access(schema, 0, &[]));
+        (along.filter(Access::is_narrowed)).unwrap_or_else(|| self.access(schema, 0, &[]))
     }
 
     /// Selections that between them have each of those rows once.

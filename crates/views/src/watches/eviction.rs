@@ -1,6 +1,6 @@
 //! Taking out of the prompt lane the watchers whose feeds it has given up on in the middle of a batch.
 
-use reprise_actor::{Effect, Ticket, ToViews};
+use reprise_actor::{Effect, Ticket, ToViews, Watch};
 use reprise_query::{FeedId, Holdings};
 
 use super::Watches;

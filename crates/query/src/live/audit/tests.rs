@@ -9,6 +9,7 @@ use reprise_types::{Field, Identity, Index, Schema, Table, TableId, TableKind, T
 use super::*;
 use crate::Catalog;
 use crate::live::probes::{Gives, Ladder, Probe};
+use crate::live::sorted::FeedSet;
 use crate::plan::{Cover, Filter};
 
 const TABLE: TableId = TableId(0);
@@ -152,7 +153,7 @@ fn a_flip_in_what_a_derived_feed_has_come_to_is_caught() {
         feeds.open.get_mut(plain(feeds)).query.flip_bit();
     });
     assert_caught(DERIVED, |feeds| {
-        feeds.open.get_mut(plain(feeds)).followers = [FeedId(2)].into();
+        feeds.open.get_mut(plain(feeds)).followers = FeedSet::of(FeedId(2));
     });
 }
 

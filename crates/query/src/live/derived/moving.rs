@@ -113,7 +113,7 @@ impl Feeds {
             let binding = self.derived.bound.get_mut(&id);
             let end = binding.and_then(|it| it.end.take_if(|it| matches!(it, End::List(_))));
             if let Some(End::List(probe)) = end {
-                lists.insert(id, self.derived.probes.get(probe).shown().to_vec());
+                lists.insert(id, self.derived.probes.get(probe).shown().cloned().collect());
                 self.derived.probes.leave(id, probe);
             }
         }
@@ -412,8 +412,8 @@ impl Feeds {
         let steps = || batch.net.of(table).iter().map(|it| (it.key, it)).collect();
         let changed = changed.entry(table).or_insert_with(steps);
 
-        let [had, has] =
-            [shown, probe.shown()].map(|it| BTreeSet::from_iter(it.iter().map(|it| &it.key[..])));
+        let had = BTreeSet::from_iter(shown.iter().map(|it| &it.key[..]));
+        let has = BTreeSet::from_iter(probe.shown().map(|it| &it.key[..]));
         for key in had.difference(&has) {
             self.outbox.send(Operation::Remove(key), [id].iter());
         }

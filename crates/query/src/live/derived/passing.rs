@@ -3,7 +3,7 @@
 use reprise_store::Tables;
 use reprise_types::protocol::delta;
 
-use crate::limits::JOIN_ROWS_PER_OPERATION;
+use crate::limits::{JOIN_ROWS_PER_OPERATION, PREFETCH_DISTANCE};
 use crate::live::{FeedChanges, FeedId, Feeds};
 
 impl Feeds {
@@ -11,16 +11,22 @@ impl Feeds {
     /// feed that only they hold is not mentioned.
     pub(in crate::live) fn pass_on(&mut self, changes: &mut FeedChanges, tables: &Tables) {
         let replayed = std::mem::take(&mut self.derived.replayed);
-        let mut audience = Vec::new();
-        for (source, range) in std::mem::take(&mut changes.feeds) {
+        let (mut audience, sources) = (Vec::new(), std::mem::take(&mut changes.feeds));
+        for (place, (source, range)) in sources.iter().cloned().enumerate() {
+            if let Some(&(later, _)) = sources.get(place + PREFETCH_DISTANCE) {
+                (self.open.get(later).followers.iter().take(2)).for_each(|&it| self.open.prefetch(it));
+            }
+            if let Some(&(later, _)) = sources.get(place + 2 * PREFETCH_DISTANCE) {
+                self.open.prefetch(later);
+            }
             let is_owed = |id: &FeedId| *id == source || !replayed.contains(id);
             audience.extend(self.audience(source).filter(is_owed));
             for id in audience.drain(..) {
                 if !self.open.is_wanted(id) {
                     continue;
                 }
-                let query = &self.open.get(id).query;
-                let Some(form) = query.named_columns() else {
+                let (feed, query) = (self.open.get(id), &self.open.get(id).query);
+                let Some(form) = feed.names_columns.then(|| query.named_columns()).flatten() else {
                     changes.feeds.push((id, range.clone()));
                     continue;
                 };

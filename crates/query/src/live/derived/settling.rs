@@ -5,18 +5,16 @@ use std::collections::BTreeSet;
 use reprise_store::Tables;
 use reprise_types::protocol::delta::Operation;
 use reprise_types::{Error, Table, probe};
-use smallvec::SmallVec;
 
 use super::Batch;
 use crate::Budget;
-use crate::limits::{SPARE_READ_FACTOR, TOTAL_CHARGE, VALUES_PER_ROW_CHARGE};
+use crate::limits::{PREFETCH_DISTANCE, SPARE_READ_FACTOR, TOTAL_CHARGE, VALUES_PER_ROW_CHARGE};
 use crate::live::audit::check;
-use crate::live::probes::{Edit, Gives, Hit, Kept, Key, List, Place, ProbeId, Values};
+use crate::live::probes::{Edit, Edits, Gives, Hit, Kept, Key, List, Place, ProbeId, Values};
+use crate::live::sorted::FeedSet;
 use crate::live::step::Step;
 use crate::live::{FeedId, Feeds};
 use crate::plan::{Datum, Edge, Resolver, RowRef, Selection, Top};
-
-type Members = SmallVec<[FeedId; 4]>;
 
 /// What a new probe keeps as of the resolver's moment, and where its anchors should end.
 pub(super) fn read(
@@ -165,8 +163,11 @@ impl Feeds {
 
     /// Settles the rest.
     pub(super) fn settle_ends(&mut self, stirred: &[ProbeId], batch: &Batch<'_>) {
-        for &id in stirred {
+        for (place, &id) in stirred.iter().enumerate() {
             self.silence();
+            let later = stirred.get(place + PREFETCH_DISTANCE);
+            let later = later.and_then(|&it| self.derived.probes.try_get(it)?.kept.list.as_ref());
+            later.into_iter().for_each(List::prefetch);
             let gives = self.derived.probes.try_get(id).map(|it| it.key.gives);
             let Some(gives) = gives.filter(|it| !matches!(it, Gives::Values(_))) else {
                 continue;
@@ -193,7 +194,7 @@ impl Feeds {
 
     fn settle_totals(&mut self, id: ProbeId, hits: &[Hit], batch: &Batch<'_>) {
         let rows = Vec::from_iter(batch.rows(&self.derived.probes.get(id).key, hits));
-        for feed in self.members(id) {
+        for &feed in self.members(id).iter() {
             let mut totals = 0;
             self.change_totals(feed, |form, tallies| {
                 totals = form.result.columns.len();
@@ -206,25 +207,25 @@ impl Feeds {
     }
 
     /// If the list had to be read again and that failed, its feeds are given up on.
-    fn settle_list(&mut self, id: ProbeId, hits: &[Hit], batch: &Batch<'_>) -> Vec<Edit> {
+    fn settle_list(&mut self, id: ProbeId, hits: &[Hit], batch: &Batch<'_>) -> Edits {
         let probe = self.derived.probes.get_mut(id);
         let (table, steps) = (
             batch.table_of(&probe.key),
             batch.net.of(probe.key.rows.table),
         );
-        let (list, top) = probe.list_mut();
-        let old_edge = list.edge(top);
-        (hits.iter()).for_each(|&hit| list.apply(top, table, hit, &steps[hit.step as usize]));
-        if list.is_short(top) && self.refill(id, batch.tables).is_none() {
-            return Vec::new();
+        let list = probe.list_mut();
+        let old_edge = list.edge().cloned();
+        (hits.iter()).for_each(|&hit| list.apply(table, hit, &steps[hit.step as usize]));
+        if list.is_short() && self.refill(id, batch.tables).is_none() {
+            return Edits::new();
         }
 
         let probe = self.derived.probes.get_mut(id);
         let list = probe.kept.list.as_ref().expect("it has a list");
         let edits = list.edits(&probe.key.rows, table, old_edge.as_ref(), hits, steps);
         let is_too_wide = probe.is_too_wide();
-        let (list, top) = probe.list_mut();
-        list.trim(top);
+        let list = probe.list_mut();
+        list.trim();
         if is_too_wide && !list.is_whole() {
             let last = list.bound_at_last().clone();
             let top = probe.key.rows.top.as_ref().expect("it has a list");
@@ -275,11 +276,11 @@ impl Feeds {
     /// Gives up on its feeds if it has outgrown their memory.
     pub(super) fn renew_lease(&mut self, id: ProbeId) {
         if !self.derived.probes.get_mut(id).renew_lease(&self.open) {
-            (self.members(id).into_iter()).for_each(|it| self.open.give_up_on(it));
+            (self.members(id).iter()).for_each(|&it| self.open.give_up_on(it));
         }
     }
 
-    fn members(&self, id: ProbeId) -> Members {
-        self.derived.probes.get(id).feeds.iter().copied().collect()
+    fn members(&self, id: ProbeId) -> FeedSet {
+        self.derived.probes.get(id).feeds.clone()
     }
 }

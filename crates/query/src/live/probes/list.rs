@@ -3,6 +3,7 @@
 //! A list keeps a few *spares* beyond its limit, and so has every row up to its *bound*. A change beyond that takes
 //! one comparison, and one within it needs no reading until the spares have run out.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use reprise_types::{IndexId, Table, write_escaped};
@@ -16,6 +17,13 @@ use crate::plan::{Datum, RowRef, Selection, Top};
 
 type Bytes = SmallVec<[u8; 24]>;
 
+/// Each column of an order, and whether it descends.
+type Keys = SmallVec<[(u16, bool); 4]>;
+
+/// A row's place in the last order that it was asked for.
+#[derive(Default)]
+pub(super) struct LastOrder(Keys, Bytes);
+
 /// A row's place in an order that has no ties.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(in crate::live) struct Place {
@@ -25,11 +33,13 @@ pub(in crate::live) struct Place {
 }
 
 pub(in crate::live) struct List {
+    keys: Keys,
+    limit: usize,
     /// In order.
-    places: Vec<Place>,
+    places: VecDeque<Place>,
     /// There is none if it has all of the rows.
     bound: Option<Bytes>,
-    /// The sum of the places' seals and the bound's. Each is taken off as it goes, so a flip in one outlasts it.
+    /// The sum of the places' seals, the bound's and the order's. Each is taken off as it goes, so a flip in one outlasts it.
     seal: u64,
     /// The memory of its places.
     bytes: usize,
@@ -44,16 +54,18 @@ pub(in crate::live) enum Edit {
     Entered(Place),
 }
 
+pub(in crate::live) type Edits = SmallVec<[Edit; 2]>;
+
 impl Place {
-    fn of(top: &Top, table: &Table, row: &[u8]) -> Self {
+    fn of(keys: &Keys, table: &Table, row: &[u8]) -> Self {
         let mut key = Vec::new();
         table.write_key(&mut key, IndexId::PRIMARY, row);
-        Self::with_key(top, RowRef::new(table, row), &key)
+        Self::with_key(keys, RowRef::new(table, row), &key)
     }
 
-    fn with_key(top: &Top, row: RowRef<'_>, key: &[u8]) -> Self {
+    fn with_key(keys: &Keys, row: RowRef<'_>, key: &[u8]) -> Self {
         Self {
-            order: order_of(top, row),
+            order: order_of(keys, row),
             key: SmallVec::from_slice(key),
         }
     }
@@ -64,11 +76,11 @@ impl Place {
 }
 
 /// Bytes that sort as the rows do. No column's are the start of another value's, so inverting them reverses their order.
-fn order_of(top: &Top, row: RowRef<'_>) -> Bytes {
+fn order_of(keys: &Keys, row: RowRef<'_>) -> Bytes {
     let mut order = Bytes::new();
-    for key in &top.order {
+    for &(column, is_descending) in keys {
         let start = order.len();
-        match row.datum(key.column.place) {
+        match row.datum(column) {
             Datum::Null | Datum::Top => order.push(0),
             Datum::Number(bits) => {
                 let zeros = bits.leading_zeros() as usize / 8;
@@ -81,7 +93,7 @@ fn order_of(top: &Top, row: RowRef<'_>) -> Bytes {
                 order.extend_from_slice(&escaped);
             }
         }
-        if key.is_descending {
+        if is_descending {
             order[start..].iter_mut().for_each(|byte| *byte = !*byte);
         }
     }
@@ -101,12 +113,12 @@ impl List {
         rows: &[RowRef<'_>],
         is_whole: bool,
     ) -> Self {
-        let places = Vec::from_iter(rows.iter().map(|it| Place::of(top, table, it.bytes)));
+        let keys = Keys::from_iter(top.order.iter().map(|it| (it.column.place, it.is_descending)));
+        let places = VecDeque::from_iter(rows.iter().map(|it| Place::of(&keys, table, it.bytes)));
         let mut list = Self {
-            bound: places
-                .last()
-                .filter(|_| !is_whole)
-                .map(|it| it.order.clone()),
+            keys,
+            limit: top.limit,
+            bound: places.back().filter(|_| !is_whole).map(|it| it.order.clone()),
             bytes: places.iter().map(Place::bytes).sum(),
             seal: 0,
             places,
@@ -115,27 +127,38 @@ impl List {
         list
     }
 
-    /// Whether a row that passes the filter belongs in it.
-    pub(super) fn reaches(&self, top: &Top, row: RowRef<'_>) -> bool {
-        (self.bound.as_ref()).is_none_or(|bound| order_of(top, row) <= *bound)
+    /// Whether a row belongs in it, if it passes the filter.
+    pub(super) fn reaches(&self, row: RowRef<'_>, last: &mut LastOrder) -> bool {
+        self.bound.as_ref().is_none_or(|bound| {
+            if last.0 != self.keys {
+                *last = LastOrder(self.keys.clone(), order_of(&self.keys, row));
+            }
+            last.1 <= *bound
+        })
     }
 
-    pub(in crate::live) fn shown(&self, top: &Top) -> &[Place] {
-        &self.places[..top.limit.min(self.places.len())]
+    pub(super) fn shown(&self) -> impl Iterator<Item = &Place> {
+        self.places.iter().take(self.limit)
     }
 
     /// The last that is shown, if it is full.
-    pub(in crate::live) fn edge(&self, top: &Top) -> Option<Place> {
-        self.places.get(top.limit - 1).cloned()
+    pub(in crate::live) fn edge(&self) -> Option<&Place> {
+        self.places.get(self.limit - 1)
+    }
+
+    /// Starts to fetch the places that most changes read.
+    pub(in crate::live) fn prefetch(&self) {
+        let places = [self.places.front(), self.edge(), self.places.back(), self.places.get(self.places.len() / 2)];
+        places.into_iter().flatten().for_each(reprise_store::prefetch);
     }
 
     /// Whether it must be read again.
-    pub(in crate::live) fn is_short(&self, top: &Top) -> bool {
-        self.places.len() < top.limit && self.bound.is_some()
+    pub(in crate::live) fn is_short(&self) -> bool {
+        self.places.len() < self.limit && self.bound.is_some()
     }
 
-    pub(in crate::live) fn apply(&mut self, top: &Top, table: &Table, hit: Hit, step: &Step<'_>) {
-        let place = |row| Place::with_key(top, RowRef::new(table, row), step.key);
+    pub(in crate::live) fn apply(&mut self, table: &Table, hit: Hit, step: &Step<'_>) {
+        let place = |row| Place::with_key(&self.keys, RowRef::new(table, row), step.key);
         let old = step.before.filter(|_| hit.had).map(place);
         let new = step.after.filter(|_| hit.has).map(place);
         if old == new {
@@ -149,7 +172,11 @@ impl List {
         if let Some(new) = new {
             self.seal = self.seal.wrapping_add(seal_of(&new));
             self.bytes += new.bytes();
-            let at = self.places.partition_point(|it| *it < new);
+            // The newest lines of a chat, for one, come first.
+            let at = match self.places.front().is_some_and(|it| *it < new) {
+                true => self.places.partition_point(|it| *it < new),
+                false => 0,
+            };
             self.places.insert(at, new);
         }
     }
@@ -163,13 +190,12 @@ impl List {
         old_edge: Option<&Place>,
         hits: &[Hit],
         steps: &[Step<'_>],
-    ) -> Vec<Edit> {
-        let top = rows.top.as_ref().expect("a list has a limit");
-        let new_edge = self.places.get(top.limit - 1);
+    ) -> Edits {
+        let new_edge = self.edge();
         let is_shown = |row: &[u8], edge: Option<&Place>| {
-            edge.is_none_or(|it| order_of(top, RowRef::new(table, row)) <= it.order)
+            edge.is_none_or(|it| order_of(&self.keys, RowRef::new(table, row)) <= it.order)
         };
-        let (mut edits, mut changed) = (Vec::new(), SmallVec::<[&[u8]; 4]>::new());
+        let (mut edits, mut changed) = (Edits::new(), SmallVec::<[&[u8]; 4]>::new());
         for hit in hits {
             let step = &steps[hit.step as usize];
             // A row that has gone beyond the bound may be within the one that the list was read again to.
@@ -183,12 +209,15 @@ impl List {
         }
         changed.sort_unstable();
 
-        let old_end = old_edge.map_or(self.places.len(), |edge| {
-            self.places.partition_point(|it| it <= edge)
+        let (all, new_end) = (self.places.len(), self.places.len().min(self.limit));
+        let old_end = old_edge.map_or(all, |edge| {
+            // It has mostly moved by a row or none.
+            let is_after = |&at: &usize| self.places[at] > *edge;
+            let end = (new_end..all).find(is_after).unwrap_or(all);
+            end - (0..end).rev().take_while(is_after).count()
         });
-        let new_end = self.shown(top).len();
         let unchanged = |range: Range<usize>| {
-            let places = self.places.get(range).unwrap_or_default().iter();
+            let places = range.map(|at| &self.places[at]);
             places.filter(|it| changed.binary_search(&&it.key[..]).is_err())
         };
         edits.extend(unchanged(new_end..old_end).cloned().map(Edit::Left));
@@ -197,8 +226,8 @@ impl List {
     }
 
     /// Drops the spares that are too many.
-    pub(in crate::live) fn trim(&mut self, top: &Top) {
-        let capacity = Self::capacity(top.limit);
+    pub(in crate::live) fn trim(&mut self) {
+        let capacity = Self::capacity(self.limit);
         if self.places.len() > capacity {
             self.remove(capacity..self.places.len());
             self.places.shrink_to(2 * capacity);
@@ -208,7 +237,7 @@ impl List {
 
     /// Brings its bound in to its last row, and returns that. It must have one.
     pub(in crate::live) fn bound_at_last(&mut self) -> &Place {
-        let last = self.places.last().expect("a list with a bound is full");
+        let last = self.places.back().expect("a list with a bound is full");
         let old = self.bound.replace(last.order.clone());
         self.seal = (self.seal.wrapping_sub(seal_of(&old))).wrapping_add(seal_of(&self.bound));
         last
@@ -235,7 +264,8 @@ impl List {
 
     fn fresh_seal(&self) -> u64 {
         let seals = self.places.iter().map(seal_of);
-        seals.fold(seal_of(&self.bound), u64::wrapping_add)
+        let order = seal_of((&self.keys, self.limit));
+        seals.fold(order.wrapping_add(seal_of(&self.bound)), u64::wrapping_add)
     }
 
     #[cfg(test)]

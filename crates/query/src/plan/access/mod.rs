@@ -206,6 +206,11 @@ impl Access {
         })
     }
 
+    /// Whether it reads less than the whole table.
+    pub(crate) fn is_narrowed(&self) -> bool {
+        self.merit.narrowness > 0
+    }
+
     pub(crate) fn is_ordered(&self) -> bool {
         self.order.is_some()
     }
