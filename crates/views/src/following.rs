@@ -263,7 +263,7 @@ impl Following {
                 return effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
             }
             ToViews::NextLap => {
-                self.do_slice(now, effects);
+                self.do_slice(effects);
                 let due =
                     (self.laps).begin(self.waiting.is_empty(), self.watches.is_opening(), now);
                 return (due.into_iter()).for_each(|watch| self.on_watch(watch, now, effects));
@@ -280,19 +280,20 @@ impl Following {
         self.serve(request, now, effects);
     }
 
-    fn do_slice(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+    fn do_slice(&mut self, effects: &mut Vec<Effect>) {
         if let Some(tables) = self.rows.tables() {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
             let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
             effects.extend(self.watches.do_slice(&reader));
             self.watches.tell_of_displaced(effects);
         }
-        self.bind_new(now, effects);
     }
 
     /// In a quiet world, the next change would otherwise wait for every feed that has been opened since the last.
     pub(super) fn bind_new(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        let tables = self.rows.tables();
+        // A load that is out may yet be refused, and its feeds are then best left unbound.
+        let is_due = self.watches.is_opening() || !self.watches.has_loads_out();
+        let tables = self.rows.tables().filter(|_| is_due);
         let changes = tables.and_then(|tables| self.watches.bind_new(tables));
         if let Some(changes) = changes.filter(|it| !it.is_empty()) {
             let advance = Advance {

@@ -154,9 +154,9 @@ impl Actor for ViewActor {
         self.take_news(now.steady, effects);
         if let Some(following) = &mut self.following {
             following.follow_queued(now.steady, effects);
+            following.bind_new(now.steady, effects);
             following.poll_lanes(!self.deferred.is_empty(), now.steady, effects);
             following.end_turn(effects);
-            following.bind_new(now.steady, effects);
         }
     }
 

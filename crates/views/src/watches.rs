@@ -146,6 +146,10 @@ impl Watches {
         self.resumes.has_waiting() || !self.queued.is_empty()
     }
 
+    pub(super) fn has_loads_out(&self) -> bool {
+        !self.loading.is_empty()
+    }
+
     /// Whether a round could begin.
     pub(super) fn has_due_resumes(&self) -> bool {
         self.resumes.has_waiting() && !self.resumes.is_running()

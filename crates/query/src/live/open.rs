@@ -153,7 +153,10 @@ impl Feed {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         check(seal == self.seal, "anchors");
-        check(self.names_columns == self.query.named_columns().is_some(), "plan");
+        check(
+            self.names_columns == self.query.named_columns().is_some(),
+            "plan",
+        );
     }
 
     /// About the memory that it takes.

@@ -15,8 +15,8 @@ use reprise_types::{Schema, Table, TableId};
 use smallvec::SmallVec;
 
 pub(super) use self::ladder::Ladder;
-pub(super) use self::list::{Edit, Edits, List, Place};
 use self::list::LastOrder;
+pub(super) use self::list::{Edit, Edits, List, Place};
 pub(super) use self::values::Values;
 use super::FeedId;
 use super::anchor::{Anchors, Detail};
@@ -215,7 +215,10 @@ impl Probe {
             open.charge(self.payer(), 1);
             return false;
         }
-        let (is_kept, work) = (filter.accepts(row), work_on(row, summary.comparisons, summary.patterns));
+        let (is_kept, work) = (
+            filter.accepts(row),
+            work_on(row, summary.comparisons, summary.patterns),
+        );
         match is_kept && !summary.gives_values {
             true => open.charge_updates(self.payer(), work / COMPARISONS_PER_UPDATE),
             false => open.charge(self.payer(), work),
@@ -367,8 +370,9 @@ impl Probes {
 
     fn check_found(&self, id: ProbeId, probe: &Probe) {
         check(probe.fresh_seal() == probe.seal, "probes");
-        let is_found = (self.tables.get(&probe.key.rows.table))
-            .is_some_and(|(finder, counts)| counts.covers(probe.summary.columns) && finder.has(id.0));
+        let is_found = (self.tables.get(&probe.key.rows.table)).is_some_and(|(finder, counts)| {
+            counts.covers(probe.summary.columns) && finder.has(id.0)
+        });
         check(is_found, "probes");
     }
 
@@ -415,7 +419,10 @@ impl Probes {
             });
             let columns = probe.summary.columns;
             touched.take_if(|it: &mut (ColumnSet, bool)| it.0 != columns);
-            let is_hit = (had || has) && touched.get_or_insert_with(|| (columns, step.touches(table, columns))).1;
+            let is_hit = (had || has)
+                && touched
+                    .get_or_insert_with(|| (columns, step.touches(table, columns)))
+                    .1;
             if let Some(step) = place.filter(|_| is_hit) {
                 probe.hits.push(Hit { step, had, has });
                 // Hits wait in memory, as updates do.

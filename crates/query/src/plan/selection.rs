@@ -112,11 +112,15 @@ impl Selection {
     /// An index on `(x, y)` would be read along the whole of a strip that is thin in `y`, so one on `y` is preferred.
     fn access_for_strip(&self, schema: &Schema) -> Access {
         let width = |test: &Filter| match test {
-            Filter::In(_, values) if !values.is_list() && values.closed_ends() == 2 => Some(values.width()),
+            Filter::In(_, values) if !values.is_list() && values.closed_ends() == 2 => {
+                Some(values.width())
+            }
             _ => None,
         };
         let thin = match self.filter.conjuncts() {
-            [first, second] => width(first).zip(width(second)).and_then(|(wide, thin)| (thin < wide / THIN_STRIP_FACTOR).then_some(second)),
+            [first, second] => width(first)
+                .zip(width(second))
+                .and_then(|(wide, thin)| (thin < wide / THIN_STRIP_FACTOR).then_some(second)),
             _ => None,
         };
         let along = thin.map(|it| self.with_filter(it.clone()).access(schema, 0, &[]));

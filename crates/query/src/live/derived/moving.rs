@@ -113,7 +113,10 @@ impl Feeds {
             let binding = self.derived.bound.get_mut(&id);
             let end = binding.and_then(|it| it.end.take_if(|it| matches!(it, End::List(_))));
             if let Some(End::List(probe)) = end {
-                lists.insert(id, self.derived.probes.get(probe).shown().cloned().collect());
+                lists.insert(
+                    id,
+                    self.derived.probes.get(probe).shown().cloned().collect(),
+                );
                 self.derived.probes.leave(id, probe);
             }
         }

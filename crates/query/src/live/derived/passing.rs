@@ -14,7 +14,8 @@ impl Feeds {
         let (mut audience, sources) = (Vec::new(), std::mem::take(&mut changes.feeds));
         for (place, (source, range)) in sources.iter().cloned().enumerate() {
             if let Some(&(later, _)) = sources.get(place + PREFETCH_DISTANCE) {
-                (self.open.get(later).followers.iter().take(2)).for_each(|&it| self.open.prefetch(it));
+                (self.open.get(later).followers.iter().take(2))
+                    .for_each(|&it| self.open.prefetch(it));
             }
             if let Some(&(later, _)) = sources.get(place + 2 * PREFETCH_DISTANCE) {
                 self.open.prefetch(later);

@@ -113,12 +113,19 @@ impl List {
         rows: &[RowRef<'_>],
         is_whole: bool,
     ) -> Self {
-        let keys = Keys::from_iter(top.order.iter().map(|it| (it.column.place, it.is_descending)));
+        let keys = Keys::from_iter(
+            top.order
+                .iter()
+                .map(|it| (it.column.place, it.is_descending)),
+        );
         let places = VecDeque::from_iter(rows.iter().map(|it| Place::of(&keys, table, it.bytes)));
         let mut list = Self {
             keys,
             limit: top.limit,
-            bound: places.back().filter(|_| !is_whole).map(|it| it.order.clone()),
+            bound: places
+                .back()
+                .filter(|_| !is_whole)
+                .map(|it| it.order.clone()),
             bytes: places.iter().map(Place::bytes).sum(),
             seal: 0,
             places,
@@ -148,8 +155,16 @@ impl List {
 
     /// Starts to fetch the places that most changes read.
     pub(in crate::live) fn prefetch(&self) {
-        let places = [self.places.front(), self.edge(), self.places.back(), self.places.get(self.places.len() / 2)];
-        places.into_iter().flatten().for_each(reprise_store::prefetch);
+        let places = [
+            self.places.front(),
+            self.edge(),
+            self.places.back(),
+            self.places.get(self.places.len() / 2),
+        ];
+        places
+            .into_iter()
+            .flatten()
+            .for_each(reprise_store::prefetch);
     }
 
     /// Whether it must be read again.
