@@ -28,7 +28,7 @@ So this page assigns them all, before most are built. `docs/reference/protocol.m
 | Entering in four round trips | A client may put `Subscribe` behind `Hello` in one frame, once an earlier connection to that node has had `Speaks`, or after trying it and being closed as `malformed` | Specified |
 | Varints and compression | `&encoding=varints` and `&compression=deflate` in the URL. `Speaks` says what is in force for all that follows it. Only the node compresses. `Welcome` is never in a compressed stream, since it can hold a token. A node of f116f0ee refuses an unknown parameter with 400, and the client then asks without | Specified |
 | The time of an update | Node 15 `Time {micros uint}`, as the step from the last `Time`, before an `Update` or a `Subscribed` | Specified |
-| Queries at a rate | `Subscribe` with `EVERY` in the text. Its table is 65534. Node 16 `Sampled {query uint, position uint, operations bytes}` brings that query alone to its own position. It is never resumed, and no reply waits for it | Specified |
+| Queries at a rate | `Subscribe` with `EVERY` in the text. Its table is 65534. Node 16 `Sampled {query uint, position uint, pieces bytes}` brings that query alone to its own position. It is never resumed, and no reply waits for it. [Its rows are a list](queries-at-a-rate.md) | Built |
 | Where a result's columns come from | Node 17 `Sources {query uint, [{table uint, column uint}?]}`, before the `Subscribed` that describes a result. A client could then narrow a widened column, where it now [closes](../bugs/clients/B4807-result-changes-its-type.md) | Specified |
 
 ## Options that were set aside

@@ -229,6 +229,7 @@ impl Player {
                 | ServerMessage::CutOff(_)
                 | ServerMessage::Standing(_)
                 | ServerMessage::Nodes(_) => {}
+                ServerMessage::Sampled { .. } => bail!("a sample that was not asked for"),
                 ServerMessage::Upgraded(upgraded) => self.upgrade(link, &upgraded)?,
                 ServerMessage::Reply { sequence, answer } if link.is_reloading => {
                     link.held_back.push((sequence, answer));

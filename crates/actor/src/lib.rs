@@ -31,6 +31,7 @@ mod refusals;
 mod report;
 mod request;
 mod rope;
+mod sampling;
 mod status;
 pub mod survey;
 mod tally;
@@ -74,6 +75,7 @@ pub use request::{
     RestoreRequest, TokenRequest, Until,
 };
 pub use rope::Rope;
+pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples};
 pub use status::{
     ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Remains, Role, Status,
 };

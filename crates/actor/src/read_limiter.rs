@@ -100,6 +100,16 @@ impl ReadLimiter {
         })
     }
 
+    /// The same for a read that no one has asked for just now, and so is no offence.
+    pub fn permit_quietly(
+        &self,
+        reader: Principal,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Option<Permit> {
+        (self.lock().0.permit(reader, Purpose::Other, tuning, now)).ok()
+    }
+
     /// The viewer watched a feed that was too costly to follow.
     pub fn penalise(&self, viewer: Identity, now: Moment) -> Option<Effect> {
         self.lock().0.penalise(viewer, now);

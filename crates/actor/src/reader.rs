@@ -56,27 +56,33 @@ impl<'a> Reader<'a> {
     ) -> Result<Effect, Error> {
         permit.check_room_for_job()?;
         reached("node: a read moves to a frozen view");
-        let (rows, bytes) = match permit.is_owners {
+        let budget = permit.whole_budget(self.tables);
+        let frozen = views.freeze(self.tables, permit.is_owners)?;
+        Ok(Effect::read_job(permit.reader, move || {
+            let _counted = counted;
+            read(&frozen, budget, &permit)
+        }))
+    }
+}
+
+impl Permit {
+    /// The most that its read may cost.
+    pub fn whole_budget(&self, tables: &Tables) -> Budget {
+        let (rows, bytes) = match self.is_owners {
             // A job's thread is shared with other worlds. This is enough to
             // read every row many times over, and not to pair each with every other.
-            true if permit.is_for_issued_token => (
-                MAX_QUERY_ROWS + self.tables.logical_bytes() as usize,
+            true if self.is_for_issued_token => (
+                MAX_QUERY_ROWS + tables.logical_bytes() as usize,
                 MAX_OWNER_QUERY_BYTES,
             ),
             true => (MAX_OWNER_QUERY_ROWS, MAX_OWNER_QUERY_BYTES),
             false => (MAX_QUERY_ROWS, MAX_QUERY_BYTES),
         };
-        let frozen = views.freeze(self.tables, permit.is_owners)?;
-        let budget = Budget {
+        Budget {
             rows,
             bytes,
             ..Budget::UNLIMITED
-        };
-        let counted = permit.begin_job();
-        Ok(Effect::read_job(permit.reader, move || {
-            let _counted = counted;
-            read(&frozen, budget, &permit)
-        }))
+        }
     }
 }
 

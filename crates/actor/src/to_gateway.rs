@@ -81,6 +81,8 @@ pub enum ToGateway {
     Displaced(LaneId, Vec<FeedId>),
     /// This node's link to a peer has come up, or gone down. It is sent as news of the directory.
     Link(NodeId, bool),
+    /// Answers a [`Sample`](crate::ToViews::Sample).
+    Sampled(Box<crate::Samples>),
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.

@@ -92,6 +92,10 @@ pub enum ToViews {
         catalog_version: CatalogVersion,
         views: Vec<(Ticket, Missed)>,
     },
+    /// Runs queries that have a rate.
+    Sample(crate::SampleRound),
+    /// A job has done that. It is passed on from here, unless the state that it read has ended.
+    Sampled(crate::Samples),
     /// A job has carried out a round of this lane.
     RoundEnded(LaneId),
     /// A gateway has written out a lane's round, and has time for the next.

@@ -37,7 +37,10 @@ impl Gateway {
         for world in deleted {
             match in_use.contains(&world) {
                 true => self.routes.may_have_deleted = true,
-                false => drop(self.routes.by_world.remove(&world)),
+                false => {
+                    self.routes.by_world.remove(&world);
+                    self.sampling.forget(world);
+                }
             }
         }
         let routes = &mut self.routes;

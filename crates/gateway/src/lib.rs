@@ -24,6 +24,7 @@ mod progress;
 mod queries;
 mod retraction;
 mod retry;
+mod samples;
 mod schedule;
 mod shedding;
 mod signatures;
@@ -56,6 +57,7 @@ use self::leases::Leases;
 use self::pacing::Rounds;
 use self::planning::Planning;
 use self::retraction::Trust;
+use self::samples::Sampling;
 use self::schedule::Schedule;
 use self::spares::Spares;
 use self::unsent::InSockets;
@@ -85,6 +87,7 @@ pub struct Gateway {
     tickets_issued: u64,
     schedule: Schedule,
     rounds: Rounds,
+    sampling: Sampling,
     heartbeats: Heartbeats,
     leases: Leases,
     planning: Planning,
@@ -163,6 +166,7 @@ impl Actor for Gateway {
         self.check_heartbeats();
         self.resume_reading();
         self.resume_planning();
+        self.begin_sample_rounds();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -190,6 +194,7 @@ impl Actor for Gateway {
             .chain(self.client_drain.deadline())
             .chain(self.heartbeats.deadline())
             .chain(self.leases.deadline())
+            .chain(self.sampling.deadline())
             .chain(self.rounds.deadline(self.now))
             .chain(self.planning.has_waiting().then_some(self.now))
             .min()
@@ -218,6 +223,7 @@ impl Gateway {
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             rounds: Rounds::default(),
+            sampling: Sampling::default(),
             planning: Planning::default(),
             in_sockets: InSockets::default(),
             sweep_at: None,
@@ -234,6 +240,7 @@ impl Gateway {
             ToGateway::InvalidateViews => self.on_invalidate_views(world),
             ToGateway::Displaced(lane, feeds) => self.drop_displaced_watchers(world, lane, &feeds),
             ToGateway::Round(round) => self.on_round(world, &round),
+            ToGateway::Sampled(samples) => self.on_samples(world, *samples),
             ToGateway::LeftLane(ticket) => self.on_left_lane(world, ticket),
             ToGateway::JoinedLane(change) => self.on_joined_lane(world, *change),
             ToGateway::WakeViewsAt(at) => self.rounds.wake_views_at(world, at),
@@ -249,6 +256,7 @@ impl Gateway {
                 let route = self.routes.get(world);
                 route.changed = Default::default();
                 route.adopt(catalog_version, catalog);
+                self.sampling.forget(world);
             }
             ToGateway::Switched(switch)
                 if switch.catalog_version < self.routes.get(world).catalog_version => {}

@@ -97,3 +97,9 @@ pub(crate) const QUIET_DELAYS: u32 = 2;
 pub(crate) const MAX_CHANGED_REDUCERS: usize = 4096;
 /// How long the shell may keep what a closed connection had yet to read.
 pub(crate) const CLOSED_SOCKET_TIME: Duration = Duration::from_secs(1);
+
+/// The queries with `EVERY` that are run together, and the least time between two such rounds of a world.
+pub(crate) const MAX_SAMPLES_PER_ROUND: usize = 1024;
+pub(crate) const LEAST_SAMPLE_ROUND_GAP: Duration = Duration::from_millis(10);
+/// Their watchers who have gone are forgotten once as many have come as were there, and this many more.
+pub(crate) const LEAST_UNSWEPT_SAMPLE_WATCHERS: usize = 16;

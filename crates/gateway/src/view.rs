@@ -10,11 +10,14 @@ use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::protocol::{HeldRows, Kept, ResultShape, ServerMessage, Subscribe, Swap};
+use reprise_types::protocol::{
+    HeldRows, Kept, NEWEST_MINOR, ResultShape, ServerMessage, Subscribe, Swap,
+};
 use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId, WorldId, wire};
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
+use super::samples::Subscription;
 use super::world_route::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
@@ -61,13 +64,18 @@ enum Source {
     Table(TableId),
     /// It names columns or totals.
     Result(Arc<Table>),
+    /// It has `EVERY`. Once it is in the view, it has a subscription too.
+    Sampled(LiveQuery, Option<Subscription>),
 }
 
 impl Planned {
     fn of(query: &LiveQuery) -> Self {
         let result = query.result().cloned();
         Self {
-            source: result.map_or(Source::Table(query.table()), Source::Result),
+            source: match query.sample_gap() {
+                Some(_) => Source::Sampled(query.clone(), None),
+                None => result.map_or(Source::Table(query.table()), Source::Result),
+            },
             size: Size::of(query),
         }
     }
@@ -98,9 +106,10 @@ impl Size {
 impl Source {
     /// The table that the client is told of. A result of its own is described in the delta.
     fn announce(&self, query: QueryId, delta: &mut Vec<u8>) -> TableId {
-        let result = match self {
+        let (table, result) = match self {
             Self::Table(table) => return *table,
-            Self::Result(result) => result,
+            Self::Result(result) => (ResultShape::TABLE, result),
+            Self::Sampled(query, _) => (ResultShape::SAMPLED_TABLE, result_of(query)),
         };
         let shape = ResultShape {
             columns: result.columns.clone(),
@@ -109,8 +118,12 @@ impl Source {
         let mut operation = Vec::new();
         Operation::Event(&wire::encode(&shape)).write(&mut operation);
         delta::write_section(delta, query, &operation);
-        ResultShape::TABLE
+        table
     }
+}
+
+fn result_of(sampled: &LiveQuery) -> &Arc<Table> {
+    sampled.result().expect("it has a rate")
 }
 
 impl View {
@@ -118,6 +131,7 @@ impl View {
         match &self.queries[&query].1.source {
             Source::Table(table) => schema.table(*table),
             Source::Result(result) => result,
+            Source::Sampled(query, _) => result_of(query),
         }
     }
 
@@ -260,7 +274,7 @@ impl Gateway {
     }
 
     pub(super) fn plan_view_change(&mut self, slot: usize) {
-        let ticket = self.connections[slot].ticket;
+        let (ticket, minor) = (self.connections[slot].ticket, self.connections[slot].minor);
         let player = self.connections[slot].player();
         let (world, viewer, view) = (player.world, player.identity, &mut player.view);
         let (Some(mut draft), Some((change, held))) = (view.draft.take(), view.changes.front())
@@ -271,6 +285,13 @@ impl Gateway {
         let catalog = (route.catalog.as_deref()).expect("a world with players has a module");
 
         match draft.extend(change, (catalog, viewer), &mut self.planning) {
+            Ok(true)
+                if minor < NEWEST_MINOR
+                    && draft.queries.iter().any(|it| it.sample_gap().is_some()) =>
+            {
+                let error = ErrorCode::BadQuery.because("EVERY needs a newer client");
+                self.on_watching(world, ticket, Err(error));
+            }
             Ok(true) => {
                 view.adding = draft.queries.iter().map(Planned::of).collect();
                 let awaited = Awaited::new(&self.process.unsent, player.principal);
@@ -404,8 +425,12 @@ impl Gateway {
         let added = std::mem::take(&mut view.adding);
         let (mut tables, mut rows) = (Vec::new(), Vec::new());
         let queries = change.add.iter().map(|(query, _)| *query);
-        for ((query, &(feed, _)), planned) in queries.clone().zip(&feeds).zip(added) {
+        for ((query, &(feed, _)), mut planned) in queries.clone().zip(&feeds).zip(added) {
             tables.push(planned.source.announce(query, &mut rows));
+            if let Source::Sampled(live, subscription) = &mut planned.source {
+                let (watcher, live) = ((ticket, query), live.clone());
+                *subscription = Some(self.sampling.add(world, watcher, live, position, self.now));
+            }
             view.queries.insert(query, (feed, planned));
             watchers.add(feed, Watcher { slot, query });
         }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, PoisonError, RwLock};
+use std::time::Duration;
 
-use reprise_store::IndexPredicate;
+use reprise_store::{IndexPredicate, Tables};
 use reprise_types::input::Ancestor;
 use reprise_types::upgrade::{Declarations, RetiredNames, Version};
 use reprise_types::{
@@ -11,11 +12,14 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
+use crate::limits::{
+    MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS, PLANNED_BYTES_PER_ROW_CHARGE,
+};
+use crate::live::Sampling;
 use crate::live::audit::{check, seal_of};
 use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Argument, Arguments, Condition, Select, SqlType};
-use crate::{LiveQuery, Query, bad_query};
+use crate::{Budget, LiveQuery, Query, Sample, bad_query};
 
 /// Plans queries against one schema.
 #[derive(Debug)]
@@ -299,14 +303,75 @@ impl Catalog {
         }
         drop(shared);
 
-        let select = LiveQuery::normalize(sql::parse_select(sql, Arguments::Given(&[]))?)?;
-        let (scope, filter) = self.bind(&select, viewer)?;
-        let query = LiveQuery::plan(&self.schema, &select, &scope, filter)?;
-        if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {
+        let mut select = sql::parse_select(sql, Arguments::Given(&[]))?;
+        if let Some(gap) = select.every.take() {
+            return self.plan_sampled(sql, &select, gap, viewer);
+        }
+        let is_shared = sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select);
+        let query = self.plan_live(select, viewer);
+        let query = query.map_err(|error| self.suggest_a_rate(error, sql, viewer))?;
+        if is_shared {
             let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
             shared.insert(hash, sql, query.clone());
         }
         Ok(query)
+    }
+
+    fn plan_live(&self, select: Select, viewer: Identity) -> Result<LiveQuery, Error> {
+        let select = LiveQuery::normalize(select)?;
+        let (scope, filter) = self.bind(&select, viewer)?;
+        LiveQuery::plan(&self.schema, &select, &scope, filter)
+    }
+
+    /// Adds to the refusal of a live query that it could have a rate, if that is so.
+    fn suggest_a_rate(&self, mut error: Error, sql: &str, viewer: Identity) -> Error {
+        let could_be_sampled = || self.query(sql, viewer).is_ok_and(|it| !it.is_explained());
+        if error.code == ErrorCode::BadQuery && could_be_sampled() {
+            error.message += ". To have it live as it is, add a rate, such as `EVERY 500 MS`";
+        }
+        error
+    }
+
+    fn plan_sampled(
+        &self,
+        sql: &str,
+        select: &Select,
+        gap: Duration,
+        viewer: Identity,
+    ) -> Result<LiveQuery, Error> {
+        if select.is_explained {
+            return Err(bad_query("a live query has no EXPLAIN; run it once"));
+        }
+        let query = Query::new(select, Scope::new(self, viewer))?;
+        let ids = (0..self.schema.tables.len() as u16).map(TableId);
+        let tables = Vec::from_iter(ids.filter(|&it| query.reads(it)));
+        let is_public = |&it: &TableId| self.schema.table(it).visibility == Visibility::Public;
+        // A rule may leave a subquery out of one player's plan, and not another's.
+        let is_personal = viewer.is_owner()
+            || sql.contains(':')
+            || !tables.iter().all(is_public)
+            || select.has_subqueries && self.rules.iter().any(Option::is_some);
+        let sampling = Sampling::new(sql, is_personal.then_some(viewer), gap, tables, query);
+        Ok(LiveQuery::sampled(&self.schema, sampling))
+    }
+
+    /// Runs a live query that has a [rate](LiveQuery::sample_gap), for any one of those who watch it. See [`Sample`].
+    pub fn sample(
+        &self,
+        query: &LiveQuery,
+        viewer: Identity,
+        (tables, secret): (&Tables, u64),
+        budget: &mut Budget,
+    ) -> Result<Sample, Error> {
+        query.check_seal();
+        let sql = query.sampling().expect("it has a rate").sql();
+        let select = Select {
+            every: None,
+            ..sql::parse_select(sql, Arguments::Given(&[]))?
+        };
+        let query = Query::new(&select, Scope::new(self, viewer))?;
+        budget.spend_rows((sql.len() + query.footprint()) / PLANNED_BYTES_PER_ROW_CHARGE)?;
+        Sample::take(&query, tables, secret, budget)
     }
 
     /// Whether it reads only public tables, and cannot mention `:caller`.

@@ -21,9 +21,9 @@ mod write;
 pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
-    ChangeLog, Cost, Event, EventDelivery, FeedChanges, FeedEvents, FeedId, Feeds, History,
-    Holdings, Hurry, Lease, LiveQuery, Loader, Memory, Passage, Past, Watcher, WorkLimits,
-    merge_delta, unstamped,
+    ChangeLog, Cost, Digests, Event, EventDelivery, FeedChanges, FeedEvents, FeedId, Feeds,
+    History, Holdings, Hurry, Lease, LiveQuery, Loader, Memory, Passage, Past, Sample, Watcher,
+    WorkLimits, merge_delta, unstamped,
 };
 pub use once::Query;
 pub use plan::MissingIndex;

@@ -1,5 +1,8 @@
 //! The bounds on what a query may say and cost. None of them decides an outcome in the log.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 /// The columns, constants and operators in all of a report's formulas.
 pub const MAX_REPORT_TERMS: usize = 256;
 /// Brackets and `NOT`s nest no deeper than this.
@@ -19,6 +22,13 @@ pub const MAX_SUBQUERIES: usize = 8;
 /// Different values that a subquery may find, and the highest `LIMIT` of a subquery or a live query.
 pub const MAX_FOUND_VALUES: usize = 1024;
 pub use reprise_types::pattern::MAX_PATTERN_BYTES;
+/// What may follow `EVERY`.
+pub const SAMPLE_GAPS: RangeInclusive<Duration> =
+    Duration::from_millis(50)..=Duration::from_secs(3600);
+/// The result of such a query has at most this many rows, and bytes in them.
+pub const MAX_SAMPLE_ROWS: usize = 4096;
+/// See [`MAX_SAMPLE_ROWS`].
+pub const MAX_SAMPLE_BYTES: usize = 1 << 20;
 
 /// The memory of a query's plan, with the rules of its tables and the types of its result.
 pub const MAX_PLAN_BYTES: usize = 8 << 20;
@@ -54,6 +64,8 @@ pub(crate) const MAX_PREDICATE_COMPARISONS: usize = 16;
 pub(crate) const MAX_LEVELS: u128 = 128;
 /// Choosing indexes counts as a row for each this many comparisons times values.
 pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
+/// Planning a query again for a sample counts as a row for each this many bytes of its text and its plan.
+pub(crate) const PLANNED_BYTES_PER_ROW_CHARGE: usize = 32;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
 /// A strip of a box is read by an index of its own if the box is this many times as wide.

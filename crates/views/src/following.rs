@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use reprise_actor::{
     Advance, CatalogVersion, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter, Reader,
-    ReplicatorEvent, Switch, ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
+    ReplicatorEvent, SampleOutcome, SampleRound, Samples, Switch, ToExecutor, ToGateway,
+    ToReplicator, ToViews, Watch,
 };
 use reprise_query::{Catalog, ChangeLog, LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
@@ -17,6 +18,7 @@ use super::audit::FeedAudit;
 use super::lanes::{Lanes, Prompt, Request};
 use super::laps::Laps;
 use super::rows::Rows;
+use super::sampler::{LastChanges, Sampler};
 use super::watches::Watches;
 use crate::limits::MAX_MERGED_BYTES;
 
@@ -41,6 +43,8 @@ pub(super) struct Following {
     /// The gateways plan by it. It is kept here to be audited.
     catalog: Arc<Catalog>,
     feed_audit: FeedAudit,
+    last_changes: LastChanges,
+    seed: u64,
 }
 
 impl Following {
@@ -70,6 +74,8 @@ impl Following {
             read_limiter: published.read_limiter.clone(),
             catalog: published.catalog.clone(),
             feed_audit: FeedAudit::default(),
+            last_changes: LastChanges::default(),
+            seed,
         }
     }
 
@@ -84,6 +90,7 @@ impl Following {
         std::mem::replace(&mut self.catalog, published.catalog.clone()).audit();
         self.waiting.clear();
         self.laps.clear();
+        self.last_changes = LastChanges::default();
         let ended = self.watches.carry_over(passage, self.position).into_iter();
         let ended = ended.map(|feed| (LaneId::PROMPT, feed));
         let switch = Arc::new(Switch {
@@ -137,6 +144,7 @@ impl Following {
         };
         let (logs, from) = (std::mem::take(&mut self.queued_changes), self.position);
         (self.position, self.queued_bytes) = (ran.position, 0);
+        self.last_changes.note(&logs, ran.position);
         self.feed_audit
             .before_changes(self.watches.feeds(), &self.place.audits, now);
         let tables = self.rows.follow(&logs, || {
@@ -251,6 +259,8 @@ impl Following {
             }
             ToViews::RoundEnded(lane) => return self.lanes.on_round_ended(lane, effects),
             ToViews::RoundWritten(lane, gateway) => return self.lanes.on_written(lane, gateway),
+            ToViews::Sample(round) => return effects.push(self.sample(round, now)),
+            ToViews::Sampled(samples) => return effects.push(self.pass_on(samples)),
             ToViews::GatewayFull => return self.lanes.on_gateway_full(now),
             ToViews::Watch(watch) if watch.catalog_version == self.catalog_version => {
                 if let Some(watch) = self.laps.admit(watch) {
@@ -278,6 +288,38 @@ impl Following {
             _ => return,
         }
         self.serve(request, now, effects);
+    }
+
+    fn sample(&mut self, round: SampleRound, now: Moment) -> Effect {
+        // A query's feed keeps its tables in the mirror, but the last of its watchers may have gone since it was due.
+        let is_current = round.catalog_version == self.catalog_version;
+        let is_due = |it: &_| is_current && self.last_changes.is_due(it, self.position);
+        let mut are_due = Vec::from_iter(round.requests.iter().map(is_due));
+        for (is_due, request) in are_due.iter_mut().zip(&round.requests) {
+            *is_due = *is_due && self.rows.has_all(request.query.tables());
+        }
+        let Some(tables) = self.rows.mirrored().filter(|_| are_due.contains(&true)) else {
+            return self.pass_on(Samples {
+                gateway: round.gateway,
+                number: round.number,
+                position: self.position,
+                outcomes: are_due.iter().map(|_| SampleOutcome::Skipped).collect(),
+            });
+        };
+        let sampler = Sampler {
+            place: self.place.clone(),
+            tables: tables.clone(),
+            position: self.position,
+            catalog: self.catalog.clone(),
+            read_limiter: self.read_limiter.clone(),
+            secret: self.seed,
+            now,
+        };
+        sampler.job(round, are_due)
+    }
+
+    fn pass_on(&self, samples: Samples) -> Effect {
+        (self.place).tell(samples.gateway, ToGateway::Sampled(Box::new(samples)))
     }
 
     fn do_slice(&mut self, effects: &mut Vec<Effect>) {

@@ -18,6 +18,7 @@ mod recorder;
 mod refusals;
 mod resumes;
 mod rows;
+mod sampler;
 mod unindexed;
 mod watches;
 

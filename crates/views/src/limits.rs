@@ -118,3 +118,8 @@ pub(crate) const SWITCH_WAIT: Duration = Duration::from_millis(500);
 pub(crate) const HURRIED_SWITCH_WAIT: Duration = Duration::from_secs(4);
 /// The changes that have queued for the prompt lane are followed together, up to this many bytes.
 pub(crate) const MAX_MERGED_BYTES: usize = 128 << 10;
+
+/// A round of samples begins no more of them once it has read this many rows...
+pub(crate) const SAMPLE_ROUND_ROWS: usize = 100_000;
+/// ...where this many bytes of their results count as one.
+pub(crate) const SAMPLE_BYTES_PER_ROW: usize = 64;

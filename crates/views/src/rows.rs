@@ -51,6 +51,10 @@ impl Rows {
         self.mirror.as_ref().map(Mirror::tables)
     }
 
+    pub(super) fn has_all(&self, mut tables: impl Iterator<Item = TableId>) -> bool {
+        (self.mirror.as_ref()).is_some_and(|mirror| tables.all(|it| mirror.held().contains(&it)))
+    }
+
     /// Returns the tables after the changes. Those that the open feeds read are there.
     pub(super) fn follow(
         &mut self,

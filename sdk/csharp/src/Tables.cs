@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.Linq;
 
 namespace Reprise
 {
@@ -53,6 +54,9 @@ namespace Reprise
         internal readonly Mirror<IReadOnlyDictionary<string, object>> Mirror =
             new Mirror<IReadOnlyDictionary<string, object>> { Changed = (before, after) => { } };
 
+        /// <summary>If the query has <c>EVERY</c>, the key of the row at each place.</summary>
+        internal Func<int, Slice> KeyAt;
+
         private string rowType;
 
         internal LiveResult(string sql) { Sql = sql; }
@@ -64,8 +68,12 @@ namespace Reprise
 
         public int Count => Mirror.Count;
 
-        /// <summary>In no particular order. Totals are one row.</summary>
-        public IEnumerable<IReadOnlyDictionary<string, object>> Rows => Mirror.Rows;
+        /// <summary>If the query has <c>EVERY</c>, when its rows were last known to be so.</summary>
+        public long? SampledAt { get; internal set; }
+
+        /// <summary>In no particular order, unless the query has <c>EVERY</c>. Totals are one row.</summary>
+        public IEnumerable<IReadOnlyDictionary<string, object>> Rows =>
+            KeyAt == null ? Mirror.Rows : Enumerable.Range(0, Count).Select(place => Mirror[KeyAt(place)]);
 
         /// <summary>Rows that are shown already are unpacked again only if the type is another.</summary>
         internal void ReadAs(DataType type)

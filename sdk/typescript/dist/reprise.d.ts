@@ -201,6 +201,8 @@ declare class RowSet {
 	expected: Record<string, string>;
 	/** The columns of the primary key, as the bindings know it. */
 	expectedKey: string[] | undefined;
+	/** For the result of a query that has `EVERY`, when its rows were last known to be so. */
+	sampledAt: number | undefined;
 	readonly inserted: Signal<[
 		row: Fields
 	]>;
@@ -323,7 +325,9 @@ export declare class Table<Row = Fields> extends Query<Row> implements Iterable<
 	/** The columns and the key that the rows have now, once the client knows them. */
 	get schema(): TableSchema | undefined;
 	get size(): number;
-	/** In no particular order. */
+	/** For the result of a query that has `EVERY`, the position at which its rows were last known to be so. */
+	get sampledAt(): number | undefined;
+	/** In no particular order, unless they are the result of a query that has `EVERY`. */
 	[Symbol.iterator](): Iterator<Row>;
 	/** The rows that have these values. Each set of columns gets an index when it is first used. */
 	filter(values: Partial<Row>): Row[];
@@ -337,7 +341,7 @@ export declare class Table<Row = Fields> extends Query<Row> implements Iterable<
 	onDelete(callback: (row: Row) => void): Unsubscribe;
 }
 /** The rows of one live query. They are read as a table's are. */
-export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "schema" | "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
+export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "schema" | "size" | "sampledAt" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
 /** A stream of events, which are not kept. */
 export declare class Events<Row = Fields> extends Query<Row> {
 	#private;

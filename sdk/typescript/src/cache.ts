@@ -30,6 +30,8 @@ interface Source {
   /** Where its rows are shown: in their table, or in its result if it names columns or totals. */
   shown: RowSet;
   hasOwnResult: boolean;
+  /** Whether it has `EVERY`. A row's key is then its place. */
+  isSampled?: boolean;
   /** Set if the table has a number that is wider than the bindings know. */
   narrow?: Narrower | undefined;
   /** For a query of whole rows, its result, once the game has asked for that. */
@@ -51,6 +53,8 @@ export type Added = [query: number, table: number, sql: string];
 const [PUT, PATCH, REMOVE, EVENT] = [0, 1, 2, 3];
 /** Stands for the table of a query that has a result of its own. */
 const OWN_RESULT = 65535;
+/** The same for one that has `EVERY`. */
+const SAMPLED = 65534;
 const UNDESCRIBED: TableSchema = {
   name: "",
   kind: "rows",
@@ -113,8 +117,8 @@ export class Cache {
   update(dropped: number[], added: Added[], delta: Uint8Array): void {
     for (const query of dropped) this.#drop(query);
     for (const [query, table, sql] of added) {
-      this.checkQuery(sql, this.#schema, table === OWN_RESULT);
-      if (table === OWN_RESULT) this.#addResult(query, sql);
+      this.checkQuery(sql, this.#schema, table >= SAMPLED);
+      if (table >= SAMPLED) this.#addResult(query, sql, table !== OWN_RESULT);
       else this.#add(query, table, sql);
     }
 
@@ -123,6 +127,37 @@ export class Cache {
       if (!source) throw malformed("a delta names a query that is not in the view");
       const operations = new Reader(reader.bytes());
       while (operations.remaining > 0) this.#apply(source, operations);
+    }
+    this.#notes.forEach(settle);
+  }
+
+  /** Dates the queries with `EVERY` that have just been given their first rows. */
+  dateFirstSamples(position: number): void {
+    for (const { isSampled, shown } of this.#sources.values()) {
+      if (isSampled) shown.sampledAt ??= position;
+    }
+  }
+
+  /** Replaces the rows of a query that has `EVERY`, as one update. */
+  resample(query: number, position: number, pieces: Uint8Array): void {
+    const source = this.#sources.get(query);
+    if (!source?.isSampled) throw malformed("a sample is of a query that has no rate");
+    source.shown.sampledAt = position;
+    const earlier = [...source.rows.values()];
+    const rows: Fields[] = [];
+    for (const reader = new Reader(pieces); reader.remaining > 0;) {
+      const head = reader.uint();
+      const size = Math.floor(head / 2);
+      if (head % 2 === 0) {
+        rows.push(unpackFields(new Reader(reader.take(size)), source.table.columns));
+        continue;
+      }
+      const start = reader.uint();
+      if (start + size > earlier.length) throw malformed("a sample names rows that are not there");
+      rows.push(...earlier.slice(start, start + size));
+    }
+    for (let place = 0; place < Math.max(rows.length, earlier.length); place++) {
+      if (rows[place] !== earlier[place]) this.#write(source, `${place}`, rows[place]);
     }
     this.#notes.forEach(settle);
   }
@@ -188,6 +223,7 @@ export class Cache {
     const source = this.#sources.get(query);
     if (!source) return;
     for (const key of source.rows.keys()) this.#write(source, key, undefined);
+    source.shown.sampledAt = undefined;
     this.#sources.delete(query);
   }
 
@@ -207,11 +243,11 @@ export class Cache {
   }
 
   /** One that is resumed is there already. */
-  #addResult(query: number, sql: string): void {
+  #addResult(query: number, sql: string, isSampled: boolean): void {
     if (this.#sources.has(query)) return;
     const shown = this.#results.get(sql) ?? new RowSet(sql);
     const source = { table: UNDESCRIBED, rows: new Map(), sql, shown, hasOwnResult: true };
-    this.#sources.set(query, source);
+    this.#sources.set(query, { ...source, isSampled });
   }
 
   #apply(source: Source, operations: Reader): void {
@@ -223,6 +259,7 @@ export class Cache {
 
     const { columns, indexes } = source.table;
     const row = unpackFields(new Reader(bytes), columns);
+    if (kind === PUT && source.isSampled) return this.#write(source, `${source.rows.size}`, row);
     if (kind === PUT) {
       return this.#write(source, keyText(packKey(indexes[0]?.columns ?? [], row)), row);
     }

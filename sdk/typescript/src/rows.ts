@@ -54,6 +54,8 @@ export class RowSet {
   expected: Record<string, string> = {};
   /** The columns of the primary key, as the bindings know it. */
   expectedKey: string[] | undefined;
+  /** For the result of a query that has `EVERY`, when its rows were last known to be so. */
+  sampledAt: number | undefined;
 
   readonly inserted = new Signal<[row: Fields]>();
   readonly updated = new Signal<[row: Fields, before: Fields]>();

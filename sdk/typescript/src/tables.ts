@@ -27,7 +27,12 @@ export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
     return this.#rows.rows.size;
   }
 
-  /** In no particular order. */
+  /** For the result of a query that has `EVERY`, the position at which its rows were last known to be so. */
+  get sampledAt(): number | undefined {
+    return this.#rows.sampledAt;
+  }
+
+  /** In no particular order, unless they are the result of a query that has `EVERY`. */
   [Symbol.iterator](): Iterator<Row> {
     return this.#rows.rows.values() as Iterator<Row>;
   }
@@ -61,7 +66,10 @@ export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
 
 /** The rows of one live query. They are read as a table's are. */
 export type LiveResult<Row = Fields> = Iterable<Row> &
-  Pick<Table<Row>, "schema" | "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
+  Pick<
+    Table<Row>,
+    "schema" | "size" | "sampledAt" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete"
+  >;
 
 /** A stream of events, which are not kept. */
 export class Events<Row = Fields> extends Query<Row> {

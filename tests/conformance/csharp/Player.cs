@@ -121,6 +121,10 @@ internal static class Player
                 var labels = world.Tables.Label.Join(world.Tables.Piece, it => it.Tag, it => it.Zone).OrderBy(it => it.Tag);
                 if (words.Length > 0) labels = labels.Limit((int)number(0));
                 return (await world.Query(labels)).Select(it => it.Text);
+            case "zones":
+                var sampled = world.Result(Query(words[0]).ToString());
+                var zones = sampled.Rows.Select(row => $"{row["zone"]}/{row["pieces"]}");
+                return sampled.SampledAt == null ? zones : new[] { "sampled" }.Concat(zones);
             case "results": return Results();
             case "count": return (await world.Sql(Counting)).Select(row => row["pieces"].ToString());
             default:

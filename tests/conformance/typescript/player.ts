@@ -279,6 +279,11 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       const all = label.join(piece, (label, piece) => [label.tag, piece.zone]).orderBy("tag");
       return (await world.query(words.length > 0 ? all.limit(first) : all)).map((it) => it.text);
     }
+    case "zones": {
+      const result = world.result(String(query(words[0]!)));
+      const zones = [...result].map((row) => `${row["zone"]}/${row["pieces"]}`);
+      return result.sampledAt === undefined ? [] : ["sampled", ...zones];
+    }
     case "results":
       return results();
     case "count":

@@ -123,6 +123,9 @@ impl Passage {
 
     /// Whether a plain query's plan is right just as it stands, as most are.
     pub(super) fn spares(&self, query: &LiveQuery) -> bool {
+        if query.sampling().is_some() {
+            return self.leaves_alone(query);
+        }
         let is_unmoved = |(number, side): (usize, &Selection)| {
             self.heir(side.table).is_some_and(|heir| {
                 let stays = |place| heir.places[usize::from(place)] == Some(place);
@@ -151,6 +154,8 @@ impl Passage {
 
     /// The same query under the new schema, if there is one.
     pub(super) fn carry(&self, query: &LiveQuery) -> Option<LiveQuery> {
+        // Its text may now mean other columns.
+        query.sampling().is_none().then_some(())?;
         let join = match query.link() {
             Some(link) => {
                 let link = [self.end(&link[OUTPUT])?, self.end(&link[PARTNER])?];
@@ -179,7 +184,7 @@ impl Passage {
         };
         Some(LiveQuery::new(
             &self.schema,
-            Definition { output, join, form },
+            Definition::new(output, join, form),
         ))
     }
 

@@ -102,6 +102,11 @@ impl ChangeLog {
         self.steps.len() + size_of_val(&self.entries[..])
     }
 
+    /// The table of each change and event.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.read(..).map(|it| it.table)
+    }
+
     /// Makes its changes in a mirror that stands where its first entry began. Says whether each row
     /// that they replaced was as the world had it.
     #[must_use]

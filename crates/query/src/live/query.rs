@@ -5,6 +5,7 @@ mod loading;
 use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_store::Tables;
 use reprise_types::{Bytes, Error, ErrorCode, IndexId, Schema, Table, TableId, TableKind};
@@ -13,10 +14,12 @@ use super::anchor::{Anchors, Detail};
 use super::audit::{check, seal_of};
 use super::form::{Form, Tallies};
 use super::link::plan_join;
+use super::sampling::Sampling;
 use super::semijoin::{as_subquery, keeps_secrets, marked, own_narrowness, private_rows};
 use crate::limits::MAX_JOIN_BATCH_ROWS;
 use crate::plan::{
-    Access, FINDS_TOO_MUCH, Filter, Resolver, Scope, Selection, Top, unknown_qualifier,
+    Access, ColumnSet, Cover, FINDS_TOO_MUCH, Filter, Resolver, Scope, Selection, Source, Top,
+    unknown_qualifier,
 };
 use crate::sql::{Item, Select, Term};
 use crate::{Budget, bad_query};
@@ -49,6 +52,8 @@ pub(super) struct Definition {
     pub(super) join: Option<(Selection, Link)>,
     /// Set if it does not give the rows whole.
     pub(super) form: Option<Form>,
+    /// Set if it has `EVERY`. Its output is then no row.
+    pub(super) sampling: Option<Box<Sampling>>,
 }
 
 /// The two columns that a join says are equal, by side.
@@ -64,6 +69,21 @@ pub(super) struct LinkEnd {
     pub(super) is_far: bool,
     /// Set if its rule shows just the rows that pass the index predicate, and the join is to come upon no others.
     pub(super) is_partial: bool,
+}
+
+impl Definition {
+    pub(super) fn new(
+        output: Selection,
+        join: Option<(Selection, Link)>,
+        form: Option<Form>,
+    ) -> Self {
+        Self {
+            output,
+            join,
+            form,
+            sampling: None,
+        }
+    }
 }
 
 impl LiveQuery {
@@ -119,8 +139,26 @@ impl LiveQuery {
         let output = Selection { top, ..output };
         Ok(Self {
             footprint: scope.footprint(),
-            ..Self::new(schema, Definition { output, join, form })
+            ..Self::new(schema, Definition::new(output, join, form))
         })
+    }
+
+    pub(crate) fn sampled(schema: &Arc<Schema>, sampling: Sampling) -> Self {
+        let source = Source::new(
+            schema,
+            sampling.tables[0],
+            ColumnSet::default(),
+            Cover::default(),
+        );
+        let footprint = sampling.footprint();
+        let definition = Definition {
+            sampling: Some(Box::new(sampling)),
+            ..Definition::new(Selection::new(&source, Filter::NEVER), None, None)
+        };
+        Self {
+            footprint,
+            ..Self::new(schema, definition)
+        }
     }
 
     pub(super) fn new(schema: &Arc<Schema>, mut definition: Definition) -> Self {
@@ -156,16 +194,18 @@ impl LiveQuery {
     }
 
     /// It panics if a bit has flipped since the query was planned.
-    pub(super) fn check_seal(&self) {
+    pub(crate) fn check_seal(&self) {
         check(seal_of(&self.definition) == self.seal, "plan");
     }
 
     #[cfg(test)]
     pub(super) fn flip_bit(&mut self) {
-        let Definition { output, join, form } = &*self.definition;
+        let Definition {
+            output, join, form, ..
+        } = &*self.definition;
         let (mut output, join, form) = (output.clone(), join.clone(), form.clone());
         output.guarded = output.guarded.with(9);
-        self.definition = Arc::new(Definition { output, join, form });
+        self.definition = Arc::new(Definition::new(output, join, form));
     }
 
     /// About how much memory it took when a catalog planned it.
@@ -186,8 +226,10 @@ impl LiveQuery {
     /// Every table that is read to load it, follow it or resume it. One may come more than once.
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
         let mut tables = Vec::new();
-        if !self.is_plain() {
-            self.sides().for_each(|side| side.list_tables(&mut tables));
+        match self.sampling() {
+            Some(sampling) => tables.clone_from(&sampling.tables),
+            None if self.is_plain() => {}
+            None => self.sides().for_each(|side| side.list_tables(&mut tables)),
         }
         let distinct = |[output, partner]: [TableId; 2]| {
             [output]
@@ -199,9 +241,19 @@ impl LiveQuery {
             .chain(self.plain_tables.into_iter().flat_map(distinct))
     }
 
-    /// If it names columns or totals, a table that describes its rows: their columns, and their key.
+    /// If it names columns or totals or has `EVERY`, a table that describes its rows: their columns, and their key.
     pub fn result(&self) -> Option<&Arc<Table>> {
-        self.form().map(|form| &form.result)
+        let sampled = self.sampling().map(|it| &it.result);
+        self.form().map(|form| &form.result).or(sampled)
+    }
+
+    /// The time between two [samples](crate::Catalog::sample), if it has `EVERY`. Its feed then has no operations.
+    pub fn sample_gap(&self) -> Option<Duration> {
+        self.sampling().map(|it| it.gap)
+    }
+
+    pub(crate) fn sampling(&self) -> Option<&Sampling> {
+        self.definition.sampling.as_deref()
     }
 
     /// Its rows as they stand, as `Put` operations. A stream of events starts empty.
@@ -212,6 +264,9 @@ impl LiveQuery {
     }
 
     fn load_unchecked(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
+        if let Some(sampling) = self.sampling() {
+            return sampling.load(tables, budget);
+        }
         if self.is_plain() {
             return self.load_plain(tables, budget);
         }
@@ -329,8 +384,7 @@ impl LiveQuery {
             Some((partner, link)) => Some((replace(partner)?, *link)),
             None => None,
         };
-        let form = None;
-        Ok(Self::new(&self.schema, Definition { output, join, form }))
+        Ok(Self::new(&self.schema, Definition::new(output, join, None)))
     }
 
     pub(super) fn access(&self, side: usize) -> Access {

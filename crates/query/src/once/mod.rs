@@ -13,12 +13,12 @@ use std::cmp::Ordering;
 use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Field, TableId};
 
-use crate::Budget;
 use crate::limits::INTRICACY_PER_ROW_CHARGE;
 use crate::plan::{
     Column, ColumnSet, Cover, Filter, Halt, Resolver, RowRef, Scope, SortKey, Source,
 };
 use crate::sql::Select;
+use crate::{Budget, bad_query};
 use join::{JoinPlan, Joined};
 pub(crate) use output::Selected;
 use output::{Output, Projection};
@@ -46,6 +46,11 @@ pub struct Query {
 impl Query {
     /// Plans a query in a scope that has no tables yet.
     pub(crate) fn new<'a>(select: &'a Select, scope: Scope<'a>) -> Result<Self, Error> {
+        if select.every.is_some() {
+            return Err(bad_query(
+                "EVERY is for a live query; subscribe to this one, or leave that out",
+            ));
+        }
         if !scope.viewer.is_owner() || select.is_ordinary(false) {
             return Self::ordinary(select, scope);
         }
@@ -105,6 +110,18 @@ impl Query {
             subquery.rows.list_tables(&mut tables);
         }
         tables.contains(&table) || self.report.as_ref().is_some_and(|it| it.reads(table))
+    }
+
+    pub(crate) fn is_explained(&self) -> bool {
+        self.explained.is_some()
+    }
+
+    /// No result has more rows than this.
+    pub(crate) fn most_rows(&self) -> usize {
+        match self.report.is_none() && self.is_totals() {
+            true => 1,
+            false => self.limit,
+        }
     }
 
     /// Whether the result is one row of totals, whatever is found.

@@ -19,6 +19,7 @@ mod write;
 
 use std::cmp::Ordering;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_types::Error;
 use reprise_types::write::Operation;
@@ -61,6 +62,8 @@ pub(crate) struct Select {
     pub(crate) order: Vec<OrderBy>,
     pub(crate) limit: Option<usize>,
     pub(crate) offset: Option<usize>,
+    /// The time between two samples, if it ends with `EVERY`.
+    pub(crate) every: Option<Duration>,
     /// From `$1` to the highest, the type of each that is declared or cast.
     pub(crate) parameters: Vec<Option<SqlType>>,
     pub(crate) has_subqueries: bool,

@@ -1,6 +1,7 @@
 //! The grammar of a `SELECT`, down to its conditions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_types::Error;
 use reprise_types::limits::MAX_COLUMNS;
@@ -9,7 +10,7 @@ use sqlparser::tokenizer::Token;
 
 use super::{Cursor, FromTable, Item, OrderBy, Select, SqlType, Term, whole_multiple};
 use crate::bad_query;
-use crate::limits::{MAX_JOINED_TABLES, MAX_SUBQUERIES};
+use crate::limits::{MAX_JOINED_TABLES, MAX_SUBQUERIES, SAMPLE_GAPS};
 
 impl Cursor<'_> {
     pub(super) fn statement(&mut self) -> Result<Select, Error> {
@@ -17,10 +18,38 @@ impl Cursor<'_> {
         let select = self.select()?;
         Ok(Select {
             is_explained,
+            every: self.every()?,
             parameters: self.parameters.clone(),
             has_subqueries: self.subqueries > 0,
             ..select
         })
+    }
+
+    /// A table or a column may be called `every` too.
+    fn is_at_every(&self) -> bool {
+        matches!(self.peek(), Token::Word(word) if word.keyword == Keyword::EVERY)
+            && matches!(self.peek_second(), Token::Number(..))
+    }
+
+    fn every(&mut self) -> Result<Option<Duration>, Error> {
+        if !self.is_at_every() {
+            return Ok(None);
+        }
+        self.require_keyword(Keyword::EVERY)?;
+        let [count, unit] = [(); 2].map(|()| self.parser.next_token().to_string());
+        let gap = match &*unit.to_ascii_uppercase() {
+            "MS" => count.parse().ok().map(Duration::from_millis),
+            "S" => count.parse().ok().map(Duration::from_secs),
+            _ => None,
+        };
+        let [least, most] = [
+            SAMPLE_GAPS.start().as_millis(),
+            SAMPLE_GAPS.end().as_secs().into(),
+        ];
+        let problem =
+            || format!("write a whole number after EVERY, from `{least} MS` to `{most} S`");
+        let gap = gap.filter(|it| SAMPLE_GAPS.contains(it));
+        gap.map(Some).ok_or_else(|| bad_query(problem()))
     }
 
     pub(super) fn is_at_subquery(&self) -> bool {
@@ -157,7 +186,7 @@ impl Cursor<'_> {
         let starts_clause =
             |keyword| RESERVED_FOR_TABLE_ALIAS.contains(&keyword) || is_join_kind(keyword);
         match self.peek() {
-            Token::Word(word) if starts_clause(word.keyword) => Ok(None),
+            Token::Word(word) if starts_clause(word.keyword) || self.is_at_every() => Ok(None),
             _ => Ok(self.take_name()),
         }
     }

@@ -15,6 +15,7 @@ mod needed_indexes;
 mod probes;
 mod prying;
 mod rankings;
+mod rates;
 mod refits;
 mod refusals;
 mod reports;

@@ -21,6 +21,14 @@ pub(crate) struct ViewCheck {
     queries: Vec<String>,
 }
 
+/// How the queries that have `EVERY` are judged, each of which has a position of its own.
+#[derive(Clone, Copy)]
+enum Lag {
+    Allowed,
+    /// Only they are judged, and one that is behind must have missed nothing.
+    OnlyAhead,
+}
+
 /// Those of the last update, each after its table's name.
 fn events_of(core: &Core) -> Vec<(&str, &[u8])> {
     let cache = core.cache();
@@ -39,6 +47,11 @@ impl ViewCheck {
             position: Position::default(),
             queries: Vec::new(),
         }
+    }
+
+    /// The same minor version brought both.
+    pub(crate) fn takes_samples(&self) -> bool {
+        self.delivery == EventDelivery::Once
     }
 
     pub(crate) fn asked_for(&mut self, watch: Watch) {
@@ -107,7 +120,7 @@ impl ViewCheck {
         (self.position, self.queries) = (position, queries);
         let mut verdict = Ok(());
         for history in histories {
-            verdict = self.rows_are_true(position, core, history);
+            verdict = self.rows_are_true(position, Lag::Allowed, core, history);
             if verdict.is_ok() {
                 break;
             }
@@ -117,12 +130,16 @@ impl ViewCheck {
 
     /// Whether the view has the rows that a history has at some position from `least` on.
     pub(crate) fn has_rows_of(&self, least: Position, core: &Core, history: &History) -> bool {
-        (self.rows_are_true(least.max(core.position()), core, history)).is_ok()
+        (self.rows_are_true(least.max(core.position()), Lag::Allowed, core, history)).is_ok()
     }
 
     /// Whether the view has reached `position`, or there was nothing on the way for it.
     pub(crate) fn has_had(&self, position: Position, core: &Core, history: &History) -> bool {
-        let rows = || self.rows_are_true(position, core, history);
+        let rows = || self.rows_are_true(position, Lag::Allowed, core, history);
+        let has_samples = core.cache().results().any(|it| it.sampled_at().is_some());
+        if has_samples && (self.rows_are_true(position, Lag::OnlyAhead, core, history)).is_err() {
+            return false;
+        }
         let events = || self.events_are_true(position, &self.queries, &[], false, history);
         core.position() >= position || rows().and_then(|()| events()).is_ok()
     }
@@ -143,15 +160,28 @@ impl ViewCheck {
         );
 
         let queries: Vec<String> = core.view().map(|(_, sql)| sql.to_owned()).collect();
-        self.rows_are_true(position, core, history)?;
+        self.rows_are_true(position, Lag::Allowed, core, history)?;
         self.events_are_true(position, &queries, events, missed_events, history)?;
         (self.position, self.queries) = (position, queries);
         Ok(())
     }
 
-    fn rows_are_true(&self, position: Position, core: &Core, history: &History) -> Checked {
-        let state = history.state_at(position, TrueViews)?;
+    fn rows_are_true(
+        &self,
+        position: Position,
+        lag: Lag,
+        core: &Core,
+        history: &History,
+    ) -> Checked {
+        history.state_at(position, TrueViews)?;
         for (query, sql) in core.view() {
+            let position = match (core.cache().result(sql).and_then(|it| it.sampled_at()), lag) {
+                (Some(own), Lag::Allowed) => own,
+                (Some(own), Lag::OnlyAhead) => own.max(position),
+                (None, Lag::Allowed) => position,
+                (None, Lag::OnlyAhead) => continue,
+            };
+            let state = history.state_at(position, TrueViews)?;
             let watch = &self.meanings[sql];
             let table = state.schema().table_id(&watch.table);
             let table =

@@ -181,7 +181,12 @@ impl Client {
     fn choose_watches(&mut self, count: usize, history: &History, dice: &mut Dice) -> Vec<String> {
         let (model, viewer) = (history.model(), self.core.identity().unwrap_or_default());
         let mut queries = Vec::new();
-        for watch in model.game.choose_watches(count, &model.state, viewer, dice) {
+        for mut watch in model.game.choose_watches(count, &model.state, viewer, dice) {
+            // By rolls that are not used up, so that a game's moves do not depend on them.
+            let dice = &mut Dice::new(dice.clone().number() ^ queries.len() as u64);
+            if self.view.takes_samples() && watch.can_be_sampled(&model.state) && dice.one_in(8) {
+                watch.sql += &format!(" EVERY {} MS", dice.pick(&[50, 120, 500]));
+            }
             queries.push(watch.sql.clone());
             (self.watched.entry(watch.sql.clone())).or_insert(self.core.position());
             self.view.asked_for(watch);

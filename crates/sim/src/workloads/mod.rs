@@ -189,6 +189,14 @@ pub struct Watch {
     pub finish: Option<Rc<Finish>>,
 }
 
+impl Watch {
+    /// Whether it means the same with `EVERY`. A one-off join has a row for each pair.
+    pub(crate) fn can_be_sampled(&self, state: &State) -> bool {
+        let table = (state.schema().table_id(&self.table)).map(|it| state.schema().table(it));
+        table.is_some_and(|it| !it.indexes.is_empty()) && !self.sql.contains(" JOIN ")
+    }
+}
+
 /// Makes a query's packed rows from all those that it wants.
 pub type Finish = dyn Fn(Vec<&[Value]>) -> Vec<Vec<u8>>;
 

@@ -5,6 +5,7 @@
 
 pub mod delta;
 mod rows_hash;
+pub mod sample;
 
 use std::sync::Arc;
 
@@ -216,6 +217,15 @@ pub enum ServerMessage {
     CutOff(bool),
     /// For a client that has not said hello, whenever this differs from what it was last told.
     Standing(Standing),
+    /// Brings one query that has `EVERY` to a position of its own. That may be before the view's, or after.
+    Sampled {
+        /// Which.
+        query: QueryId,
+        /// When its rows were so.
+        position: Position,
+        /// All of those rows, as [`sample::Piece`]s.
+        pieces: Bytes,
+    },
 }
 
 /// What a client that already has a connection needs, to decide whether to move to this one.
@@ -354,6 +364,8 @@ pub struct ResultShape {
 impl ResultShape {
     /// Stands in a [`Swap`] for the table of such a query. No schema has so many.
     pub const TABLE: TableId = TableId(u16::MAX);
+    /// The same for one that has `EVERY`. Its rows are in order, and have no key.
+    pub const SAMPLED_TABLE: TableId = TableId(u16::MAX - 1);
 
     /// Checks that rows of this shape can be read, and their keys worked out.
     pub fn check(&self) -> Result<(), Malformed> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_types::protocol::ResultShape;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{IndexId, Malformed, QueryId, Schema, Table, TableId, row};
+use reprise_types::{IndexId, Malformed, Position, QueryId, Schema, Table, TableId, row};
 
 use super::{Cache, CachedTable, Changes, Key, Outgrown, Row};
 
@@ -27,6 +27,26 @@ impl Cache {
         let result = self.add_queries(added).and_then(|()| self.apply(delta));
         self.changes.finish(&mut self.tables);
         result
+    }
+
+    /// Dates the queries with `EVERY` that have just been given their first rows.
+    pub(crate) fn date_first_samples(&mut self, position: Position) {
+        let sampled = self.results.values_mut().filter(|it| it.is_sampled);
+        sampled.for_each(|it| _ = it.sampled_at.get_or_insert(position));
+    }
+
+    /// Replaces the rows of one such query, as one update.
+    pub(crate) fn resample(
+        &mut self,
+        query: QueryId,
+        position: Position,
+        pieces: &[u8],
+    ) -> Result<(), Malformed> {
+        self.forget_changes();
+        let result = self.results.get_mut(&query).filter(|it| it.is_sampled);
+        result
+            .ok_or(Malformed("a sample is of a query that has no rate"))?
+            .resample(position, pieces)
     }
 
     /// Moves to another schema, before a reload. Tables that keep their name and shape keep their
@@ -84,8 +104,10 @@ impl Cache {
 
     fn add_queries(&mut self, added: &[(QueryId, TableId, &str)]) -> Result<(), Malformed> {
         for &(query, table, sql) in added {
-            if table == ResultShape::TABLE {
-                sql.clone_into(&mut self.results.entry(query).or_default().sql);
+            if [ResultShape::TABLE, ResultShape::SAMPLED_TABLE].contains(&table) {
+                let result = self.results.entry(query).or_default();
+                sql.clone_into(&mut result.sql);
+                result.is_sampled = table == ResultShape::SAMPLED_TABLE;
                 continue;
             }
             self.table_by_id(table)

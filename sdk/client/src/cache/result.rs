@@ -1,15 +1,15 @@
-//! The rows of a live query that names columns or totals. They belong to no table.
+//! The rows of a live query that names columns or totals, or has `EVERY`. They belong to no table.
 
 use std::collections::BTreeMap;
 
-use reprise_types::protocol::ResultShape;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{Data, Field, Malformed, row, wire};
+use reprise_types::protocol::{ResultShape, sample};
+use reprise_types::{Data, Field, Malformed, Position, row, wire};
 
 use super::apply::NO_SUCH_ROW;
 use crate::own_types::check_row;
 
-/// What one such query has, as of the view's position.
+/// What one such query has, as of the view's position unless it has `EVERY`.
 #[derive(Debug, Default)]
 pub struct LiveResult {
     pub(super) sql: String,
@@ -17,6 +17,9 @@ pub struct LiveResult {
     shape: Option<ResultShape>,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     pub(super) has_changed: bool,
+    /// Whether it has `EVERY`. A row's key is then its place.
+    pub(super) is_sampled: bool,
+    pub(super) sampled_at: Option<Position>,
 }
 
 impl LiveResult {
@@ -30,7 +33,7 @@ impl LiveResult {
         self.shape.as_ref().map_or(&[], |shape| &shape.columns)
     }
 
-    /// Every row, packed, in the order of their keys. Totals are one row.
+    /// Every row, packed, in the order of their keys, or the query's own if it has `EVERY`. Totals are one row.
     pub fn packed(&self) -> impl Iterator<Item = &[u8]> {
         self.rows.values().map(Vec::as_slice)
     }
@@ -48,6 +51,20 @@ impl LiveResult {
         self.has_changed
     }
 
+    /// If it has `EVERY`, when its rows were last known to be so. The view may be further on.
+    pub fn sampled_at(&self) -> Option<Position> {
+        self.sampled_at
+    }
+
+    pub(super) fn resample(&mut self, position: Position, pieces: &[u8]) -> Result<(), Malformed> {
+        let rows = sample::assemble(pieces, &Vec::from_iter(self.packed()))?;
+        (rows.iter()).try_for_each(|it| row::check(self.columns(), it))?;
+        let rows = BTreeMap::from_iter((0..).map(key_at).zip(rows.into_iter().map(<[u8]>::to_vec)));
+        self.has_changed = rows != self.rows;
+        (self.rows, self.sampled_at) = (rows, Some(position));
+        Ok(())
+    }
+
     pub(super) fn apply(&mut self, operation: Operation<'_>) -> Result<(), Malformed> {
         self.has_changed = true;
         let mut bytes = Vec::new();
@@ -56,7 +73,10 @@ impl LiveResult {
             (_, None) => return Err(Malformed("a result has rows before it has columns")),
             (Operation::Put(row), Some(ResultShape { columns, key })) => {
                 row::check(columns, row)?;
-                row::write_key(&mut bytes, columns, key, row);
+                match self.is_sampled {
+                    true => bytes = key_at(self.rows.len()),
+                    false => row::write_key(&mut bytes, columns, key, row),
+                }
                 self.rows.insert(bytes, row.to_vec());
             }
             (Operation::Patch { key, mask, values }, Some(shape)) => {
@@ -78,6 +98,10 @@ impl LiveResult {
         self.shape = Some(shape);
         Ok(())
     }
+}
+
+fn key_at(place: usize) -> Vec<u8> {
+    (place as u64).to_be_bytes().into()
 }
 
 #[cfg(test)]

@@ -187,6 +187,11 @@ impl Core {
                 self.queries.answered(request, result, outbox);
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
+            ServerMessage::Sampled {
+                query,
+                position,
+                pieces,
+            } => self.view.sampled(query, position, &pieces, outbox)?,
             ServerMessage::Spoilt(query) => self.view.spoilt.named = Some(query),
             ServerMessage::TakesHashes | ServerMessage::Speaks(_) => {
                 self.view.vouching.is_offered = true

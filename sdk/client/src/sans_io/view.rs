@@ -266,6 +266,20 @@ impl View {
         Ok(())
     }
 
+    pub(super) fn sampled(
+        &mut self,
+        query: QueryId,
+        position: Position,
+        pieces: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        if self.is_live() {
+            self.cache.resample(query, position, pieces)?;
+            self.arrive(self.position, false, outbox);
+        }
+        Ok(())
+    }
+
     /// Whether the view shows what a call that has been answered did at this position.
     pub(super) fn reach(&mut self, position: Position) -> bool {
         if self.is_live() {
@@ -439,6 +453,7 @@ impl View {
         let was_set_aside = std::mem::take(&mut self.is_set_aside);
         let cached = if was_set_aside { &[] } else { dropped };
         self.cache.update(cached, &sources, &swap.delta)?;
+        self.cache.date_first_samples(swap.position);
 
         self.queries.retain(|id, _| !dropped.contains(id));
         self.queries.extend(added);

@@ -18,6 +18,8 @@ namespace Reprise
         public string Sql;
         /// <summary>Whether it names columns or totals. Its rows then belong to no table.</summary>
         public bool HasOwnResult;
+        /// <summary>Whether it has <c>EVERY</c>. A row's key is then its place.</summary>
+        public bool IsSampled;
         /// <summary>Its table's rows as the game sees them. Null if it has no table, or the bindings lack it.</summary>
         public Mirror Mirror;
         public Layout Layout;
@@ -32,6 +34,8 @@ namespace Reprise
 
         /// <summary>Stands for the table of a query that has a result of its own.</summary>
         private const int OwnResult = 65535;
+        /// <summary>The same for one that has <c>EVERY</c>.</summary>
+        private const int Sampled = 65534;
 
         /// <summary>The schema that the rows follow.</summary>
         public Schema Schema = new Schema();
@@ -64,10 +68,11 @@ namespace Reprise
 
         public void Add(int query, int table, string sql)
         {
-            CheckQuery(sql, Schema, table == OwnResult);
+            var hasOwnResult = table == OwnResult || table == Sampled;
+            CheckQuery(sql, Schema, hasOwnResult);
             if (!sources.TryGetValue(query, out var source))
             {
-                sources[query] = source = new Source { Sql = sql, HasOwnResult = table == OwnResult };
+                sources[query] = source = new Source { Sql = sql, HasOwnResult = hasOwnResult, IsSampled = table == Sampled };
                 var isAskedFor = results.TryGetValue(sql, out source.Result);
                 if (!isAskedFor && source.HasOwnResult) source.Result = new LiveResult(sql);
             }
@@ -104,6 +109,7 @@ namespace Reprise
         {
             var source = sources[query];
             foreach (var key in source.Rows.Keys.ToList()) Write(source, key, null);
+            if (source.IsSampled) source.Result.SampledAt = null;
             sources.Remove(query);
         }
 
@@ -117,6 +123,34 @@ namespace Reprise
                 var operations = new Reader(reader.Sized());
                 while (!operations.IsAtEnd) Apply(source, operations);
             }
+        }
+
+        /// <summary>Dates the queries with <c>EVERY</c> that have just been given their first rows.</summary>
+        public void DateFirstSamples(long position)
+        {
+            foreach (var source in sources.Values.Where(it => it.IsSampled)) source.Result.SampledAt = source.Result.SampledAt ?? position;
+        }
+
+        /// <summary>Replaces the rows of a query that has <c>EVERY</c>.</summary>
+        public void Resample(int query, long position, Slice pieces)
+        {
+            var source = sources[query];
+            if (!source.IsSampled) throw RepriseException.Malformed("a sample is of a query that has no rate");
+            source.Result.SampledAt = position;
+            var rows = new List<Slice[]>();
+            for (var reader = new Reader(pieces); !reader.IsAtEnd;)
+            {
+                var head = reader.Uint();
+                if ((head & 1) == 0)
+                {
+                    rows.Add(Layout.Split(source.Table.Columns, new Slice(reader.Take(head >> 1).ToArray())));
+                    continue;
+                }
+                var run = Enumerable.Range(reader.Int(), checked((int)(head >> 1)));
+                rows.AddRange(run.Select(place => source.Rows[KeyAt(place)]));
+            }
+            var end = Math.Max(rows.Count, source.Rows.Count);
+            for (var place = 0; place < end; place++) Write(source, KeyAt(place), rows.ElementAtOrDefault(place));
         }
 
         /// <summary>Ends an update: shows the game's tables what each touched row has become.</summary>
@@ -164,7 +198,7 @@ namespace Reprise
             {
                 case Operation.Put:
                     var row = Layout.Split(source.Table.Columns, bytes);
-                    Write(source, KeyOf(source.Table, row), row);
+                    Write(source, source.IsSampled ? KeyAt(source.Rows.Count) : KeyOf(source.Table, row), row);
                     break;
                 case Operation.Patch:
                     Write(source, bytes, Patched(source.Table, source.Rows[bytes], operations));
@@ -192,8 +226,11 @@ namespace Reprise
         {
             var columns = source.Table.Columns;
             source.WholeLayout = new Layout(Enumerable.Range(0, columns.Count).ToArray());
+            source.Result.KeyAt = source.IsSampled ? KeyAt : (Func<int, Slice>)null;
             source.Result.ReadAs(DataType.StructOf(columns));
         }
+
+        private static Slice KeyAt(int place) => new Slice(BitConverter.GetBytes(place));
 
         private static Slice KeyOf(TableSchema table, Slice[] row)
         {

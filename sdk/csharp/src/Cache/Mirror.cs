@@ -44,6 +44,8 @@ namespace Reprise
         /// <summary>An update that fails leaves entries that were never shown, and so have no row.</summary>
         public IEnumerable<TRow> Rows => entries.Values.Select(entry => entry.Row).Where(row => row != null);
 
+        public TRow this[Slice key] => entries[key].Row;
+
         public RowIndex<TRow> Index(string name, Func<Writer, TRow, Writer> writeKey)
         {
             if (indexes.TryGetValue(name, out var index)) return index;

@@ -182,6 +182,7 @@ namespace Reprise
                 case NodeMessage.Closing: TurnedAway(Result.ReadError(reader)); break;
                 case NodeMessage.Nodes: ToldOfNodes(reader.List(it => it.String())); break;
                 case NodeMessage.Upgraded: Upgraded(Upgrade.Read(reader)); break;
+                case NodeMessage.Sampled: View.Sampled(reader.Int(), reader.Long(), reader.Sized()); break;
                 case NodeMessage.Spoilt: View.Spoilt.Named = reader.Int(); break;
                 case NodeMessage.TakesHashes: View.MayVouch = true; break;
                 case NodeMessage.Kept: View.Kept = Kept.Read(reader); break;

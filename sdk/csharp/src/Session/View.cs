@@ -262,6 +262,13 @@ namespace Reprise
             return IsLive || (!isStale && !IsSetAside && position <= Position);
         }
 
+        public void Sampled(int query, long position, Slice pieces)
+        {
+            if (!IsLive) return;
+            cache.Resample(query, position, pieces);
+            Arrive(Position, false);
+        }
+
         public void Subscribed(long request, Result<Swap> result, double now)
         {
             var asked = inFlight;
@@ -373,6 +380,7 @@ namespace Reprise
                 queries[asked.Add[place].Key] = asked.Add[place].Value;
             }
             cache.Apply(swap.Delta);
+            cache.DateFirstSamples(swap.Position);
             Arrive(swap.Position, missedEvents);
         }
 

@@ -60,7 +60,7 @@ namespace Reprise
     internal enum NodeMessage
     {
         Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept,
-        Speaks, Probed, CutOff, Standing,
+        Speaks, Probed, CutOff, Standing, Sampled = 16
     }
 
     /// <summary>What is in force on a connection, for everything that the node sends after it.</summary>

@@ -221,6 +221,8 @@ export class Session {
         this.view.subscribed(message.request, message.result, now);
         if (message.result instanceof RepriseError) this.#mindRefusal(message.result, now);
         return;
+      case "sampled":
+        return this.view.sampled(message.query, message.position, message.pieces);
       case "spoilt":
         this.view.spoilt.named = message.query;
         return;

@@ -272,6 +272,12 @@ export class View {
     this.#arrive(position, false);
   }
 
+  sampled(query: number, position: number, pieces: Uint8Array): void {
+    if (!this.isLive) return;
+    this.#cache.resample(query, position, pieces);
+    this.#arrive(this.position, false);
+  }
+
   /** Whether the view shows what a call that has been answered did at this position. */
   reach(position: number): boolean {
     // A node sends what a call changed before its reply, so the view had nothing to change.
@@ -389,6 +395,7 @@ export class View {
     this.#checkRising(position);
     const sources = added.map(([query, sql], place): Added => [query, tables[place] ?? -1, sql]);
     this.#cache.update(dropped, sources, delta);
+    this.#cache.dateFirstSamples(position);
     for (const query of dropped) this.#queries.delete(query);
     for (const [query, sql] of added) this.#queries.set(query, sql);
   }

@@ -120,6 +120,7 @@ export type NodeMessage =
   | { kind: "nodes"; urls: string[] }
   | { kind: "upgraded"; upgrade: Upgrade }
   | { kind: "spoilt"; query: number }
+  | { kind: "sampled"; query: number; position: number; pieces: Uint8Array }
   | { kind: "takesHashes" }
   | { kind: "kept"; kept: Kept }
   | { kind: "speaks"; minor: number; encoding: number; compression: number; node: bigint }
@@ -171,6 +172,10 @@ export function readMessage(reader: Reader): NodeMessage {
         isRefusing: reader.bool(),
         unreachable: reader.list(() => reader.bigUint()),
       };
+    case 16: {
+      const [query, position] = [reader.uint(), reader.uint()];
+      return { kind: "sampled", query, position, pieces: reader.bytes() };
+    }
     default:
       throw malformed("a message is of an unknown kind");
   }

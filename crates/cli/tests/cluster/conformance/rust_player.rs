@@ -202,6 +202,10 @@ impl Player {
                 return Ok(world.fetch(richest).await?.iter().map(show).collect());
             }
             "occupied" => return self.occupied(words.first().map(|_| number(0))).await,
+            "zones" => {
+                let sql = words[0].replace('+', " ");
+                return Ok(world.read(move |core| zones(core.cache(), &sql)).await?);
+            }
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
@@ -337,6 +341,15 @@ fn query(word: &str) -> String {
         "worths" => WORTHS.to_owned(),
         _ => "SELECT * FROM secret".to_owned(),
     }
+}
+
+fn zones(cache: &Cache, sql: &str) -> Vec<String> {
+    let Some(result) = cache.result(sql).filter(|it| it.sampled_at().is_some()) else {
+        return Vec::new();
+    };
+    let rows = result.rows::<(u32, u64)>().unwrap().into_iter();
+    let zones = rows.map(|(zone, pieces)| format!("{zone}/{pieces}"));
+    ["sampled".to_owned()].into_iter().chain(zones).collect()
 }
 
 fn results(cache: &Cache) -> Vec<String> {

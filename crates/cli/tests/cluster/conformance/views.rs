@@ -112,6 +112,45 @@ fn a_leaderboard_totals_and_named_columns_follow_the_world_across_an_upgrade_and
 }
 
 #[test]
+fn a_query_with_a_rate_keeps_its_order_across_an_upgrade_and_a_lost_node() {
+    let mut stage = Stage::with("gamut");
+    let sql = "SELECT zone, COUNT(*) AS pieces FROM piece GROUP BY zone ORDER BY pieces DESC, zone EVERY 50 MS";
+    let word = sql.replace(' ', "+");
+    place(&stage, 1, 1, 0);
+    let mut players = Player::all_at(&stage, 0, &format!("zone:1 {word}"));
+    let ask = format!("zones {word}");
+    players
+        .iter_mut()
+        .for_each(|it| it.expect(&ask, "ok sampled 1/1"));
+    let mut all_come_to = |zones: &str| {
+        for player in &mut players {
+            wait_until(zones, || player.ask(&ask) == format!("sampled {zones}"));
+        }
+    };
+
+    for (tag, zone) in [(2, 2), (3, 3), (4, 3)] {
+        place(&stage, tag, zone, 0);
+    }
+    all_come_to("3/2 1/1 2/1");
+    place(&stage, 4, 2, 0);
+    all_come_to("2/2 1/1 3/1");
+
+    let wider = bundled_module("gamut-wider").unwrap();
+    stage.publish(stage.world(), &wider).unwrap();
+    place(&stage, 1, 2, 0);
+    all_come_to("2/3 3/1");
+
+    stage.kill(0).unwrap();
+    place(&stage, 5, 1, 0);
+    all_come_to("2/3 1/1 3/1");
+
+    for player in &mut players {
+        player.ask("view zone:1");
+        player.expect(&ask, "ok");
+    }
+}
+
+#[test]
 fn a_join_keeps_to_its_partners_order_and_limit() {
     let stage = Stage::with("gamut");
     for (tag, worth) in [(1, 10), (2, 30), (3, 20)] {

@@ -1,0 +1,56 @@
+//! What a gateway and its view actor say about the queries that have `EVERY`.
+
+use reprise_limits::Principal;
+use reprise_query::{Digests, LiveQuery};
+use reprise_types::{Bytes, Error, Position};
+
+use crate::{CatalogVersion, GatewayId};
+
+/// The queries of one gateway that are due, the most overdue first. It has one such round out for a world at a time.
+#[allow(missing_docs)]
+pub struct SampleRound {
+    pub gateway: GatewayId,
+    /// No other round of that gateway has it.
+    pub number: u64,
+    pub catalog_version: CatalogVersion,
+    pub requests: Vec<SampleRequest>,
+}
+
+/// One query that is due.
+pub struct SampleRequest {
+    /// It has a rate.
+    pub query: LiveQuery,
+    /// The watcher whose turn it is to pay for the reading.
+    pub payer: Principal,
+    /// The last sample, if some watcher has that.
+    pub last: Option<(Position, Digests)>,
+    /// Whether some other has not.
+    pub wants_whole: bool,
+}
+
+/// What came of a round.
+#[allow(missing_docs)]
+pub struct Samples {
+    pub gateway: GatewayId,
+    pub number: u64,
+    pub position: Position,
+    /// For the first of its requests. There was no time for the rest, which are still due.
+    pub outcomes: Vec<SampleOutcome>,
+}
+
+/// What came of one request.
+pub enum SampleOutcome {
+    /// None of its tables has changed, or its payer has been reading too much.
+    Skipped,
+    /// It was run.
+    Taken {
+        /// Of its rows.
+        digests: Digests,
+        /// The pieces for those who have the last sample, unless this one is the same.
+        difference: Option<Bytes>,
+        /// Those for the others, if they were wanted.
+        whole: Option<Bytes>,
+    },
+    /// The rows do not allow for it now.
+    Failed(Error),
+}

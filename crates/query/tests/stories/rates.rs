@@ -1,0 +1,115 @@
+//! Queries that are live at a stated rate.
+
+use reprise_query::{Budget, Digests, LiveQuery, Sample};
+use reprise_types::protocol::sample::assemble;
+use reprise_types::{Error, Identity};
+use serde_json::json;
+
+use crate::game::{ANN, BOB, Game};
+
+const BY_CHUNK: &str = "SELECT chunk, COUNT(*) FROM location GROUP BY chunk ORDER BY chunk";
+
+fn sample(game: &Game, query: &LiveQuery, viewer: Identity) -> Result<Sample, Error> {
+    let read = (game.store.tables(), 7);
+    (game.catalog).sample(query, viewer, read, &mut { Budget::UNLIMITED })
+}
+
+#[test]
+fn a_refusal_names_a_rate_only_if_one_would_help() {
+    let game = Game::new();
+    let refusal = |sql: &str| game.catalog.live(sql, ANN).unwrap_err().message;
+
+    assert!(refusal(BY_CHUNK).contains("EVERY 500 MS"));
+    for hopeless in [
+        "SELECT AVG(x) FROM location",
+        "EXPLAIN SELECT * FROM location",
+        "SELECT * FROM secret",
+    ] {
+        assert!(!refusal(hopeless).contains("EVERY"));
+        assert!(!refusal(&format!("{hopeless} EVERY 1 S")).is_empty());
+    }
+    assert!(refusal("SELECT * FROM whisper EVERY 1 S").contains("events"));
+    for gap in [
+        "49 MS",
+        "3601 S",
+        "1.5 S",
+        "5",
+        "5 HOURS",
+        "99999999999999999999 S",
+    ] {
+        assert!(refusal(&format!("{BY_CHUNK} EVERY {gap}")).contains("from `50 MS` to `3600 S`"));
+    }
+    let once = game.catalog.query(&format!("{BY_CHUNK} EVERY 1 S"), ANN);
+    assert!(once.unwrap_err().message.contains("subscribe"));
+}
+
+#[test]
+fn every_is_still_a_name() {
+    let game = Game::new();
+    let gap = |sql| game.live(ANN, sql).sample_gap().map(|it| it.as_millis());
+
+    assert_eq!(gap("SELECT every.* FROM avatar every"), None);
+    assert_eq!(gap("SELECT * FROM avatar every 2 s"), Some(2000));
+    assert_eq!(gap("SELECT * FROM avatar every EVERY 50ms;"), Some(50));
+}
+
+#[test]
+fn no_change_finds_such_a_query_and_a_sample_sends_only_the_rows_that_differ() {
+    let mut game = Game::with_crowd(1000);
+    let query = game.live(ANN, &format!("{BY_CHUNK} EVERY 500 MS"));
+    game.feeds.open(query.clone()).unwrap();
+    let first = sample(&game, &query, ANN).unwrap();
+    let whole = first.pieces_after(&Digests::default());
+    let held = assemble(&whole, &[]).unwrap();
+
+    game.put("location", json!([0, 50, 0, 0]));
+    (10..20).for_each(|id| game.delete("location", id));
+    assert!(game.advance().is_empty());
+    let pieces = sample(&game, &query, ANN)
+        .unwrap()
+        .pieces_after(&first.digests);
+
+    let once = game.catalog.query(BY_CHUNK, ANN).unwrap();
+    let expected = once.run(game.store.tables(), Budget::UNLIMITED).unwrap();
+    assert_eq!(assemble(&pieces, &held).unwrap(), expected);
+    assert!(pieces.len() < whole.len() / 20);
+    assert!(assemble(&pieces, &held[..99]).is_err());
+    game.feeds.audit(0, &mut { isize::MAX });
+}
+
+#[test]
+fn players_share_one_only_if_no_rule_and_no_caller_can_tell_them_apart() {
+    let mut game = Game::new();
+    game.give(1, ANN, 5);
+    let is_shared = |sql: &str| {
+        let sql = format!("{sql} EVERY 1 S");
+        game.live(ANN, &sql) == game.live(BOB, &sql)
+    };
+
+    assert!(is_shared(BY_CHUNK));
+    assert!(!is_shared("SELECT MAX(worth) FROM item"));
+    assert!(!is_shared(
+        "SELECT * FROM avatar WHERE entity IN (SELECT id FROM item)"
+    ));
+    assert!(!is_shared(&format!(
+        "SELECT * FROM avatar WHERE :caller = '{ANN}'"
+    )));
+    let items = game.live(BOB, "SELECT * FROM item EVERY 1 S");
+    assert!(sample(&game, &items, BOB).unwrap().digests == Digests::default());
+}
+
+#[test]
+fn a_result_that_grows_too_large_fails_as_a_sum_that_does_not_fit_would() {
+    let mut game = Game::with_crowd(4096);
+    let query = game.live(ANN, "SELECT * FROM avatar EVERY 1 S");
+    assert!(sample(&game, &query, ANN).is_ok());
+
+    game.put("avatar", json!([4096, ""]));
+
+    assert!(sample(&game, &query, ANN).is_err_and(|it| LiveQuery::is_spoilt_by_rows(&it)));
+    assert!(
+        query
+            .load(game.store.tables(), &mut { Budget::UNLIMITED })
+            .is_err()
+    );
+}
