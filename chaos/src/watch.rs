@@ -52,6 +52,17 @@ pub(crate) fn echoes_sql(shelf: u64) -> String {
     format!("SELECT * FROM echo WHERE shelf = {shelf}")
 }
 
+/// It has the rows of [`Watch::Charms`], by way of a probe that keeps a list.
+pub(crate) fn charms_by_subquery_sql(shelf: u64) -> String {
+    let purses = format!("SELECT id FROM purse WHERE shelf = {shelf} ORDER BY coins LIMIT 1024");
+    format!("SELECT * FROM charm WHERE purse IN ({purses})")
+}
+
+/// It has those of [`Watch::Purses`], at a position of its own.
+pub(crate) fn sampled_purses_sql(shelf: u64) -> String {
+    Watch::Purses(shelf).sql() + " EVERY 100 MS"
+}
+
 /// The sum of the packed rows' hashes, so that their order does not matter.
 pub(crate) fn fingerprint(rows: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
     let hashes = (rows.into_iter()).map(|row| xxhash_rust::xxh3::xxh3_64(row.as_ref()));

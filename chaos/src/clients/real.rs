@@ -11,8 +11,8 @@ use witness::{Echo, SHELVES};
 use super::socket::Socket;
 use super::{Seat, invocation, sleep_ms};
 use crate::editions::unstamped;
-use crate::record::{Note, View, now};
-use crate::watch::{Watch, echoes_sql, fingerprint};
+use crate::record::{Note, Read, View, now};
+use crate::watch::{Watch, charms_by_subquery_sql, echoes_sql, fingerprint, sampled_purses_sql};
 
 struct Player {
     seat: Seat,
@@ -23,6 +23,8 @@ struct Player {
     unsettled: FxHashMap<Sequence, u64>,
     /// The position of the last view that was noted.
     noted: Option<u64>,
+    /// That of the last sample that was noted.
+    sampled_at: Option<u64>,
     is_changing_view: bool,
 }
 
@@ -40,9 +42,14 @@ pub(super) fn play(mut seat: Seat) {
         watches: Watch::all().map(|watch| (watch.sql(), watch)).collect(),
         unsettled: FxHashMap::default(),
         noted: None,
+        sampled_at: None,
         is_changing_view: false,
         seat,
     };
+    (player.watches).insert(
+        charms_by_subquery_sql(player.shelf),
+        Watch::Charms(player.shelf),
+    );
     while !(player.seat.is_stopping() && player.is_settled() || player.seat.is_out_of_time()) {
         if player.is_settled() {
             player.seat.note_nothing_owed();
@@ -89,7 +96,11 @@ impl Player {
             Watch::draw(random),
         ];
         let queries = watches.map(Watch::sql).into_iter();
-        let queries = queries.chain([echoes_sql(self.shelf)]).collect();
+        let queries = queries
+            .chain(
+                [echoes_sql, charms_by_subquery_sql, sampled_purses_sql].map(|it| it(self.shelf)),
+            )
+            .collect();
         self.core.change_view(ViewChange::Replace(queries));
     }
 
@@ -130,6 +141,7 @@ impl Player {
             Event::Connected { identity, .. } => self.seat.note(Note::Joined(identity)),
             Event::Updated { missed_events, .. } => {
                 self.note_view(self.echoes(), missed_events || self.noted.is_none());
+                self.note_sample();
             }
             Event::ViewChanged { result, .. } => {
                 self.is_changing_view = false;
@@ -177,6 +189,23 @@ impl Player {
             _ => None,
         };
         self.core.cache().changes().filter_map(echo).collect()
+    }
+
+    /// It is checked as a query that was asked for long ago.
+    fn note_sample(&mut self) {
+        let result = self.core.cache().result(&sampled_purses_sql(self.shelf));
+        let Some((result, position)) = result.and_then(|it| Some((it, it.sampled_at()?.0))) else {
+            return;
+        };
+        if self.sampled_at.replace(position) != Some(position) {
+            self.seat.note(Note::Read(Read {
+                asked: 0,
+                local_to: None,
+                position,
+                watch: Watch::Purses(self.shelf),
+                print: fingerprint(result.packed().map(|it| unstamped(result.columns(), it))),
+            }));
+        }
     }
 
     fn note_view(&mut self, echoes: Vec<u64>, is_reloaded: bool) {

@@ -58,6 +58,7 @@ impl<'a> Reader<'a> {
         reached("node: a read moves to a frozen view");
         let budget = permit.whole_budget(self.tables);
         let frozen = views.freeze(self.tables, permit.is_owners)?;
+        let counted = permit.begin_job();
         Ok(Effect::read_job(permit.reader, move || {
             let _counted = counted;
             read(&frozen, budget, &permit)

@@ -202,10 +202,7 @@ impl Player {
                 return Ok(world.fetch(richest).await?.iter().map(show).collect());
             }
             "occupied" => return self.occupied(words.first().map(|_| number(0))).await,
-            "zones" => {
-                let sql = words[0].replace('+', " ");
-                return Ok(world.read(move |core| zones(core.cache(), &sql)).await?);
-            }
+            "zones" => return self.zones(words[0].replace('+', " ")).await,
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
@@ -214,6 +211,10 @@ impl Player {
             _ => self.close(words.first().map_or(0, |_| number(0))).await,
         }
         Ok(Vec::new())
+    }
+
+    async fn zones(&self, sql: String) -> Answer {
+        Ok(self.world.read(move |it| zones(it.cache(), &sql)).await?)
     }
 
     async fn close(&self, bumps: u32) {
