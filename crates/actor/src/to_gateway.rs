@@ -166,6 +166,8 @@ pub enum Done {
 /// Feeds that are open, with the operations that bring each to `position`.
 pub struct Watching {
     pub position: Position,
+    /// When the rows were read, which a job may have done earlier. Those of a query with `EVERY` are still so.
+    pub read_at: Position,
     pub catalog_version: CatalogVersion,
     pub lane: LaneId,
     pub resumed: bool,

@@ -13,7 +13,9 @@ use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::protocol::{
     HeldRows, Kept, NEWEST_MINOR, ResultShape, ServerMessage, Subscribe, Swap,
 };
-use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId, WorldId, wire};
+use reprise_types::{
+    Error, ErrorCode, Identity, Position, QueryId, Schema, Table, TableId, WorldId, wire,
+};
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
@@ -105,7 +107,7 @@ impl Size {
 
 impl Source {
     /// The table that the client is told of. A result of its own is described in the delta.
-    fn announce(&self, query: QueryId, delta: &mut Vec<u8>) -> TableId {
+    fn announce(&self, query: QueryId, read_at: Position, delta: &mut Vec<u8>) -> TableId {
         let (table, result) = match self {
             Self::Table(table) => return *table,
             Self::Result(result) => (ResultShape::TABLE, result),
@@ -115,8 +117,11 @@ impl Source {
             columns: result.columns.clone(),
             key: result.indexes[0].columns.clone(),
         };
-        let mut operation = Vec::new();
-        Operation::Event(&wire::encode(&shape)).write(&mut operation);
+        let (mut description, mut operation) = (wire::encode(&shape), Vec::new());
+        if table == ResultShape::SAMPLED_TABLE {
+            wire::write(&mut description, &read_at);
+        }
+        Operation::Event(&description).write(&mut operation);
         delta::write_section(delta, query, &operation);
         table
     }
@@ -393,6 +398,7 @@ impl Gateway {
     ) -> Swap {
         let Watching {
             position,
+            read_at,
             catalog_version,
             lane,
             resumed,
@@ -426,7 +432,7 @@ impl Gateway {
         let (mut tables, mut rows) = (Vec::new(), Vec::new());
         let queries = change.add.iter().map(|(query, _)| *query);
         for ((query, &(feed, _)), mut planned) in queries.clone().zip(&feeds).zip(added) {
-            tables.push(planned.source.announce(query, &mut rows));
+            tables.push(planned.source.announce(query, read_at, &mut rows));
             if let Source::Sampled(live, subscription) = &mut planned.source {
                 let (watcher, live) = ((ticket, query), live.clone());
                 *subscription = Some(self.sampling.add(world, watcher, live, position, self.now));

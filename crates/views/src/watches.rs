@@ -393,7 +393,7 @@ impl Watches {
         };
         let restoring = Restoring::of(&watch);
         let (ticket, load) = (watch.ticket, self.plan_load(&watch, &feeds));
-        let loading = Loading::new(watch, feeds, load.past.is_some());
+        let loading = Loading::new(watch, feeds, reader.position, load.past.is_some());
 
         let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
         if let Some(rows) = (!is_for_a_job).then(inline).flatten() {
@@ -554,6 +554,7 @@ impl Watches {
                     .for_each(|it| it.0.clear());
                 Done::Watching(Ok(Watching {
                     resumed: false,
+                    read_at: loading.read_at,
                     kept,
                     has_every_event: has_events && loading.watch.resume_from > self.doubted,
                     ..self.watching(loading.feeds, join(rows, backlog), reader)
@@ -576,6 +577,7 @@ impl Watches {
     ) -> Watching {
         Watching {
             position: reader.position,
+            read_at: reader.position,
             catalog_version: reader.catalog_version,
             lane: self.lane,
             resumed: true,

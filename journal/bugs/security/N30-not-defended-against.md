@@ -50,8 +50,8 @@ The prices and surcharges below are those of [the first scheduler](../../decisio
   To let everyone pass who resumes a session would give an account to each session that one guest had left behind. A fix needs a new field in the world's sessions, or a new kind of token.
 - *A change waits while many views are closed* (`changes_pass_while_many_views_that_end_together_are_closed`). That is what is left of the last fix above. Each view's first slice is closed as its mail comes, in 1 to 3 ms, so by calculation
   200 large ones that end together take half a second. To close them all in laps would leave a crowd that has been shed costing its updates for longer, and was not tried.
-  And in a quiet world, the next change still begins all the queries with a subquery, a limit or chosen columns that *smaller* views have opened since the last one
-  (`in_a_quiet_world_the_subqueries_of_smaller_views_are_not_left_for_the_next_change_either`). No fix for that was tried.
+  In a quiet world, the next change used to begin all the queries with a subquery, a limit or chosen columns that *smaller* views had opened since the last one
+  (`in_a_quiet_world_the_subqueries_of_smaller_views_are_not_left_for_the_next_change_either`). Each is now begun in the turn that opens it, unless a job is loading some view.
 
 **No fix, or no promise broken.**
 

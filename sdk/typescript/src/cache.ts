@@ -131,13 +131,6 @@ export class Cache {
     this.#notes.forEach(settle);
   }
 
-  /** Dates the queries with `EVERY` that have just been given their first rows. */
-  dateFirstSamples(position: number): void {
-    for (const { isSampled, shown } of this.#sources.values()) {
-      if (isSampled) shown.sampledAt ??= position;
-    }
-  }
-
   /** Replaces the rows of a query that has `EVERY`, as one update. */
   resample(query: number, position: number, pieces: Uint8Array): void {
     const source = this.#sources.get(query);
@@ -306,6 +299,8 @@ function describe(source: Source, reader: Reader): void {
   const key = { name: "", columns: reader.list(() => reader.oneOf(columns)), unique: true };
   source.table = { ...UNDESCRIBED, columns, indexes: [key] };
   source.shown.schema = source.table;
+  // One that is resumed keeps its rows, and so their position.
+  if (source.isSampled) source.shown.sampledAt ??= reader.uint();
 }
 
 /** Shows what a touched row has become. One that is as it was stays the same object. */

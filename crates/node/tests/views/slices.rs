@@ -274,9 +274,8 @@ fn a_large_view_waits_for_those_that_ended_before_it_and_not_for_those_that_end_
     assert_eq!(rig.followed().len(), 20);
 }
 
-/// Part of what is left of N30. These are too costly to begin all at once, which shows when that is done.
+/// These are too costly to begin all at once, which shows when that is done.
 #[test]
-#[should_panic = "the change waits"]
 fn in_a_quiet_world_the_subqueries_of_smaller_views_are_not_left_for_the_next_change_either() {
     let mut rig = Rig::with_mischief();
     rig.log((0..1000).map(|_| note(1)));

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use reprise_actor::{FirstRows, Permit, Unloaded, Watch, is_too_costly};
 use reprise_query::{Budget, FeedChanges, FeedId, Feeds, LiveQuery, Loader, Past};
 use reprise_store::Tables;
-use reprise_types::Bytes;
 use reprise_types::probe::planted;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::protocol::{HeldRows, RowsHash};
+use reprise_types::{Bytes, Position};
 
 use crate::limits::MAX_LOAD_BACKLOG_BYTES;
 use crate::refusals::load_each;
@@ -17,6 +17,7 @@ use crate::refusals::load_each;
 pub(super) struct Loading {
     pub(super) watch: Watch,
     pub(super) feeds: Vec<FeedId>,
+    pub(super) read_at: Position,
     /// Which of them carry events that are not being resumed. Those start at the swap, however long the others take to load.
     start_late: Vec<bool>,
     /// Each feed's operations that follow its rows. `None` if there were too many.
@@ -37,7 +38,12 @@ pub(super) struct Load {
 }
 
 impl Loading {
-    pub(super) fn new(watch: Watch, feeds: Vec<FeedId>, is_resuming_events: bool) -> Self {
+    pub(super) fn new(
+        watch: Watch,
+        feeds: Vec<FeedId>,
+        read_at: Position,
+        is_resuming_events: bool,
+    ) -> Self {
         let starts_late = |it: &LiveQuery| {
             it.is_on_events() && !is_resuming_events && !planted("load-leaks-events")
         };
@@ -46,6 +52,7 @@ impl Loading {
             backlog: Some(vec![Vec::new(); feeds.len()]),
             watch,
             feeds,
+            read_at,
             is_resuming_events,
             has_waited: false,
         }

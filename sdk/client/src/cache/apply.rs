@@ -29,13 +29,7 @@ impl Cache {
         result
     }
 
-    /// Dates the queries with `EVERY` that have just been given their first rows.
-    pub(crate) fn date_first_samples(&mut self, position: Position) {
-        let sampled = self.results.values_mut().filter(|it| it.is_sampled);
-        sampled.for_each(|it| _ = it.sampled_at.get_or_insert(position));
-    }
-
-    /// Replaces the rows of one such query, as one update.
+    /// Replaces the rows of a query that has `EVERY`, as one update.
     pub(crate) fn resample(
         &mut self,
         query: QueryId,

@@ -19,7 +19,7 @@ pub struct LiveResult {
     pub(super) has_changed: bool,
     /// Whether it has `EVERY`. A row's key is then its place.
     pub(super) is_sampled: bool,
-    pub(super) sampled_at: Option<Position>,
+    sampled_at: Option<Position>,
 }
 
 impl LiveResult {
@@ -69,6 +69,11 @@ impl LiveResult {
         self.has_changed = true;
         let mut bytes = Vec::new();
         match (operation, &self.shape) {
+            (Operation::Event(described), _) if self.is_sampled => {
+                let (shape, read_at) = wire::decode(described)?;
+                self.sampled_at.get_or_insert(read_at);
+                self.describe(shape)?
+            }
             (Operation::Event(described), _) => self.describe(wire::decode(described)?)?,
             (_, None) => return Err(Malformed("a result has rows before it has columns")),
             (Operation::Put(row), Some(ResultShape { columns, key })) => {

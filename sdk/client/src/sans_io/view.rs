@@ -453,7 +453,6 @@ impl View {
         let was_set_aside = std::mem::take(&mut self.is_set_aside);
         let cached = if was_set_aside { &[] } else { dropped };
         self.cache.update(cached, &sources, &swap.delta)?;
-        self.cache.date_first_samples(swap.position);
 
         self.queries.retain(|id, _| !dropped.contains(id));
         self.queries.extend(added);

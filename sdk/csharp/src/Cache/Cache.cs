@@ -125,12 +125,6 @@ namespace Reprise
             }
         }
 
-        /// <summary>Dates the queries with <c>EVERY</c> that have just been given their first rows.</summary>
-        public void DateFirstSamples(long position)
-        {
-            foreach (var source in sources.Values.Where(it => it.IsSampled)) source.Result.SampledAt = source.Result.SampledAt ?? position;
-        }
-
         /// <summary>Replaces the rows of a query that has <c>EVERY</c>.</summary>
         public void Resample(int query, long position, Slice pieces)
         {
@@ -219,6 +213,8 @@ namespace Reprise
         {
             var columns = Field.ReadAll(reader);
             source.Table = new TableSchema { Columns = columns, Key = reader.List(it => it.Int()) };
+            // One that is resumed keeps its rows, and so their position.
+            if (source.IsSampled && source.Result.SampledAt == null) source.Result.SampledAt = reader.Long();
             DescribeResult(source);
         }
 

@@ -380,7 +380,6 @@ namespace Reprise
                 queries[asked.Add[place].Key] = asked.Add[place].Value;
             }
             cache.Apply(swap.Delta);
-            cache.DateFirstSamples(swap.Position);
             Arrive(swap.Position, missedEvents);
         }
 

@@ -395,7 +395,6 @@ export class View {
     this.#checkRising(position);
     const sources = added.map(([query, sql], place): Added => [query, tables[place] ?? -1, sql]);
     this.#cache.update(dropped, sources, delta);
-    this.#cache.dateFirstSamples(position);
     for (const query of dropped) this.#queries.delete(query);
     for (const [query, sql] of added) this.#queries.set(query, sql);
   }
