@@ -74,8 +74,9 @@ pub(super) fn meet(cluster: &Cluster, occasion: &str, number: usize, of: usize) 
     };
     let atlas = Atlas::when(cluster, "the other generators", |it| times(it).len() >= of)?;
     let last = UNIX_EPOCH + Duration::from_secs(times(&atlas).into_iter().fold(0, u64::max));
-    Ok(clock::now()
-        + (last + NOTICE)
-            .duration_since(SystemTime::now())
-            .unwrap_or_default())
+    // A generator that is slow to see the last one finds that the moment has passed.
+    Ok(match (last + NOTICE).duration_since(SystemTime::now()) {
+        Ok(left) => clock::now() + left,
+        Err(late) => clock::now() - late.duration(),
+    })
 }
