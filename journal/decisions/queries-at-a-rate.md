@@ -1,0 +1,49 @@
+# Queries at a stated rate
+
+## The problem
+
+A survey of what games ask for found nine kinds of query that could not be live at all: any `GROUP BY`, `OFFSET`, `MIN`, columns of two tables, a join of three, a limit or a count
+over a join, `LEFT JOIN`, `NOT EXISTS` and a radius. A game's only way round was to ask again and again. That runs on the world's thread, once for each player, and sends every row every time.
+
+Following each of those incrementally needs an operator of its own, with state. The rule that was missing is simpler: **whatever can be run once can be run again.**
+
+## The design
+
+A live query may end with `EVERY 500 MS`. It is planned as a one-off query, so it has the same rules and limits.
+
+| Part | Where | What it does |
+|---|---|---|
+| The feed | `query/src/live/sampling.rs` | It is an ordinary feed that no change finds. So loading, memory, lanes, upgrades and the mirror's tables need nothing new, and a change of view is still one swap with its first rows |
+| The series | `gateway/src/samples.rs` | Equal queries on a gateway share one. It has the time of its next run, and a hash of each of its last rows |
+| The round | `views/src/sampler.rs` | One job runs all that are due, over one frozen view of the mirror, and skips those whose tables have not changed |
+
+**A result is a list.** A one-off query may give the same row twice, and its order is often its point. So a sample is sent as pieces: a row, or a run of the rows that the client had.
+A watcher who lacks the last sample is sent only rows, which replace whatever it has. That one rule serves a newcomer, a resumed view and a reader who was too slow for a sample, so nothing is kept for any of them.
+
+**Each run is charged to one watcher's allowance for reading,** in turn. One who has spent it is skipped. So a costly query comes less often, and no one is closed for it.
+A result that the rows no longer allow, such as one of over 4,096 rows, ends as a sum that does not fit does.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Have the client library poll | It needs no change to the node. But 5,000 players' equal queries are run 5,000 times, on the world's thread, and all rows are sent |
+| Run it in the view actor, and send ordinary updates | The view would no longer be at one position, so promise 9 would fall for everything in it |
+| Key the rows, as other results are | A join has no key, and a leaderboard would lose its order |
+| Key each row by its place | One row that enters at the top would resend them all |
+| Keep the last rows, and not their hashes | Up to 1 MiB for each query of each guest, against 32 KiB. The hashes are keyed by the node's secret, so no player can write two rows that collide |
+| Keep the plan | It has no seal, so a flipped bit in a rule would last as long as the watcher. Each run plans from the sealed text |
+| Hold a sample until a paced view has reached it | A held message can be overtaken by a change of view that gives its id to another query. So a sample is sent at once, and may be ahead of the view |
+
+## A wrong guess
+
+The first rows were taken to be as of the swap that brings them. But a job may read them earlier, and other queries are then brought up to date by changes that this one never gets.
+The simulator found that in its twentieth seed. The result's description now ends with the position at which its rows were read.
+
+## What it does not do
+
+- **It adds nothing to what a player may ask.** Arithmetic and `LEFT JOIN` are still an administrator's, and no one has `EXISTS` or a subquery with totals. So four shapes of the `queries` benchmark are refused even with a rate.
+  Reports were not written to keep hidden rows out of their cost, so giving them to players needs the tests of secrecy first.
+- A result's position rises on one connection. After a move to a node that is behind, it can go back by that node's lag.
+- Each gateway runs its own series, so a node with four runs a shared query four times.
+- The first sample after a load sends all the rows again, since the load's hashes are not kept.
