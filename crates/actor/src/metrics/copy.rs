@@ -188,6 +188,10 @@ impl CopyMeter {
     }
 
     /// Why it is not serving, if it is not.
+    pub(super) fn is_being_rebuilt(&self) -> bool {
+        (lock(&self.status).as_ref()).is_some_and(|it| it.is_being_rebuilt)
+    }
+
     pub(super) fn refusal(&self) -> Option<String> {
         match &*lock(&self.status) {
             Some(status) => status.refusal.as_ref().map(|error| error.message.clone()),
