@@ -12,7 +12,7 @@ use reprise_actor::{
 };
 use reprise_query::{Catalog, ChangeLog, Digests};
 use reprise_store::Tables;
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::{Moment, Position, TableId};
 
 use super::Place;
@@ -48,7 +48,7 @@ impl LastChanges {
             return true;
         };
         let has_changed = |table| changed.get(&table).unwrap_or(noted_since) > last;
-        request.query.tables().any(has_changed) && !planted("sample-misses-changes")
+        request.query.tables().any(has_changed)
     }
 }
 
