@@ -18,6 +18,7 @@ mod recorder;
 mod refusals;
 mod resumes;
 mod rows;
+mod sampler;
 mod unindexed;
 mod watches;
 
@@ -154,6 +155,7 @@ impl Actor for ViewActor {
         self.take_news(now.steady, effects);
         if let Some(following) = &mut self.following {
             following.follow_queued(now.steady, effects);
+            following.bind_new(now.steady, effects);
             following.poll_lanes(!self.deferred.is_empty(), now.steady, effects);
             following.end_turn(effects);
         }

@@ -200,6 +200,11 @@ impl Core {
                 self.queries.answered(request, result, outbox);
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
+            ServerMessage::Sampled {
+                query,
+                position,
+                pieces,
+            } => self.view.sampled(query, position, &pieces, outbox)?,
             ServerMessage::Spoilt(query) => self.view.spoilt.named = Some(query),
             ServerMessage::TakesHashes => self.view.vouching.is_offered = true,
             ServerMessage::Kept(kept) => self.view.vouching.kept = kept,

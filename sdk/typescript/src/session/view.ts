@@ -300,6 +300,12 @@ export class View {
     this.#arrive(position, false);
   }
 
+  sampled(query: number, position: number, pieces: Uint8Array): void {
+    if (!this.isLive) return;
+    this.#cache.resample(query, position, pieces);
+    this.#arrive(this.position, false);
+  }
+
   /** Whether the view shows what a call that has been answered did at this position. */
   reach(position: number): boolean {
     // A node sends what a call changed before its reply, so the view had nothing to change.
