@@ -278,6 +278,8 @@ features! {
     /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
     /// live world can be held still for a restore that is to replace it.
     records_restores: 8,
+    /// The directory's primary passes on the question whether a world has started, and the answer.
+    relays_starts: 8,
 
     // The archive.
 

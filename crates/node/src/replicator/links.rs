@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Done, Effect, Now, Report, ToGateway};
+use reprise_actor::{Effect, Now, Report, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
@@ -278,8 +278,8 @@ impl Replicator {
             Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
             Body::Closed(closure) => self.on_closure(closure),
             Body::Deleting => self.tell_fleet(FleetEvent::DeletionHeard, now, effects),
-            Body::Started(world) => self.end_wait_for(world, || Done::Started, effects),
-            Body::Unfillable(world) => self.end_wait_for(world, || Done::Unfillable, effects),
+            Body::Started(world) => self.on_start_told(world, false, effects),
+            Body::Unfillable(world) => self.on_start_told(world, true, effects),
             Body::NodeReport(node_report) => self.tell_fleet(
                 FleetEvent::PeerReport(from, Box::new(node_report)),
                 now,

@@ -185,6 +185,7 @@ impl Actor for Replicator {
         self.send_news(now, effects);
         self.take_turns(now, effects);
         self.prune_requests(now.steady);
+        self.relay_questions(effects);
         self.review_wanted_links(now, effects);
         self.shard.writes.issue(now.steady, effects);
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);

@@ -124,15 +124,7 @@ impl Simulation {
             (usual.message_bytes, usual.uncommitted_bytes);
         (tuning.messages_in_flight, tuning.check_interval) =
             (usual.messages_in_flight, BATCH_INTERVAL);
-        self.settings.has_quotas = false;
-        self.gather()?;
-        self.play()?;
-        self.callers.iter_mut().for_each(|it| it.set_idle(true));
-        let mut learners = self.settings.node_ids();
-        let bystander = learners.find(|it| !self.voters(WorldId::DIRECTORY).contains(it));
-        let bystander = bystander.expect("three of six nodes vote");
-        self.drain(bystander)?;
-        self.until_settled()?;
+        let bystander = self.play_beside_a_bystander()?;
 
         let (began, asked) = (self.now(), self.leading_voter(WorldId::DIRECTORY));
         let mut heard = BTreeSet::new();
@@ -168,6 +160,44 @@ impl Simulation {
             it.position_at(bystander, WorldId::DIRECTORY) >= last
         })?;
         self.finish()
+    }
+
+    /// The asker has no copy of any world, and so has links only to the directory's voters.
+    pub(super) fn worlds_are_asked_for_from_afar(&mut self) -> Checked {
+        self.settings.tuning.node_lost = ms(3000);
+        let asker = self.play_beside_a_bystander()?;
+        self.glance_until("the asker to drop its links", |it| {
+            it.machines[asker.0 as usize - 1].reaches.len() == 3
+        })?;
+
+        for name in (0..4).map(|it| format!("far-{it}")) {
+            let kind = RequestKind::Fleet(FleetRequest::CreateWorld);
+            self.ask_as_operator(asker, kind, name);
+            self.run_for(ms(1000))?;
+        }
+        // Had no answer come, it would have asked the voters itself by now.
+        self.run_for(ms(1000))?;
+        let peers = &self.machine(asker).reaches;
+        require!(
+            Promise::Upkeep,
+            peers.len() == 3,
+            "node {asker} has made links just to ask for worlds, and reaches {peers:?}"
+        );
+        self.finish()
+    }
+
+    /// Returns a node that has no part in any world, and is given none.
+    fn play_beside_a_bystander(&mut self) -> Checked<NodeId> {
+        self.settings.has_quotas = false;
+        self.gather()?;
+        self.play()?;
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
+        let mut learners = self.settings.node_ids();
+        let bystander = learners.find(|it| !self.voters(WorldId::DIRECTORY).contains(it));
+        let bystander = bystander.expect("three of six nodes vote");
+        self.drain(bystander)?;
+        self.until_settled()?;
+        Ok(bystander)
     }
 
     fn play_beside_sleepers(&mut self) -> Checked<WorldId> {
