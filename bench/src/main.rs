@@ -83,6 +83,10 @@ enum Scenario {
     Hostile(scenarios::hostile::Plan),
     /// The busy world at twice the pace that it can take, with some clients not reading
     Overload,
+    /// A world whose nodes have 80% and 60% of the packets that they need, and a fleet that is squeezed. It needs root
+    Squeeze(scenarios::full_network::squeeze::Plan),
+    /// A fleet to which twice as many players come as fit, and which then grows and restarts. It needs root
+    Surge(scenarios::full_network::surge::Plan),
     /// The bank: 64 connections with 40 transfers each in flight, and the same on other databases
     Transfer(scenarios::transfer::Plan),
     /// Lanternfall with live figures, until Ctrl-C
@@ -219,12 +223,8 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
         Scenario::FleetCapacity(plan) => {
             measure(|options, seed| plan.run(options, seed), options, seed)
         }
-        Scenario::IdleFleet(plan) => {
-            measure(|options, seed| plan.run(options, seed), options, seed)
-        }
-        Scenario::LaunchNight(plan) => {
-            measure(|options, seed| plan.run(options, seed), options, seed)
-        }
+        Scenario::IdleFleet(it) => measure(|options, seed| it.run(options, seed), options, seed),
+        Scenario::LaunchNight(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, options, seed),
         Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, options, seed),
         Scenario::LargeModule => measure(scenarios::large_module::run, options, seed),
@@ -243,6 +243,8 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
             seed,
         ),
         Scenario::Overload => measure(scenarios::overload::run, options, seed),
+        Scenario::Squeeze(plan) => measure(|options, seed| plan.run(options, seed), options, seed),
+        Scenario::Surge(plan) => measure(|options, seed| plan.run(options, seed), options, seed),
         Scenario::Transfer(plan) => measure(
             |options, seed| scenarios::transfer::run(&plan, options, seed),
             options,

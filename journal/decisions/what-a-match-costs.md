@@ -78,7 +78,8 @@ A template of 3 MB cost 450 ms in an earlier study, so a game with such template
 In the quietest run, at 30 a second, the median node paid 3.8 ms for each match, which is a ninth of a core.
 
 - A node has a part in about one match in nine, as a voter or as the one that is asked, and each part is still many wakings.
-- Every node still runs both rules, and a creation weighs every node. Every view is still audited for 128 KiB. The directory's executors are 27 of the 154 ms.
+- Every node still runs both rules, and a creation weighs every node. Every view is still audited for 128 KiB. The directory's executors are 27 of the 154 ms, and the audit's functions lead their profile.
+  Auditing less was not tried, since a flipped bit would then go unseen for longer.
 - A match's primary links to the template's voters, so those three are linked to all. By count that is about half of the packets at 10 a second, and it does not grow with the rate.
 - The idle fleet takes about two cores, nearly all for pings. At 10 a second that is as much as the matches.
 

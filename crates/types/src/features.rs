@@ -280,6 +280,8 @@ features! {
     records_restores: 8,
     /// The directory's primary passes on the question whether a world has started, and the answer.
     relays_starts: 8,
+    /// A primary tells a voter that has lost its copies which of its worlds are played.
+    played_copies_are_made_first: 8,
 
     // The archive.
 

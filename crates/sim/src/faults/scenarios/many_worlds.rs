@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reprise_directory as directory;
 use reprise_node::{FleetRequest, RequestKind, Tuning};
-use reprise_types::{NodeId, WorldId};
+use reprise_types::{NodeId, Position, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
@@ -72,6 +72,111 @@ impl Simulation {
         self.settings.review_time = Duration::ZERO;
         self.switch_on(dead)?;
         self.finish()
+    }
+
+    /// The played world is repaired ahead of the sleepers, and so bears the death of one more machine.
+    pub(super) fn zone_is_lost_and_then_a_machine(&mut self) -> Checked {
+        let world = self.play_in_zones()?;
+        let [_, dead, away] = self.cast(world);
+        let zone = self.zone_of(away);
+        zone.iter().for_each(|&node| self.switch_off(node));
+        self.until_repaired(world, away)?;
+        let placements = directory::placements(self.directory());
+        let repaired = placements
+            .filter(|it| it.order > 0 && it.is_settled())
+            .count();
+        require!(
+            Promise::Upkeep,
+            repaired < SLEEPERS / 2,
+            "{repaired} worlds are repaired before the one that is played"
+        );
+
+        self.play_until(world, "every world to be repaired", |it| {
+            it.have_all_left(&zone)
+        })?;
+        self.switch_off(dead);
+        self.run_for(ms(500))?;
+        self.until_served(world)?;
+        (zone.into_iter().chain([dead])).try_for_each(|it| self.switch_on(it))?;
+        self.finish()
+    }
+
+    /// Every world has just moved, and a new fleet controller takes each for young. They are spread again all the same.
+    pub(super) fn zone_returns_and_another_is_lost(&mut self) -> Checked {
+        let world = self.play_in_zones()?;
+        let [_, first, second] = self.cast(world).map(|it| self.zone_of(it));
+        first.iter().for_each(|&node| self.switch_off(node));
+        self.play_until(world, "every world to be repaired", |it| {
+            it.have_all_left(&first)
+        })?;
+
+        self.inflict(
+            Fault::Stop(Ending::Crash),
+            self.leading_voter(WorldId::DIRECTORY),
+            self.now(),
+        );
+        first.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.play_until(world, "every world to be in three zones", |it| {
+            directory::worlds_sharing_a_zone(it.directory()) == 0
+        })?;
+        self.until_settled()?;
+
+        second.iter().for_each(|&node| self.switch_off(node));
+        self.play_until(world, "every world to go on without that zone", |it| {
+            let mut voters = directory::placements(it.directory()).flat_map(|it| it.seating.voters);
+            voters.all(|it| !second.contains(&it))
+        })?;
+        second.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.finish()
+    }
+
+    /// Its copies are made a few at a time, the played world's first, and its peers' players hardly notice.
+    pub(super) fn node_returns_empty_beside_many_sleepers(&mut self) -> Checked {
+        self.settings.tuning.moves_per_node = 1;
+        let world = self.play_beside_sleepers()?;
+        let [.., wiped] = self.cast(world);
+        self.settings.review_time = REVIEW_TIME / 3;
+        self.inflict(Fault::Wipe, wiped, self.now());
+        let games = |it: &Self| Vec::from_iter(it.checker.worlds().skip(1).map(|it| it.0));
+        let is_made = |it: &Self, world| it.position_at(wiped, world) > Some(Position(0));
+        let is_begun = |it: &Self, world| it.checker.ledger.holds(wiped, world);
+        self.until("the empty disk to be seen", |it| !is_begun(it, world))?;
+        let deadline = self.now() + TIMEOUT * 2;
+        while !games(self).into_iter().all(|it| is_made(self, it)) {
+            let under_way = games(self).into_iter();
+            let under_way = under_way
+                .filter(|&it| is_begun(self, it) && !is_made(self, it))
+                .count();
+            require!(
+                Promise::Upkeep,
+                under_way < SLEEPERS / 4 && self.now() < deadline,
+                "node {wiped} is making {under_way} copies"
+            );
+            self.require_prompt_service(world)?;
+        }
+        self.settings.review_time = Duration::ZERO;
+        self.finish()
+    }
+
+    fn play_in_zones(&mut self) -> Checked<WorldId> {
+        self.settings.zones = 3;
+        let tuning = &mut self.settings.tuning;
+        (tuning.repair_grace, tuning.settling_time) = (ms(4000), ms(120_000));
+        tuning.moves_per_node = 1;
+        self.play_beside_sleepers_that_may_move()
+    }
+
+    fn zone_of(&self, node: NodeId) -> Vec<NodeId> {
+        let nodes = self.settings.node_ids();
+        nodes.filter(|it| it.0 % 3 == node.0 % 3).collect()
+    }
+
+    /// Whether every world has three voters, and none of these.
+    fn have_all_left(&self, nodes: &[NodeId]) -> bool {
+        directory::placements(self.directory()).all(|it| {
+            let voters = &it.seating.voters;
+            it.is_settled() && voters.len() == 3 && !nodes.iter().any(|it| voters.contains(it))
+        })
     }
 
     /// A node is ready long before each copy has had its turn to wake, but not while any lacks its snapshot.
@@ -201,10 +306,18 @@ impl Simulation {
     }
 
     fn play_beside_sleepers(&mut self) -> Checked<WorldId> {
+        self.settings.tuning.repair_grace = ms(3_600_000);
+        self.play_beside_sleepers_that_may_move()
+    }
+
+    fn play_beside_sleepers_that_may_move(&mut self) -> Checked<WorldId> {
         let tuning = &mut self.settings.tuning;
-        (tuning.sleep_after, tuning.repair_grace) = (Some(ms(500)), ms(3_600_000));
+        tuning.sleep_after = Some(ms(500));
         tuning.reviews_per_poll = 2;
         self.settings.has_quotas = false;
+        if self.settings.nodes > 3 {
+            self.gather()?;
+        }
         let world = self.play()?;
         self.callers.iter_mut().for_each(|it| it.set_idle(true));
         self.until_whole()?;
@@ -214,17 +327,22 @@ impl Simulation {
                 self.run_for(ms(20))?;
             }
         }
-        let sleepers = |it: &Self, node: NodeId| {
-            let worlds = directory::placements(it.directory()).map(|it| it.world);
-            let is_asleep = |&world: &WorldId| {
-                it.copy(node, world).is_none() && it.position_at(node, world).is_some()
-            };
-            worlds.filter(is_asleep).count()
-        };
-        self.glance_until("the new worlds to sleep", |it| {
-            (it.settings.node_ids()).all(|node| sleepers(it, node) >= SLEEPERS)
-        })?;
+        self.until_asleep(world)?;
         Ok(world)
+    }
+
+    /// Until every copy sleeps, but for this world's and the directory's.
+    fn until_asleep(&mut self, played: WorldId) -> Checked {
+        self.glance_until("the other worlds to sleep", |it| {
+            let sleepers = directory::placements(it.directory()).filter(|placement| {
+                let is_asleep = |&node: &NodeId| {
+                    let world = placement.world;
+                    it.copy(node, world).is_none() && it.position_at(node, world).is_some()
+                };
+                placement.world != played && placement.goal.iter().all(is_asleep)
+            });
+            sleepers.count() >= SLEEPERS
+        })
     }
 
     /// For a condition that costs too much to test after every event.
@@ -239,17 +357,19 @@ impl Simulation {
         goal: &str,
         is_done: impl Fn(&Self) -> bool,
     ) -> Checked {
-        self.repeat_until(goal, is_done, |it| {
-            let began = it.now();
-            it.until_served(world)?;
-            let wait = it.now().since(began);
-            require!(
-                Promise::Progress,
-                wait < LONGEST_WAIT,
-                "players wait {wait:?} beside sleeping worlds"
-            );
-            Ok(())
-        })
+        self.repeat_until(goal, is_done, |it| it.require_prompt_service(world))
+    }
+
+    fn require_prompt_service(&mut self, world: WorldId) -> Checked {
+        let began = self.now();
+        self.until_served(world)?;
+        let wait = self.now().since(began);
+        require!(
+            Promise::Progress,
+            wait < LONGEST_WAIT,
+            "players wait {wait:?} beside sleeping worlds"
+        );
+        Ok(())
     }
 
     fn repeat_until(
