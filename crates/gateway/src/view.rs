@@ -10,11 +10,16 @@ use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::protocol::{HeldRows, Kept, ResultShape, ServerMessage, Subscribe, Swap};
-use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId, WorldId, wire};
+use reprise_types::protocol::{
+    HeldRows, Kept, NEWEST_MINOR, ResultShape, ServerMessage, Subscribe, Swap,
+};
+use reprise_types::{
+    Error, ErrorCode, Identity, Position, QueryId, Schema, Table, TableId, WorldId, wire,
+};
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
+use super::samples::Subscription;
 use super::world_route::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
@@ -61,13 +66,18 @@ enum Source {
     Table(TableId),
     /// It names columns or totals.
     Result(Arc<Table>),
+    /// It has `EVERY`. Once it is in the view, it has a subscription too.
+    Sampled(LiveQuery, Option<Subscription>),
 }
 
 impl Planned {
     fn of(query: &LiveQuery) -> Self {
         let result = query.result().cloned();
         Self {
-            source: result.map_or(Source::Table(query.table()), Source::Result),
+            source: match query.sample_gap() {
+                Some(_) => Source::Sampled(query.clone(), None),
+                None => result.map_or(Source::Table(query.table()), Source::Result),
+            },
             size: Size::of(query),
         }
     }
@@ -97,20 +107,28 @@ impl Size {
 
 impl Source {
     /// The table that the client is told of. A result of its own is described in the delta.
-    fn announce(&self, query: QueryId, delta: &mut Vec<u8>) -> TableId {
-        let result = match self {
+    fn announce(&self, query: QueryId, read_at: Position, delta: &mut Vec<u8>) -> TableId {
+        let (table, result) = match self {
             Self::Table(table) => return *table,
-            Self::Result(result) => result,
+            Self::Result(result) => (ResultShape::TABLE, result),
+            Self::Sampled(query, _) => (ResultShape::SAMPLED_TABLE, result_of(query)),
         };
         let shape = ResultShape {
             columns: result.columns.clone(),
             key: result.indexes[0].columns.clone(),
         };
-        let mut operation = Vec::new();
-        Operation::Event(&wire::encode(&shape)).write(&mut operation);
+        let (mut description, mut operation) = (wire::encode(&shape), Vec::new());
+        if table == ResultShape::SAMPLED_TABLE {
+            wire::write(&mut description, &read_at);
+        }
+        Operation::Event(&description).write(&mut operation);
         delta::write_section(delta, query, &operation);
-        ResultShape::TABLE
+        table
     }
+}
+
+fn result_of(sampled: &LiveQuery) -> &Arc<Table> {
+    sampled.result().expect("it has a rate")
 }
 
 impl View {
@@ -118,6 +136,7 @@ impl View {
         match &self.queries[&query].1.source {
             Source::Table(table) => schema.table(*table),
             Source::Result(result) => result,
+            Source::Sampled(query, _) => result_of(query),
         }
     }
 
@@ -260,7 +279,7 @@ impl Gateway {
     }
 
     pub(super) fn plan_view_change(&mut self, slot: usize) {
-        let ticket = self.connections[slot].ticket;
+        let (ticket, minor) = (self.connections[slot].ticket, self.connections[slot].minor);
         let player = self.connections[slot].player();
         let (world, viewer, view) = (player.world, player.identity, &mut player.view);
         let (Some(mut draft), Some((change, held))) = (view.draft.take(), view.changes.front())
@@ -271,6 +290,13 @@ impl Gateway {
         let catalog = (route.catalog.as_deref()).expect("a world with players has a module");
 
         match draft.extend(change, (catalog, viewer), &mut self.planning) {
+            Ok(true)
+                if minor < NEWEST_MINOR
+                    && draft.queries.iter().any(|it| it.sample_gap().is_some()) =>
+            {
+                let error = ErrorCode::BadQuery.because("EVERY needs a newer client");
+                self.on_watching(world, ticket, Err(error));
+            }
             Ok(true) => {
                 view.adding = draft.queries.iter().map(Planned::of).collect();
                 let awaited = Awaited::new(&self.process.unsent, player.principal);
@@ -372,6 +398,7 @@ impl Gateway {
     ) -> Swap {
         let Watching {
             position,
+            read_at,
             catalog_version,
             lane,
             resumed,
@@ -404,8 +431,12 @@ impl Gateway {
         let added = std::mem::take(&mut view.adding);
         let (mut tables, mut rows) = (Vec::new(), Vec::new());
         let queries = change.add.iter().map(|(query, _)| *query);
-        for ((query, &(feed, _)), planned) in queries.clone().zip(&feeds).zip(added) {
-            tables.push(planned.source.announce(query, &mut rows));
+        for ((query, &(feed, _)), mut planned) in queries.clone().zip(&feeds).zip(added) {
+            tables.push(planned.source.announce(query, read_at, &mut rows));
+            if let Source::Sampled(live, subscription) = &mut planned.source {
+                let (watcher, live) = ((ticket, query), live.clone());
+                *subscription = Some(self.sampling.add(world, watcher, live, position, self.now));
+            }
             view.queries.insert(query, (feed, planned));
             watchers.add(feed, Watcher { slot, query });
         }
