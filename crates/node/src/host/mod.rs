@@ -6,6 +6,7 @@
 pub(crate) mod abandonments;
 pub(crate) mod activity;
 pub(crate) mod backlog;
+pub(crate) mod check_turns;
 pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;

@@ -10,13 +10,13 @@ use reprise_types::input::{Action, Input, Keyed, Origin};
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::activity::Activity;
+use crate::host::check_turns::CheckTurns;
 use crate::host::clock::WorldClock;
 use crate::host::directory_batches::DirectoryBatches;
 use crate::host::directory_news::NewsQueue;
 use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
-use crate::state::snapshot_check::CheckTurns;
 
 pub(crate) struct ShardState {
     pub writes: Writes,

@@ -3,8 +3,6 @@
 //! A node is not ready until each copy has shown that. Waking does, but it builds the rows and the module's instance,
 //! and its comparison of hashes wakes the other copies. Reading the snapshot against its checksums costs far less.
 
-use std::sync::Arc;
-
 use reprise_actor::Pending;
 use reprise_snapshot::{self as snapshot, Proof, Snapshot};
 use reprise_types::probe::reached;
@@ -14,7 +12,7 @@ use reprise_wal::Folder;
 use super::Sources;
 use super::need::Need;
 use crate::host::context::Context;
-use crate::limits::{MAX_SNAPSHOT_CHECKS, SNAPSHOT_CHECK_GAP, SNAPSHOT_CHECK_PARTS};
+use crate::limits::SNAPSHOT_CHECK_PARTS;
 
 /// A snapshot, and how many of its parts have been read.
 type Read = (Snapshot, u32);
@@ -29,28 +27,6 @@ pub(crate) enum SnapshotCheck {
     Passed,
     /// The copy's next waking finds out why, reports it and mends it.
     Failed,
-}
-
-/// The turns that one node's checks take, so that they never fill the threads that load worlds for players.
-pub(crate) struct CheckTurns {
-    next_at: Moment,
-    /// Held by each job that is under way.
-    jobs: Arc<()>,
-}
-
-impl CheckTurns {
-    pub(crate) fn new(now: Moment) -> Self {
-        Self {
-            next_at: now,
-            jobs: Arc::default(),
-        }
-    }
-
-    fn book(&mut self, now: Moment) -> Moment {
-        let turn = self.next_at.max(now);
-        self.next_at = turn + SNAPSHOT_CHECK_GAP;
-        turn
-    }
 }
 
 impl SnapshotCheck {
@@ -85,11 +61,10 @@ impl SnapshotCheck {
     }
 
     fn read_on(read: Option<Read>, context: &mut Context<'_>) -> Self {
-        let jobs = &context.shard.check_turns.jobs;
-        if Arc::strong_count(jobs) > MAX_SNAPSHOT_CHECKS {
+        let Some(counted) = context.shard.check_turns.begin_job() else {
             return Self::wait(read, context);
-        }
-        let (counted, folder, world) = (jobs.clone(), context.folder(), context.world);
+        };
+        let (folder, world) = (context.folder(), context.world);
         Self::Reading(context.spawn("check a snapshot", move || {
             let _counted = counted;
             read_parts(&*folder, world, read)
