@@ -85,6 +85,8 @@ enum Scenario {
     Hostile(scenarios::hostile::Plan),
     /// The busy world at twice the pace that it can take, with some clients not reading
     Overload,
+    /// Players of all three clients behind distant and lossy links. It needs root, Node and Mono
+    FarPlayers,
     /// A world whose nodes have 80% and 60% of the packets that they need, and a fleet that is squeezed. It needs root
     Squeeze(scenarios::full_network::squeeze::Plan),
     /// A fleet to which twice as many players come as fit, and which then grows and restarts. It needs root
@@ -243,6 +245,7 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
             options,
             seed,
         ),
+        Scenario::FarPlayers => measure(scenarios::far_players::run, options, seed),
         Scenario::Overload => measure(scenarios::overload::run, options, seed),
         Scenario::Squeeze(plan) => measure(|options, seed| plan.run(options, seed), options, seed),
         Scenario::Surge(plan) => measure(|options, seed| plan.run(options, seed), options, seed),

@@ -7,6 +7,7 @@ pub(crate) mod capacity;
 pub(crate) mod crossing;
 pub(crate) mod crowd;
 pub(crate) mod failover;
+pub(crate) mod far_players;
 pub(crate) mod fleet;
 pub(crate) mod full_network;
 pub(crate) mod hostile;
