@@ -53,6 +53,7 @@ struct Figures {
     views_refused: usize,
     calls_refused: usize,
     watchers_closed: u32,
+    reconnects: u32,
     views_us: f64,
     node_us: f64,
     mb: f64,
@@ -170,6 +171,7 @@ fn report(
             ("views_refused", it.views_refused.into()),
             ("calls_refused", it.calls_refused.into()),
             ("closed", it.watchers_closed.into()),
+            ("reconnects", it.reconnects.into()),
         ];
         report.add_row("by_shape", row);
     }
@@ -236,6 +238,7 @@ fn measure(
         views_refused: trial.notes.refusals.len(),
         calls_refused: refused_early + refused,
         watchers_closed: trial.notes.losses,
+        reconnects: trial.notes.reconnects,
         views_us: micros(after.views_s - before.views_s),
         node_us: micros(after.node_s - before.node_s),
         mb: (after.resident_bytes - empty.resident_bytes) / 1e6,
@@ -265,7 +268,7 @@ impl<'a> Trial<'a> {
             tables,
         };
         trial.wait_until("the seats", |it| it.seated == watchers)?;
-        trial.notes.losses = 0;
+        (trial.notes.losses, trial.notes.reconnects) = (0, 0);
         Ok(trial)
     }
 
