@@ -48,6 +48,31 @@ What a probe keeps has a seal. A list's is a sum from which each place is taken 
 | Boundaries of ranges in the R-tree, for ranks | It would find the right feeds, but once for each row. Under a job that is 1,250 for each change, where a ladder has one pass for the batch |
 | A side chain that vetoes rows, for `NOT IN` | Not needed. The plain query that it comes to was always cheap, since nearly every test of it leads to an update, and the budget for idle work covers the rest. Only the allowance was wrong |
 
+## What it bought
+
+Microseconds of live queries for an action, at 5,000 watchers, from `./x bench queries`. These are single runs of the two engines side by side, built without LTO, on a machine at a load of about 100, where many clients reconnected. They show ratios, and are not figures to quote. No answer was wrong.
+
+| Shape | Before | After |
+|---|---|---|
+| A box that follows me, and in a crowd | 178, 302 | 105, 211 |
+| Fog | 263 | 125 |
+| Three and four nested subqueries | 218, 255 | 70, 66 |
+| My guild | 215 | 151 |
+| My rank, and under a job that resets them | 435, 1,006 | 58, 414 |
+| My rivals | 1,070 | 159 |
+| Friends' top ten | 1,770 | 91 |
+| A market's page | 492 | 60 |
+| A chat, my chats, and without those I block | 70, 3,933, 1,159 | 11, 522, 109 |
+| Quests that I have not done | 4,872 refused | 43 |
+| A join that follows me | 273 | 227 |
+| A plain box, as a control | 30 | 31 |
+
+**The targets are missed.** Sixteen shapes take over 33 µs, where four may, and the worst takes 522, where 200 was the aim.
+What is left is mostly cache misses. A following box spends 28% reading its strips, 15% passing on, 11% matching, 10% on anchors and seals, and 6% planning.
+
+**One shape got worse.** With ten times the rows, "my chats" closed 3,485 watchers, where the old engine closed none. The likely cause is that a list with spares read far back through all channels.
+So the first rows under up to 32 values are now read for each value and merged. A test holds that to a few rows, but the benchmark has not confirmed the cure.
+
 ## Two faults that came to light
 
 - **Views that waited to be resumed counted as running jobs.** Each held a permit, and jobs were counted by permits. So with 256 waiting after a failover, every view that needed a job was refused as one of too many large queries.

@@ -3,9 +3,9 @@
 use reprise_store::Tables;
 use reprise_types::{Error, Schema, TableId};
 
-use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top};
+use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top, ValueSet};
 use crate::Budget;
-use crate::limits::{MAX_PARTIAL_ORDER_KEYS, THIN_STRIP_FACTOR};
+use crate::limits::{MAX_MERGED_RANGES, MAX_PARTIAL_ORDER_KEYS, THIN_STRIP_FACTOR};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Selection {
@@ -191,6 +191,14 @@ impl Selection {
         tables: &'a Tables,
         budget: &mut Budget,
     ) -> Result<Vec<RowRef<'a>>, Error> {
+        if let Some(parts) = self.ordered_parts(tables.schema(), top) {
+            let mut rows = Vec::new();
+            for part in parts {
+                rows.append(&mut part.read_first(count, top, tables, budget)?);
+            }
+            top.keep_first(count, &mut rows);
+            return Ok(rows);
+        }
         let (access, keys) = self.access_in_order(tables.schema(), top);
         if keys.len() == top.order.len() {
             return self.read_up_to(count, &access, tables, budget);
@@ -213,6 +221,36 @@ impl Selection {
         }))?;
         top.keep_first(count, &mut rows);
         Ok(rows)
+    }
+
+    /// A selection for each value of its one short list, if an index gives the rows of each in order. The last lines of
+    /// five channels are among the last lines of each, however long ago those were said.
+    fn ordered_parts(&self, schema: &Schema, top: &Top) -> Option<Vec<Self>> {
+        let conjuncts = self.filter.conjuncts();
+        let mut lists = conjuncts
+            .iter()
+            .enumerate()
+            .filter_map(|(place, test)| match test {
+                Filter::In(column, values) if values.is_list() && values.spans().len() > 1 => {
+                    Some((place, *column, values))
+                }
+                _ => None,
+            });
+        let (place, column, values) = lists.next()?;
+        if self.has_rule() || lists.next().is_some() || values.spans().len() > MAX_MERGED_RANGES {
+            return None;
+        }
+        let part = |span: &[_; 2]| {
+            let mut conjuncts = conjuncts.to_vec();
+            conjuncts[place] = Filter::In(column, ValueSet::of([span.clone()]));
+            self.with_filter(Filter::of_conjuncts(conjuncts))
+        };
+        let own = part(&values.spans()[0]).access(schema, 0, &top.order);
+        let all = self.access(schema, 0, &top.order);
+        let gains = !own.merit.is_unique
+            && own.is_direct()
+            && own.ordered_narrowness() > all.ordered_narrowness().max(Some(0));
+        gains.then(|| values.spans().iter().map(part).collect())
     }
 
     /// The best way to read the first rows, and the leading keys of the order that it gives. An index on

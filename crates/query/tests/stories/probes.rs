@@ -269,3 +269,25 @@ fn a_job_that_rewrites_every_ranked_row_is_followed_in_one_batch_with_an_update_
         .map(|(_, it)| it.last_chunk().copied().map(u64::from_be_bytes));
     assert!(counts.eq((1..=5000).map(|it| Some(99_998_u64.saturating_sub(it * 20)))));
 }
+
+#[test]
+fn the_first_rows_under_a_few_values_are_read_for_each_and_not_from_all_history() {
+    let mut game = game();
+    (0..50_000).for_each(|id| game.put("link", json!([id, id % 500, 0])));
+    game.commit();
+    let query = game.live(
+        viewer(0),
+        "SELECT * FROM link WHERE a IN (3, 5, 8) ORDER BY id DESC LIMIT 4",
+    );
+    let mut budget = Budget {
+        rows: 20,
+        ..Budget::UNLIMITED
+    };
+
+    let loaded = query.load(game.store.tables(), &mut budget).unwrap();
+
+    assert_eq!(
+        crate::game::describe(&loaded),
+        [49_508, 49_505, 49_503, 49_008].map(|it| format!("put {it}"))
+    );
+}
