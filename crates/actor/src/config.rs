@@ -82,6 +82,8 @@ pub struct Tuning {
     pub message_bytes: usize,
     /// How many messages of entries a replica may owe an answer for.
     pub messages_in_flight: usize,
+    /// Whether steady worlds replicate by the express path. Without it, a node still understands peers that use it.
+    pub uses_express_path: bool,
     /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
     /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
@@ -227,6 +229,7 @@ impl Default for Tuning {
             entry_inputs: 1024,
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
+            uses_express_path: true,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,

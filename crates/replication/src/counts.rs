@@ -40,6 +40,10 @@ impl Counts {
         self.supported = self.supported.max(epoch);
     }
 
+    pub(crate) fn note_acknowledgement(&mut self, index: LogIndex) {
+        self.acknowledged = self.acknowledged.max(index);
+    }
+
     /// Takes a message as Raft is given it.
     pub(crate) fn note(&mut self, message: &eraftpb::Message) {
         let index = LogIndex(message.index);
@@ -47,7 +51,7 @@ impl Counts {
         match message.msg_type {
             _ if message.reject => {}
             MessageType::MsgReadIndexResp => self.note_commit(index),
-            MessageType::MsgAppendResponse => self.acknowledged = self.acknowledged.max(index),
+            MessageType::MsgAppendResponse => self.note_acknowledgement(index),
             MessageType::MsgRequestVoteResponse => self.note_support(Epoch(message.term)),
             _ => {}
         }

@@ -11,6 +11,7 @@ use reprise_wal::{Entry, HardState, RecordBody, WorldLog};
 
 use crate::counts::Counts;
 use crate::election::Election;
+use crate::express::Express;
 use crate::membership::latest_committed;
 use crate::message::{Body, Lone};
 use crate::primary::Leadership;
@@ -40,11 +41,12 @@ pub struct Group {
     pub(crate) leadership: Leadership,
     pub(crate) recovery: Recovery,
     pub(crate) counts: Counts,
+    pub(crate) express: Express,
     /// As last written, and the write that holds it.
     pub(crate) hard_state: (HardState, u64),
     pub(crate) commit: LogIndex,
     /// The entries up to here have been searched for a configuration to write.
-    saved_commit: LogIndex,
+    pub(crate) saved_commit: LogIndex,
     pub(crate) unflushed: VecDeque<Unflushed>,
     pub(crate) read_answers: Vec<(Vec<u8>, LogIndex)>,
     /// A primary's last word of where its log begins, if this log did not reach that.
@@ -68,6 +70,7 @@ impl Group {
     /// Frees what an idle group does not need. It is allocated again when entries flow.
     pub fn free_buffers(&mut self) {
         self.raft.raft.maybe_free_inflight_buffers();
+        self.leadership.uncommitted.free_buffer();
     }
 
     /// Starts from what the disk holds. `life` is the node's.
@@ -83,6 +86,7 @@ impl Group {
         let floor = stored.floor.max(configuration.at);
         let hard_state = at_least(stored.hard_state, floor.epoch);
         let mut group = Self {
+            express: Express::new(log.last().index),
             raft: start_raft(life, log, hard_state, commit, &configuration, &settings),
             life,
             settings,
@@ -150,14 +154,34 @@ impl Group {
 
     /// Seals and appends an entry, if this is the primary and it has room.
     pub fn propose(&mut self, entry: Vec<u8>) -> bool {
-        let sealed = Entry::sealed(self.epoch(), &entry).data.into();
-        self.takes_entries() && self.raft.propose(Vec::new(), sealed).is_ok()
+        let data = Entry::sealed(self.epoch(), &entry).data;
+        let bytes = data.len();
+        if !self.takes_entries() || !self.has_room_for(bytes) {
+            return false;
+        }
+        // It is sent in the next `advance`, by whichever path is open then.
+        let is_logged = match self.express.is_allowed && self.is_voter(self.life.id()) {
+            true => {
+                self.express.has_unsent = true;
+                let entry = eraftpb::Entry {
+                    data,
+                    ..Default::default()
+                };
+                self.raft.raft.append_entry(&mut [entry])
+            }
+            false => self.raft.propose(Vec::new(), data.into()).is_ok(),
+        };
+        if is_logged {
+            let index = self.last_index();
+            self.leadership().uncommitted.add(index, bytes);
+        }
+        is_logged
     }
 
     /// Whether the entries that are not yet committed leave room for one of this size.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        let taken = self.raft.raft.uncommitted_size();
-        taken == 0 || taken + bytes <= self.settings.uncommitted_bytes
+        let (leadership, limit) = (&self.leadership, self.settings.uncommitted_bytes);
+        leadership.epoch != self.epoch() || leadership.uncommitted.has_room_for(bytes, limit)
     }
 
     /// Asks how much had been committed by now. The question needs a name that no other has had.
@@ -277,7 +301,7 @@ impl Group {
             settings,
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
-        self.saved_commit = index;
+        (self.saved_commit, self.express.last_configuration) = (index, index);
         self.unflushed = VecDeque::from([Unflushed::new(write)]);
         // Answers the primary at once, since by the time that it asks again it may have trimmed past this snapshot.
         if let Some((primary, lone, epoch, base)) = self.unanswered.take()
@@ -380,6 +404,9 @@ impl Group {
 
     /// Does all that follows from what has happened.
     pub fn advance(&mut self, host: &mut impl Host) {
+        if self.cruise(host) {
+            return;
+        }
         loop {
             self.on_flushed(host);
             self.review_forcing(host);

@@ -6,7 +6,7 @@ use reprise_types::membership::{EntryId, Succession, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 use reprise_wal::RecordBody;
 
-use crate::Message;
+use crate::{Item, Logged, Message};
 
 /// Intervals and sizes. None of them bears on safety.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +39,8 @@ pub trait Host {
     fn write(&mut self, record: RecordBody) -> u64;
     /// Whether a write, and every one before it, is durable.
     fn is_flushed(&self, write: u64) -> bool;
+    /// Has the group, or its [row](crate::Row), told when these entries are durable, before either hears of a later write.
+    fn await_flush(&mut self, logged: Logged);
     /// Whether the disk owes so much that it should be given no more entries.
     fn is_disk_backlogged(&self) -> bool;
     /// Whether the disk is far behind a peer's.
@@ -46,6 +48,8 @@ pub trait Host {
 
     /// Sends a message to a node's copy. Messages keep their order, but may be lost.
     fn send(&mut self, node: NodeId, message: Message);
+    /// The same, on the express path. Items and messages keep one order.
+    fn send_item(&mut self, node: NodeId, item: Item);
     /// Whether a large message with [these entries](Message::entries_after) is known to be on its way there.
     fn is_sending(&self, _node: NodeId, _epoch: Epoch, _after: LogIndex) -> bool {
         false

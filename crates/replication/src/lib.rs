@@ -19,11 +19,13 @@
 //! | 6 | Tell a successor to stand once it really has the log | Under 1, a primary whose disk has stalled never seems to have a successor | `transfer.rs` |
 //! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
 //! | 8 | Stream the log to a copy that has acknowledged nothing | A primary that has handed over with a stalled disk still has players | `primary.rs` |
+//! | 9 | Append entries and count acknowledgements without the crate's messages and batches, while nothing is out of the ordinary | Those cost more than all else that a small world's entry needs | `express/` |
 
 mod block_queue;
 mod counts;
 mod distrust;
 mod election;
+mod express;
 mod forced;
 mod group;
 mod host;
@@ -39,8 +41,10 @@ mod recovery;
 pub mod rules;
 mod storage;
 mod transfer;
+mod uncommitted;
 mod validation;
 
+pub use express::{Item, Logged, Outcome, Row};
 pub use group::{Group, Need};
 pub use host::{Host, Settings};
 pub use log::Log;

@@ -195,11 +195,16 @@ impl Log {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
         let replaced = self.range(kept..self.entries.len()).map(|it| &it.entry);
-        self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
+        self.bytes -= bytes_of(replaced);
         self.entries.truncate(kept);
-        let held = (first.0..).zip(entries);
-        self.entries
-            .extend(held.map(|(index, entry)| Held::new(index, entry.clone())));
+        self.append(entries.iter().cloned());
+    }
+
+    /// Adds entries after the last.
+    pub(crate) fn append(&mut self, entries: impl Iterator<Item = Entry>) {
+        let first = self.base().index.0 + self.entries.len() as u64 + 1;
+        let counted = entries.inspect(|it| self.bytes += it.data.len() as u64);
+        (self.entries).extend((first..).zip(counted).map(|(index, entry)| Held::new(index, entry)));
     }
 
     /// Drops the entries up to `through`, which becomes the base.

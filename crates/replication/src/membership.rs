@@ -240,14 +240,7 @@ impl Group {
             growth: rules::next_growth(&self.configuration, &voters, at),
         };
         let context = Entry::sealed(at.epoch, &next.to_entry()).data.into();
-        let is_logged = (self.raft.propose_conf_change(context, conf_change(&next))).is_ok();
-        // Raft counts its own form as uncommitted. We do not store that, so the commit would never take it off.
-        if is_logged {
-            let raft = &mut self.raft.raft;
-            let entry = raft.raft_log.unstable_entries().last().cloned();
-            raft.reduce_uncommitted_size(entry.as_slice());
-        }
-        is_logged
+        (self.raft.propose_conf_change(context, conf_change(&next))).is_ok()
     }
 
     /// Takes an entry that is committed and on this node's disk.

@@ -15,17 +15,19 @@ use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
 use crate::message::Body;
 use crate::transfer::Transfers;
+use crate::uncommitted::Uncommitted;
 use crate::{Group, Host};
 
 /// The messages of entries that may be on their way to a learner that is far behind.
 const CATCH_UP_MESSAGES: usize = 4;
 /// A [quiet](Group::set_quiet) primary tells of a commit after this many of `Settings::retry`.
-const QUIET_RETRIES: u32 = 6;
+pub(crate) const QUIET_RETRIES: u32 = 6;
 
 /// What the primary knows in one epoch.
 #[derive(Default)]
 pub(crate) struct Leadership {
-    epoch: Epoch,
+    pub epoch: Epoch,
+    pub uncommitted: Uncommitted,
     /// By the id of each one's life.
     pub followers: BTreeMap<u64, Follower>,
     /// Whether Raft has been told of every life that has come or gone.
@@ -35,14 +37,21 @@ pub(crate) struct Leadership {
     pub barrier: LogIndex,
     pub transfers: Transfers,
     /// Set while some copy within reach has not caught up.
-    heartbeat_at: Option<Moment>,
+    pub heartbeat_at: Option<Moment>,
     /// When each node was last sent one for that reason.
     heartbeats: BTreeMap<NodeId, Moment>,
-    is_quiet: bool,
+    pub is_quiet: bool,
     /// The last entry that every copy was seen to have while the primary was quiet.
-    settled: u64,
+    pub settled: u64,
     /// Whether it has begun to send the log to a copy that has acknowledged nothing.
     has_streamed: bool,
+}
+
+impl Leadership {
+    /// Whether it is of this epoch, and has nothing left to do for a copy that has come or gone.
+    pub(crate) fn is_settled(&self, epoch: Epoch, last: LogIndex) -> bool {
+        self.epoch == epoch && self.has_admitted_all && last >= self.barrier
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -76,6 +85,9 @@ impl Group {
         self.continue_change(host);
         if self.last_index() < self.leadership.barrier {
             self.propose(Vec::new());
+        }
+        if std::mem::take(&mut self.express.has_unsent) && self.is_primary() {
+            self.raft.raft.bcast_append();
         }
     }
 
@@ -209,7 +221,8 @@ impl Group {
         let retry = self.settings.retry;
         let soon = host.now() + retry;
         let mut due = self.leadership.heartbeat_at.unwrap_or(soon);
-        if !self.leadership.is_quiet || self.progress(host).any(|(_, it)| it.matched < last) {
+        let is_patient = self.leadership.is_quiet || self.express.is_cruising;
+        if !is_patient || self.progress(host).any(|(_, it)| it.matched < last) {
             due = due.min(soon);
         } else if std::mem::replace(&mut self.leadership.settled, last) != last {
             due = host.now() + retry * QUIET_RETRIES;

@@ -25,7 +25,6 @@ pub(crate) fn start_raft(
         pre_vote: true,
         max_size_per_msg: settings.message_bytes as u64,
         max_inflight_msgs: settings.messages_in_flight,
-        max_uncommitted_size: settings.uncommitted_bytes as u64,
         ..raft::Config::default()
     };
     let hard_state = eraftpb::HardState {

@@ -1,6 +1,6 @@
 //! What Raft has ready: writes and messages out, in a safe order.
 
-use raft::eraftpb::{self, MessageType};
+use raft::eraftpb::{self, EntryType, MessageType};
 use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
@@ -33,7 +33,7 @@ impl Unflushed {
 impl Group {
     pub(crate) fn take_ready(&mut self, host: &mut impl Host) {
         let mut ready = self.raft.ready();
-        let write = self.write(ready.entries(), host);
+        let mut write = self.write(ready.entries(), host);
 
         // A primary sends entries ahead of its own flush, but not before it is sure to remember its epoch.
         let holds_all = self.is_primary() && !self.has_flushed_hard_state(host);
@@ -54,6 +54,9 @@ impl Group {
         (self.read_answers).extend(answers.map(|it| (it.request_ctx, LogIndex(it.index))));
 
         // With nothing to write, its messages still rest on whatever was written before.
+        if !held.is_empty() && !planted("raft-answers-for-an-unflushed-row") {
+            write = write.max(self.express.write);
+        }
         if self.unflushed.back().is_none_or(|last| last.write < write) {
             self.unflushed.push_back(Unflushed::new(write));
         }
@@ -68,7 +71,7 @@ impl Group {
     }
 
     /// Logs what has changed. Returns the number of the write, or 0 if nothing has.
-    fn write(&mut self, entries: &[eraftpb::Entry], host: &mut impl Host) -> u64 {
+    pub(crate) fn write(&mut self, entries: &[eraftpb::Entry], host: &mut impl Host) -> u64 {
         let mut write = 0;
         let hard_state = self.present_hard_state();
         self.check_counts(self.hard_state.0, hard_state);
@@ -78,7 +81,12 @@ impl Group {
             self.hard_state = (hard_state, write);
         }
         self.commit = LogIndex(self.raft.raft.raft_log.committed);
+        self.leadership.uncommitted.on_commit(self.commit);
 
+        let is_configuration = |it: &&eraftpb::Entry| it.entry_type != EntryType::EntryNormal;
+        if let Some(last) = entries.iter().rfind(is_configuration) {
+            self.express.last_configuration = LogIndex(last.index);
+        }
         if let Some(first) = entries.first().map(|first| LogIndex(first.index)) {
             if first <= self.log().last().index {
                 reached("replication: a replica drops entries that were never committed");
@@ -131,7 +139,7 @@ impl Group {
 
     /// A request for a vote goes to the life that a seat's node has now, so every stand-in that a candidate
     /// counts was there when it asked. Otherwise one harmed copy after another could add up to a quorum.
-    fn send_raft(&self, mut message: eraftpb::Message, host: &mut impl Host) {
+    pub(crate) fn send_raft(&self, mut message: eraftpb::Message, host: &mut impl Host) {
         let present = self.find(message.to).and_then(|to| self.life_of(to.node));
         let Some(to) = present.filter(|it| it.node != self.life.node) else {
             return;

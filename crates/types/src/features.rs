@@ -306,6 +306,8 @@ features! {
     draining_nodes_rescue_worlds: 7,
     /// A new world is founded without a node that is down and has no seat in the directory.
     founds_without_the_absent: 7,
+    /// The appends and acknowledgements of all steady worlds cross to a peer in one frame.
+    peers_send_frames: 8,
 
     // World time and the state audit.
 

@@ -145,6 +145,9 @@ struct Node {
     /// at most this many. Give every node the same [default: 300]
     #[arg(long, value_name = "PLAYERS", env = "REPRISE_GATHERED_PLAYERS")]
     gathered_players: Option<u16>,
+    /// Replicate every entry by Raft's own messages, which takes more processor time. Nodes may differ in this
+    #[arg(long, env = "REPRISE_NO_EXPRESS_PATH")]
+    no_express_path: bool,
     /// The most threads that serve clients [default: one for every two to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
@@ -433,6 +436,7 @@ impl Node {
                 .gathered_players
                 .map_or(usual.gathered_players, usize::from),
             batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
+            uses_express_path: !self.no_express_path,
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual

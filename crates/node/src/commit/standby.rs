@@ -31,6 +31,8 @@ const MAX_WORK_DIVISOR: u32 = 4;
 #[derive(Default)]
 pub(crate) struct Standby {
     prompt_until: Moment,
+    /// Whether the last review found a replica that nothing but an urgent entry would hurry.
+    is_on: bool,
     /// How far the log has been searched for urgent entries, and the last that was found.
     searched: LogIndex,
     urgent: LogIndex,
@@ -44,6 +46,21 @@ impl Standby {
     /// A client has asked a replica for something.
     pub(crate) fn on_use(&mut self, now: Moment) {
         self.prompt_until = self.prompt_until.max(now + PROMPT_TIME);
+        self.is_on = false;
+    }
+
+    /// How many more entries, none of them urgent, could come before this copy has to run any.
+    pub(crate) fn room(&self, group: &Group, delivery: &Delivery) -> u64 {
+        let (last, delivered) = (group.last_index(), delivery.delivered());
+        match self.is_on && self.searched == last && delivered >= self.urgent {
+            true => MAX_BATCH_ENTRIES.saturating_sub(last.0.saturating_sub(delivered.0)),
+            false => 0,
+        }
+    }
+
+    /// Entries were committed while the copy had no turn, and have waited since.
+    pub(crate) fn replay_by(&mut self, moment: Moment) {
+        self.replay_at.get_or_insert(moment);
     }
 
     /// Returns whether this copy should leave what is committed for later. A primary never does, but this
@@ -65,12 +82,13 @@ impl Standby {
         group.set_quiet(is_calm && group.commit() >= self.urgent && !has_players(&|it| it != own));
 
         let waiting = group.commit().0.saturating_sub(delivery.delivered().0);
-        let may_wait = is_calm
+        self.is_on = is_calm
             && group.primary().is_some_and(|it| it != own)
+            && !has_players(&|it| it == own);
+        let may_wait = self.is_on
             && (1..MAX_BATCH_ENTRIES).contains(&waiting)
             // Rounds may overlap, so one may be committed though the last urgent entry is not.
-            && delivery.delivered() >= self.urgent
-            && !has_players(&|it| it == own);
+            && delivery.delivered() >= self.urgent;
         let due = (self.replay_at).unwrap_or(context.now() + context.tuning().check_interval);
         self.replay_at = (may_wait && !context.has_come(due)).then_some(due);
         if self.replay_at.is_some() {
@@ -148,7 +166,7 @@ fn is_routine(check: &Check) -> bool {
     matches!(check, Check::Attest(_))
 }
 
-fn is_urgent(entry: &Entry) -> bool {
+pub(crate) fn is_urgent(entry: &Entry) -> bool {
     !(1..=MAX_DEFERRED_BYTES).contains(&entry.data.len())
         || !Batch::peek_checks(&entry.data).iter().all(is_routine)
 }

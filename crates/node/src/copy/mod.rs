@@ -4,6 +4,7 @@ mod comeback;
 mod creation;
 mod deletion;
 pub(crate) mod ending;
+pub(crate) mod express;
 mod extent;
 mod handover;
 pub(crate) mod holding;

@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
-use reprise_types::Moment;
 use reprise_types::probe::reached;
+use reprise_types::{LogIndex, Moment};
 
 use super::WorldCopy;
 use super::phase::Phase;
@@ -31,6 +31,8 @@ pub(super) struct Turns {
     inputs_due_at: Option<Moment>,
     /// When the node's activity last counted this world.
     last_count: LastCount,
+    /// How much was committed at the end of the last turn.
+    counted: Option<LogIndex>,
 }
 
 impl Turns {
@@ -58,13 +60,15 @@ impl WorldCopy {
     /// `is_routine` says that nothing but routine events and alarms have happened since the last turn.
     /// Returns whether the turn was a review.
     pub(crate) fn take_turn(&mut self, is_routine: bool, context: &mut Context<'_>) -> bool {
-        let commit = self.group.commit();
         let is_review = !(is_routine && self.take_short_turn(context));
         if is_review {
             // A copy that takes no part moves no inputs, and must not be woken to do so for ever.
             self.turns.inputs_due_at = None;
+            self.group.want_raft();
             self.advance(context);
-            self.turns.on_review(self.phase(context), context.alarm);
+            let phase = self.phase(context);
+            self.turns.on_review(phase, context.alarm);
+            self.review_express(phase, context);
         }
         context.alarm = context
             .alarm
@@ -75,7 +79,9 @@ impl WorldCopy {
             context.alarm.is_none_or(|it| it >= context.now()),
             "an alarm has outlived the turn that it asked for"
         );
-        let entries = self.group.commit().0.saturating_sub(commit.0);
+        let commit = self.group.commit();
+        let counted = self.turns.counted.replace(commit).unwrap_or(commit);
+        let entries = commit.0.saturating_sub(counted.0);
         let messages = self.delivery.progress().outside.news();
         (context.shard.activity).count(entries, messages, &mut self.turns.last_count);
         let is_played = self.is_played(context.world, &context.host);

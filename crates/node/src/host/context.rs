@@ -7,6 +7,7 @@ use rand::Rng;
 use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecutor, Tuning};
 use reprise_directory as directory;
 use reprise_limits::Alarm;
+use reprise_replication::{Item, Logged};
 use reprise_snapshot::aside::Aside;
 use reprise_types::input::{Action, Input, Invocation};
 use reprise_types::membership::{Configuration, EntryId, Succession, VoterId};
@@ -329,6 +330,10 @@ impl reprise_replication::Host for Context<'_> {
         Context::is_flushed(self, write)
     }
 
+    fn await_flush(&mut self, logged: Logged) {
+        self.shard.writes.await_flush(self.world, logged);
+    }
+
     fn is_disk_backlogged(&self) -> bool {
         let (writes, is_on_ballast) = (&self.shard.writes, self.host.fullness.is_on_ballast);
         // All that a full disk is owed comes before a deletion, so a world that can do without it adds little to that.
@@ -350,6 +355,10 @@ impl reprise_replication::Host for Context<'_> {
             }
             None => Context::send(self, node, Message::Replication(message)),
         }
+    }
+
+    fn send_item(&mut self, node: NodeId, item: Item) {
+        self.host.send_item(node, self.world, item, self.effects);
     }
 
     fn is_sending(&self, node: NodeId, epoch: Epoch, after: LogIndex) -> bool {

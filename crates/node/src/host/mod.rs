@@ -36,6 +36,7 @@ use crate::host::abandonments::Abandonments;
 use crate::host::backlog::Backlog;
 use crate::host::deletions::Deletions;
 use crate::host::disk_health::DiskHealth;
+use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::peers::Peers;
 use crate::peers::calendar::VettedCalendar;
 use crate::peers::reports::Memory;
@@ -150,6 +151,12 @@ impl Host {
             true => self.disk.is_full() || self.fullness.is_on_ballast,
             false => self.peers.is_disk_full(node),
         }
+    }
+
+    /// Whether the disk owes so much, or has so little room, that some worlds should give it no more entries.
+    pub(crate) fn may_be_backlogged(&self, writes: &writes::Writes) -> bool {
+        writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
+            || self.is_disk_full(self.process.config.node)
     }
 
     /// Whether the disk has more than so many bytes beyond what its worlds need.

@@ -6,6 +6,7 @@
 use std::ops::Deref;
 
 use reprise_actor::{Effect, Ending};
+use reprise_replication::Item;
 use reprise_types::input::Input;
 use reprise_types::{Moment, NodeId, Position, WorldId};
 
@@ -139,6 +140,16 @@ impl<'a> HostView<'a> {
 
     pub(super) fn send(&mut self, peer: NodeId, body: Body, effects: &mut Vec<Effect>) {
         self.0.peers.send(peer, body, effects);
+    }
+
+    pub(super) fn send_item(
+        &mut self,
+        peer: NodeId,
+        world: WorldId,
+        item: Item,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.0.peers.send_item(peer, world, item, effects);
     }
 
     pub(super) fn send_keyed(

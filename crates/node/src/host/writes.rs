@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::Effect;
+use reprise_replication::Logged;
 use reprise_types::{Moment, WorldId};
 use reprise_wal::{Record, RecordBody};
 
@@ -16,6 +17,8 @@ pub(crate) struct Writes {
     /// When each unflushed write was issued, its size, and one of the worlds that it is for.
     unflushed: VecDeque<(Moment, usize, WorldId)>,
     unflushed_bytes: usize,
+    /// What has been logged on the express path and not yet been called durable, in the order of its writes.
+    express_entries: VecDeque<(WorldId, Logged)>,
     last_flush_time: Duration,
     last_flush_at: Moment,
 }
@@ -28,6 +31,18 @@ impl Writes {
         }
         self.records.push(Record { world, body });
         self.issued + 1
+    }
+
+    /// Keeps these until their write, which is the next, is durable.
+    pub(crate) fn await_flush(&mut self, world: WorldId, logged: Logged) {
+        debug_assert_eq!(logged.write, self.issued + 1);
+        self.express_entries.push_back((world, logged));
+    }
+
+    /// The first of those that is durable.
+    pub(crate) fn take_flushed_entries(&mut self) -> Option<(WorldId, Logged)> {
+        let flushed = self.flushed();
+        (self.express_entries).pop_front_if(|it| it.1.write <= flushed)
     }
 
     pub(crate) fn has_unissued(&self) -> bool {

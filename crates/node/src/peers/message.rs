@@ -61,6 +61,8 @@ pub(crate) enum Body {
     Deleting,
     /// The answer to `AwaitStart` for a match that has no room for its template's rows. From revision 7.
     Unfillable(WorldId),
+    /// Many worlds' appends and acknowledgements. From revision 8.
+    Frame(super::frame::Frame),
 }
 
 /// A world that is closed to players.

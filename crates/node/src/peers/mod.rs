@@ -13,6 +13,7 @@ mod assembly;
 pub(crate) mod calendar;
 mod chunking;
 mod connection;
+pub(crate) mod frame;
 mod in_flight;
 mod lag;
 mod link;
@@ -71,6 +72,7 @@ struct Link {
     in_flight: InFlightMessages,
     lag: Lag,
     chunked_messages: ChunkedMessages,
+    unsent_items: frame::UnsentItems,
     assembly: Assembly,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,

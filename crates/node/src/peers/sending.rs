@@ -25,6 +25,10 @@ impl Peers {
         let Some(link) = self.links.get_mut(&peer) else {
             return;
         };
+        if link.unsent_items.precede(&body) {
+            self.send_frame(peer, effects);
+            return self.send_keyed(peer, (key, body), now, effects);
+        }
         self.sent += 1;
         let world = match body {
             Body::World(world, _) => Some(world),

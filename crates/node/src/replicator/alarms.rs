@@ -33,6 +33,13 @@ impl<Key: Copy + Ord> Alarms<Key> {
         }
     }
 
+    /// Brings the key's alarm forward to this moment, or sets one.
+    pub(crate) fn set_by(&mut self, key: Key, moment: Moment) {
+        if self.by_key.get(&key).is_none_or(|&it| it > moment) {
+            self.set(key, Some(moment));
+        }
+    }
+
     pub(crate) fn next(&self) -> Option<Moment> {
         self.by_moment.first().map(|&(moment, _)| moment)
     }

@@ -1,6 +1,6 @@
 //! Driving [fleet control](crate::fleet): giving it its turns, and carrying out what it asks of the copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use reprise_actor::{Effect, Now};
 use reprise_types::{NodeId, WorldId};
@@ -10,7 +10,7 @@ use crate::copy::WorldCopy;
 use crate::fleet::context::{Copies, CopyStatus, FleetContext, FleetEffect};
 use crate::fleet::{FleetControl, FleetEvent};
 
-impl Copies for BTreeMap<WorldId, Box<WorldCopy>> {
+impl Copies for super::Copies {
     fn directory(&self) -> CopyStatus<'_> {
         status(WorldId::DIRECTORY, &self[&WorldId::DIRECTORY])
     }
@@ -95,7 +95,7 @@ impl Replicator {
 
     fn gather_lulls(&mut self, now: Now) -> FleetEvent {
         let (mut lulls, mut silent) = (Vec::new(), BTreeSet::new());
-        for (&world, copy) in &mut self.copies {
+        for (&world, copy) in self.copies.iter_mut() {
             match copy.lulls(now.wall) {
                 [None, None] if world == WorldId::DIRECTORY => {
                     silent.extend(self.host.peers.founding().map(|it| it.0));

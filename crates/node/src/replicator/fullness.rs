@@ -24,7 +24,7 @@ impl Replicator {
     fn active_copies(&self) -> impl Iterator<Item = &WorldCopy> {
         self.active
             .iter()
-            .filter_map(|it| Some(&**self.copies.get(it)?))
+            .filter_map(|it| self.copies.get(it))
     }
 
     /// What its copies take beside their rows. For small worlds that is most of what they take.
@@ -54,7 +54,7 @@ impl Replicator {
         let rows = self
             .active
             .iter()
-            .filter_map(|it| self.copies.get_key_value(it))
+            .filter_map(|it| Some((it, self.copies.get(it)?)))
             .filter(|it| it.1.promised_bytes() + it.1.declared_memory_bytes() > 0)
             .map(|(&world, copy)| {
                 let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);

@@ -256,7 +256,7 @@ impl Replicator {
             self.wake_for_peer(from);
         }
         if arrival.follows_gap {
-            for (&world, copy) in &mut self.copies {
+            for (&world, copy) in self.copies.iter_mut() {
                 self.woken
                     .extend(copy.on_messages_lost(from, now.steady).then_some(world));
             }
@@ -298,6 +298,7 @@ impl Replicator {
                 }
             }
             Body::Note(note) => self.on_note(from, note, effects),
+            Body::Frame(frame) => self.on_frame(from, frame, now, effects),
             Body::Part(_) => {}
         }
     }
@@ -378,6 +379,9 @@ impl Replicator {
 
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
+            if planted("vote-before-the-fold") {
+                self.copies.skip_folds();
+            }
             self.report_link(peer, up, effects);
             self.tell_fleet(FleetEvent::LinkChanged, now, effects);
             self.wake_for_peer(peer);

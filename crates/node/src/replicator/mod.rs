@@ -8,8 +8,10 @@ mod abandoning;
 mod alarms;
 mod calendar;
 mod confinement;
+mod copies;
 mod disk_room;
 mod ending;
+mod express;
 mod fleet_control;
 mod fullness;
 mod links;
@@ -52,6 +54,7 @@ pub use crate::peers::message::leadership_claimed;
 use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
+use crate::replicator::copies::Copies;
 use crate::replicator::links::{Calls, UnheardFounders};
 use crate::replicator::notes::Notes;
 use crate::replicator::partners::Partners;
@@ -64,7 +67,7 @@ pub struct Replicator {
     shard: ShardState,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
-    copies: BTreeMap<WorldId, Box<WorldCopy>>,
+    copies: Copies,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
@@ -133,7 +136,7 @@ impl Actor for Replicator {
                     self.wake_for_peer(peer);
                 }
             }
-            ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
+            ReplicatorEvent::Flushed { write } => self.on_flushed(write, now, effects),
             ReplicatorEvent::DiskFull => {
                 self.host.disk.on_full();
                 self.wake_all();
@@ -190,6 +193,7 @@ impl Actor for Replicator {
         (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady, effects);
 
+        self.host.peers.send_frames(effects);
         self.ping(now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
@@ -249,7 +253,7 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             active: BTreeSet::new(),
-            copies: BTreeMap::new(),
+            copies: Copies::default(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
             queue: Default::default(),
@@ -380,13 +384,14 @@ impl Replicator {
         self.host.peers.ping(health, now, effects);
     }
 
-    fn on_flushed(&mut self, write: u64, now: Now) {
+    fn on_flushed(&mut self, write: u64, now: Now, effects: &mut Vec<Effect>) {
         if self.host.disk.is_full() {
             self.wake_all();
         }
         self.host.disk.on_flushed();
         self.shard.writes.on_flushed(write, now.steady);
         self.routine.extend(std::mem::take(&mut self.writing));
+        self.flush_rows(now, effects);
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
@@ -434,10 +439,6 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        assert!(
-            !self.copies.contains_key(&world),
-            "a node has one copy of a world"
-        );
         let (host, shard) = (&mut self.host, &mut self.shard);
         let mut context = Context::new(world, log.configuration, host, shard, now, effects);
         self.copies.insert(

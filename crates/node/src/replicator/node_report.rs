@@ -39,7 +39,7 @@ impl Replicator {
         let rest = self
             .copies
             .range((Bound::Excluded(reporter.passed), Bound::Unbounded));
-        for (&world, _) in rest.chain(&self.copies).take(share) {
+        for (&world, _) in rest.chain(self.copies.iter()).take(share) {
             self.active.insert(world);
             reporter.passed = world;
         }

@@ -6,7 +6,7 @@ use reprise_directory::{self as directory, ChangeTracker};
 use reprise_types::membership::LEAST_SEATS;
 use reprise_types::{NodeId, WorldId};
 
-use crate::copy::WorldCopy;
+use super::Copies;
 use crate::host::Host;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl Partners {
 
     pub(crate) fn current(
         &mut self,
-        copies: &BTreeMap<WorldId, Box<WorldCopy>>,
+        copies: &Copies,
         host: &Host,
     ) -> impl Iterator<Item = NodeId> {
         let mut changed = self.directory.advance(host.directory.tables());

@@ -53,7 +53,7 @@ impl Replicator {
         }
         let mut wanted = share.beginnings();
         for _ in 0..wanted * LOOKS_PER_BEGINNING {
-            let Some(world) = self.sweep.step(&self.copies) else {
+            let Some(world) = self.sweep.step(self.copies.worlds()) else {
                 return;
             };
             let copy = &self.copies[&world];
@@ -191,6 +191,7 @@ impl Replicator {
         if awaits_flush {
             self.writing.insert(world);
         }
+        self.copies.renew_rows();
         self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
         is_review

@@ -148,6 +148,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),
     ("trust-old-acknowledgements", "acknowledger_is_wiped"),
+    ("row-trusts-an-earlier-life", "acknowledger_is_wiped"),
     ("log-a-revoked-tokens-call", "call_outwaits_its_token"),
     ("lease-never-ends", "revoked_far_from_the_directory"),
     (
