@@ -204,7 +204,11 @@ impl Log {
     pub(crate) fn append(&mut self, entries: impl Iterator<Item = Entry>) {
         let first = self.base().index.0 + self.entries.len() as u64 + 1;
         let counted = entries.inspect(|it| self.bytes += it.data.len() as u64);
-        (self.entries).extend((first..).zip(counted).map(|(index, entry)| Held::new(index, entry)));
+        (self.entries).extend(
+            (first..)
+                .zip(counted)
+                .map(|(index, entry)| Held::new(index, entry)),
+        );
     }
 
     /// Drops the entries up to `through`, which becomes the base.

@@ -239,8 +239,10 @@ impl Group {
             outgoing,
             growth: rules::next_growth(&self.configuration, &voters, at),
         };
-        let context = Entry::sealed(at.epoch, &next.to_entry()).data.into();
-        (self.raft.propose_conf_change(context, conf_change(&next))).is_ok()
+        let context: Vec<u8> = Entry::sealed(at.epoch, &next.to_entry()).data.into();
+        // A change that has begun must end, however much is uncommitted.
+        (!next.is_joint() || self.has_room_for(context.len()))
+            && (self.raft.propose_conf_change(context, conf_change(&next))).is_ok()
     }
 
     /// Takes an entry that is committed and on this node's disk.

@@ -16,6 +16,11 @@ const MOST_SEEDS: u64 = 2000;
 const RARE_PATHS: &[&str] = &[
     "client: an invitation is taken up",
     "node: a copy takes a short turn",
+    "replication: a primary logs by the express path",
+    "replication: Raft serves a copy beside the express path",
+    "replication: a group hears of a flush for a row that has gone",
+    "node: an item fits no row",
+    "node: a row leaves a commit for later",
     "node: a large change is shared by its watchers",
     "node: an attestation waits for company",
     "disk: padding is written ahead of the log",

@@ -82,9 +82,8 @@ impl Standby {
         group.set_quiet(is_calm && group.commit() >= self.urgent && !has_players(&|it| it != own));
 
         let waiting = group.commit().0.saturating_sub(delivery.delivered().0);
-        self.is_on = is_calm
-            && group.primary().is_some_and(|it| it != own)
-            && !has_players(&|it| it == own);
+        self.is_on =
+            is_calm && group.primary().is_some_and(|it| it != own) && !has_players(&|it| it == own);
         let may_wait = self.is_on
             && (1..MAX_BATCH_ENTRIES).contains(&waiting)
             // Rounds may overlap, so one may be committed though the last urgent entry is not.

@@ -2,7 +2,7 @@
 
 use reprise_replication::{Item, Logged, Outcome, Row};
 use reprise_types::membership::VoterId;
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::{Features, Moment};
 use reprise_wal::RecordBody;
 
@@ -58,7 +58,6 @@ impl CopyRow {
         match self.replay_at {
             _ if self.room == 0 => Turn::Now,
             Some(_) => Turn::AsBefore,
-            None if planted("row-never-wakes-a-standby") => Turn::AsBefore,
             None => {
                 reached("node: a row leaves a commit for later");
                 Turn::By(*self.replay_at.insert(latest))

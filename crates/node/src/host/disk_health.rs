@@ -28,12 +28,12 @@ impl DiskHealth {
     pub(crate) fn compare(
         &mut self,
         wait: Duration,
-        best_peer: Option<Duration>,
+        best_peer: impl FnOnce() -> Option<Duration>,
         limit: Duration,
         now: Moment,
     ) {
         let is_outpaced =
-            best_peer.is_some_and(|peer| wait > (peer * FAR_BEHIND).max(limit / FAR_BEHIND));
+            wait > limit / FAR_BEHIND && best_peer().is_some_and(|peer| wait > peer * FAR_BEHIND);
         self.outpaced_since = is_outpaced.then(|| self.outpaced_since.unwrap_or(now));
         self.is_stalled = self
             .outpaced_since

@@ -133,6 +133,7 @@ impl Copies {
             let earlier = match row {
                 Some(row) => rows.insert(world, Slot { row, unfolded }),
                 None if planted("row-outlives-its-cruise") => None,
+                None if planted("row-trusts-an-earlier-life") => None,
                 None => rows.remove(&world),
             };
             if planted("row-trusts-an-earlier-life")

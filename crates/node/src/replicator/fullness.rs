@@ -22,9 +22,7 @@ use crate::replicator::disk_room::DISK_BYTES_PER_NEW_BYTE;
 impl Replicator {
     /// The others are asleep, and have no rows in memory.
     fn active_copies(&self) -> impl Iterator<Item = &WorldCopy> {
-        self.active
-            .iter()
-            .filter_map(|it| self.copies.get(it))
+        self.active.iter().filter_map(|it| self.copies.get(it))
     }
 
     /// What its copies take beside their rows. For small worlds that is most of what they take.

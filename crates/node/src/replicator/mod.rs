@@ -499,9 +499,11 @@ impl Replicator {
             .into_iter()
             .flat_map(|it| [it, WorldId::DIRECTORY]);
         let mut copies = yardsticks.filter_map(|world| self.copies.get(&world));
-        let best_peer = copies.find_map(|copy| peers.best_flush_time(copy.configuration().nodes()));
-        // A copy learns who votes only from entries that it has flushed, which a stall may prevent.
-        let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
+        let best_peer = || {
+            let voter = copies.find_map(|copy| peers.best_flush_time(copy.configuration().nodes()));
+            // A copy learns who votes only from entries that it has flushed, which a stall may prevent.
+            voter.or_else(|| peers.best_flush_time(peers.directory_voters()))
+        };
         let limit = process.config.tuning.disk_stall;
         disk.compare(writes.wait(now.steady), best_peer, limit, now.steady);
         if disk.is_stalled() != was_stalled {

@@ -26,11 +26,7 @@ impl Partners {
         self.changed.insert(world);
     }
 
-    pub(crate) fn current(
-        &mut self,
-        copies: &Copies,
-        host: &Host,
-    ) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn current(&mut self, copies: &Copies, host: &Host) -> impl Iterator<Item = NodeId> {
         let mut changed = self.directory.advance(host.directory.tables());
         changed.append(&mut self.changed);
         // Its likely voters are known from pings.

@@ -144,8 +144,8 @@ impl Group {
         let least = lives.clone().filter_map(|it| self.flushed_by(it)).min();
         let least = least.unwrap_or_default();
         let prs = self.raft.raft.prs();
-        let is_commit_known = (lives.filter_map(|it| prs.get(it.id())))
-            .all(|it| it.committed_index >= self.commit.0);
+        let is_commit_known =
+            (lives.filter_map(|it| prs.get(it.id()))).all(|it| it.committed_index >= self.commit.0);
 
         let (leadership, retry) = (&mut self.leadership, self.settings.retry);
         if least < last {

@@ -18,7 +18,7 @@ mod row;
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use reprise_types::membership::{EntryId, LEAST_SEATS};
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::{Guarded, LogIndex};
 
 pub use self::item::Item;
@@ -196,7 +196,9 @@ impl Group {
     fn may_cruise(&self) -> bool {
         let (raft, voters) = (&self.raft.raft, &self.configuration.voters);
         let has_role = || match raft.state {
-            StateRole::Leader => self.takes_entries() && self.leadership.is_settled(self.epoch(), self.last_index()),
+            StateRole::Leader => {
+                self.takes_entries() && self.leadership.is_settled(self.epoch(), self.last_index())
+            }
             StateRole::Follower => raft.leader_id != raft::INVALID_ID,
             StateRole::PreCandidate | StateRole::Candidate => false,
         };
@@ -204,8 +206,7 @@ impl Group {
         self.express.is_allowed
             && has_role()
             && self.hard_state.0 == self.present_hard_state()
-            && (searched >= self.express.last_configuration
-                || planted("cruise-past-a-configuration"))
+            && searched >= self.express.last_configuration
             && self.log().last().epoch == self.epoch()
             && !self.configuration.is_joint()
             && voters.len() >= LEAST_SEATS

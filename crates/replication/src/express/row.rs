@@ -99,8 +99,7 @@ impl Row {
         write: impl FnMut(RecordBody) -> u64,
     ) -> Result<Outcome, Item> {
         let (own, sender) = (self.heading, item.sender(node));
-        let is_of_this_epoch = item.epoch == own.epoch || planted("row-takes-any-epoch");
-        if (item.to, item.growth) != (own.life, own.growth) || !is_of_this_epoch {
+        if (item.to, item.epoch, item.growth) != (own.life, own.epoch, own.growth) {
             return Err(item);
         }
         match item.entries {

@@ -183,14 +183,22 @@ impl Cluster {
             if !self.has_liars {
                 self.check(name);
             }
-            for (addressee, message) in std::mem::take(&mut self[name].node.outbox) {
+            let (outbox, life) = (
+                std::mem::take(&mut self[name].node.outbox),
+                self[name].node.life,
+            );
+            for (place, (addressee, message)) in outbox.into_iter().enumerate() {
+                let item = self[name].node.items.remove(&place);
                 self.messages_sent += 1;
                 let to = self
                     .neighbours(name)
                     .into_iter()
                     .find(|&it| node(it) == addressee);
                 match to.filter(|&to| !self.lossy.contains(&(name, to))) {
-                    Some(to) => self[to].receive(change(message)),
+                    Some(to) => match item {
+                        Some(item) => self[to].receive_item(life, item),
+                        None => self[to].receive(change(message)),
+                    },
                     None => {
                         self.gaps
                             .iter_mut()

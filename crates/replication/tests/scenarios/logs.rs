@@ -18,7 +18,11 @@ fn a_group_asks_for_a_turn_after_the_flush_of_what_it_has_written() {
     assert!(!cluster['a'].group.awaits_flush());
     cluster.propose('a', "ore");
     cluster.step();
-    assert!(cluster['a'].group.awaits_flush());
+    let a = &cluster['a'];
+    assert!(match crate::USES_EXPRESS_PATH {
+        true => !a.node.logged.is_empty(),
+        false => a.group.awaits_flush(),
+    });
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! One machine: a group, a disk that flushes when it is told to, and what the node would know.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use reprise_replication::{Group, Host, Message, Need, Settings};
+use reprise_replication::{Group, Host, Item, Logged, Message, Need, Outcome, Settings};
 use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, LogIndex, Moment, NodeId};
 use reprise_wal::{RecordBody, WorldLog};
@@ -16,6 +17,9 @@ const SETTINGS: Settings = Settings {
     rotation: 0,
 };
 
+/// A group that cruises is made to run Raft once in so many turns, as a node would have it do.
+const TURNS_PER_REVIEW: u32 = 5;
+
 pub(crate) struct Machine {
     pub group: Group,
     pub node: Node,
@@ -23,6 +27,7 @@ pub(crate) struct Machine {
     /// Nothing times out while this holds.
     pub has_stopped_clock: bool,
     pub need: Option<Need>,
+    turns: u32,
 }
 
 /// The group's host.
@@ -43,6 +48,9 @@ pub(crate) struct Node {
     pub claimants: Option<Vec<NodeId>>,
     pub stalled_peers: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
+    /// The messages in the outbox that were sent as items, by their place there.
+    pub items: BTreeMap<usize, Item>,
+    pub logged: VecDeque<Logged>,
     pub lost_disks: Vec<DiskId>,
     pub declared_lost: Vec<NodeId>,
     unflushed: Vec<RecordBody>,
@@ -53,8 +61,10 @@ pub(crate) struct Node {
 
 impl Machine {
     pub(crate) fn start(life: VoterId, disk: WorldLog) -> Self {
+        let mut group = Group::new(life, disk.clone(), SETTINGS);
+        group.allow_express(crate::USES_EXPRESS_PATH);
         Self {
-            group: Group::new(life, disk.clone(), SETTINGS),
+            group,
             node: Node {
                 life,
                 disk,
@@ -63,6 +73,7 @@ impl Machine {
             is_willing: true,
             has_stopped_clock: false,
             need: None,
+            turns: 0,
         }
     }
 
@@ -71,9 +82,40 @@ impl Machine {
         self.need = need.or(self.need);
     }
 
+    /// Gives an item to the group's row, if it has one that the item fits.
+    pub(crate) fn receive_item(&mut self, sender: VoterId, item: Item) {
+        let Some(mut row) = self.group.row().filter(|_| !self.node.is_backlogged) else {
+            return self.receive(item.into_message(sender));
+        };
+        let taken = row.take(sender, item, |record| self.node.write(record));
+        self.group.fold(&mut row);
+        match taken {
+            Ok(outcome) => self.node.obey(outcome),
+            Err(item) => self.receive(item.into_message(sender)),
+        }
+    }
+
+    fn tell_of_flushes(&mut self) {
+        let flushed = self.node.flushed;
+        while let Some(logged) = self.node.logged.pop_front_if(|it| it.write <= flushed) {
+            let mut row = self.group.row();
+            let outcome = row.as_mut().and_then(|it| it.on_flushed(logged));
+            row.iter_mut().for_each(|it| self.group.fold(it));
+            match outcome {
+                Some(outcome) => self.node.obey(outcome),
+                None => self.group.on_logged_flushed(logged, &mut self.node),
+            }
+        }
+    }
+
     pub(crate) fn take_turn(&mut self) {
         if !self.node.is_stalled {
             self.node.flush();
+        }
+        self.tell_of_flushes();
+        self.turns += 1;
+        if self.turns.is_multiple_of(TURNS_PER_REVIEW) {
+            self.group.want_raft();
         }
         let is_willing = self.is_willing && !self.node.is_stalled;
         self.group.keep_a_primary(is_willing, &mut self.node);
@@ -82,6 +124,13 @@ impl Machine {
 }
 
 impl Node {
+    fn obey(&mut self, Outcome { logged, answer, .. }: Outcome) {
+        self.logged.extend(logged);
+        answer
+            .into_iter()
+            .for_each(|(node, item)| self.send_item(node, item));
+    }
+
     pub(crate) fn begin_flush(&mut self) {
         self.flushing = Some(std::mem::take(&mut self.unflushed));
     }
@@ -137,6 +186,10 @@ impl Host for Node {
         write <= self.flushed
     }
 
+    fn await_flush(&mut self, logged: Logged) {
+        self.logged.push_back(logged);
+    }
+
     fn is_disk_backlogged(&self) -> bool {
         self.is_backlogged
     }
@@ -146,7 +199,13 @@ impl Host for Node {
     }
 
     fn send(&mut self, node: NodeId, message: Message) {
+        self.items.remove(&self.outbox.len());
         self.outbox.push((node, message));
+    }
+
+    fn send_item(&mut self, node: NodeId, item: Item) {
+        self.send(node, item.clone().into_message(self.life));
+        self.items.insert(self.outbox.len() - 1, item);
     }
 
     fn lag(&self, _: NodeId) -> Duration {

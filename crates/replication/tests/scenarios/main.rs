@@ -19,3 +19,6 @@ mod membership;
 mod obstacles;
 mod recovery;
 mod rules;
+
+/// The tests in `cruising` tell many of these stories again with it.
+const USES_EXPRESS_PATH: bool = false;

@@ -149,6 +149,10 @@ const DIRECTED: &[(&str, &str)] = &[
     ("heed-stale-view-change", "views_change_across_upgrades"),
     ("trust-old-acknowledgements", "acknowledger_is_wiped"),
     ("row-trusts-an-earlier-life", "acknowledger_is_wiped"),
+    (
+        "vote-before-the-fold",
+        "primary_dies_while_rows_hold_entries",
+    ),
     ("log-a-revoked-tokens-call", "call_outwaits_its_token"),
     ("lease-never-ends", "revoked_far_from_the_directory"),
     (

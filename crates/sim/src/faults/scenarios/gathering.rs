@@ -2,7 +2,8 @@
 
 use super::script::ms;
 use crate::checks::Checked;
-use crate::cluster::Address;
+use crate::cluster::{Address, Ending};
+use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -15,6 +16,19 @@ impl Simulation {
         self.machine(primary).hung.push(Address::Executor(world));
         self.run_for(ms(400))?;
         self.release_hung_actors();
+        self.finish()
+    }
+
+    /// The replicas have no players, so their rows hold entries that they have acknowledged. They must vote by those.
+    pub(super) fn primary_dies_while_rows_hold_entries(&mut self) -> Checked {
+        self.settings.tuning.batching_worlds = 0;
+        let world = self.play()?;
+        for _ in 0..3 {
+            self.run_for(ms(5000))?;
+            self.until_served(world)?;
+            let [primary, ..] = self.cast(world);
+            self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(800));
+        }
         self.finish()
     }
 }
