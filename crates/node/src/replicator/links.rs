@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Done, Effect, Now, Report};
+use reprise_actor::{Done, Effect, Now, Report, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
@@ -383,6 +383,8 @@ impl Replicator {
                 self.copies.skip_folds();
             }
             self.report_link(peer, up, effects);
+            let news = || ToGateway::Link(peer, up);
+            (self.host.process).tell_gateways(WorldId::DIRECTORY, effects, news);
             self.tell_fleet(FleetEvent::LinkChanged, now, effects);
             self.wake_for_peer(peer);
         }
