@@ -66,14 +66,6 @@ impl<T, const BLOCK: usize> BlockQueue<T, BLOCK> {
     }
 }
 
-impl<T, const BLOCK: usize> FromIterator<T> for BlockQueue<T, BLOCK> {
-    fn from_iter<Items: IntoIterator<Item = T>>(items: Items) -> Self {
-        let mut queue = Self::default();
-        queue.extend(items);
-        queue
-    }
-}
-
 impl<T, const BLOCK: usize> Index<usize> for BlockQueue<T, BLOCK> {
     type Output = T;
 

@@ -22,6 +22,7 @@ const ENTRIES_PER_BLOCK: usize = 1024;
 #[derive(Default)]
 pub struct Log {
     base: Guarded<EntryId>,
+    end: Guarded<EntryId>,
     entries: BlockQueue<Held, ENTRIES_PER_BLOCK>,
     bytes: u64,
     /// What damage has left of the committed entries before the base. They are lent to peers, and put back
@@ -68,16 +69,12 @@ fn outline(entry: &Entry) -> Outline {
 
 impl Log {
     pub(crate) fn new(base: EntryId, entries: Vec<Entry>) -> Self {
-        Self {
+        let mut log = Self {
             base: Guarded::new(base),
-            bytes: bytes_of(entries.iter()),
-            entries: (base.index.0 + 1..)
-                .zip(entries)
-                .map(|(index, entry)| Held::new(index, entry))
-                .collect(),
-            earlier: Vec::new(),
-            unstored: LogIndex(0),
-        }
+            ..Self::default()
+        };
+        log.append(entries.into_iter());
+        log
     }
 
     pub(crate) fn with_earlier(self, runs: Vec<Run>) -> Self {
@@ -102,6 +99,11 @@ impl Log {
     /// The last entry, or the base if there is none.
     pub fn last(&self) -> EntryId {
         self.id_after(self.entries.len())
+    }
+
+    /// The same, without a look at the entry itself, which is seldom in the cache.
+    pub fn end(&self) -> EntryId {
+        self.end.get()
     }
 
     /// The entry at an index, from the base on.
@@ -209,6 +211,7 @@ impl Log {
                 .zip(counted)
                 .map(|(index, entry)| Held::new(index, entry)),
         );
+        self.end = Guarded::new(self.last());
     }
 
     /// Drops the entries up to `through`, which becomes the base.

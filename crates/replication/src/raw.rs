@@ -35,7 +35,12 @@ pub(crate) fn start_raft(
     };
     let initial = RaftState::new(hard_state, conf_state(configuration));
     let silence = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, Storage { log, initial }, &silence).expect("the settings are valid")
+    let storage = Storage {
+        log,
+        initial,
+        last_of_use: None,
+    };
+    RawNode::new(&config, storage, &silence).expect("the settings are valid")
 }
 
 pub(crate) fn at_least(hard_state: HardState, epoch: Epoch) -> HardState {

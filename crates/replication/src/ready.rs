@@ -32,7 +32,9 @@ impl Unflushed {
 
 impl Group {
     pub(crate) fn take_ready(&mut self, host: &mut impl Host) {
+        self.raft.mut_store().last_of_use = Some(self.express.last_configuration);
         let mut ready = self.raft.ready();
+        self.raft.mut_store().last_of_use = None;
         let mut write = self.write(ready.entries(), host);
 
         // A primary sends entries ahead of its own flush, but not before it is sure to remember its epoch.
@@ -88,7 +90,7 @@ impl Group {
             self.express.last_configuration = LogIndex(last.index);
         }
         if let Some(first) = entries.first().map(|first| LogIndex(first.index)) {
-            if first <= self.log().last().index {
+            if first <= self.log().end().index {
                 reached("replication: a replica drops entries that were never committed");
             }
             let entries: Vec<_> = entries.iter().map(from_raft_entry).collect();

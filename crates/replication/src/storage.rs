@@ -11,6 +11,8 @@ use crate::{Group, Log};
 pub(crate) struct Storage {
     pub log: Log,
     pub initial: RaftState,
+    /// Set while Raft gives out committed entries, of which only configurations are used. None follows this entry.
+    pub last_of_use: Option<LogIndex>,
 }
 
 /// The crate keeps a configuration change in its own form, with ours as the context. We store only
@@ -66,13 +68,21 @@ impl raft::Storage for Storage {
         if low <= self.log.base().index.0 {
             return Err(StorageError::Compacted.into());
         }
+        // Raft goes on from the last that it is given, so that one can stand for them all.
+        if self.last_of_use.is_some_and(|it| it.0 < low) {
+            return Ok(vec![eraftpb::Entry {
+                index: high - 1,
+                ..Default::default()
+            }]);
+        }
         let max_bytes = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
         let entries = (self.log).between(LogIndex(low - 1), LogIndex(high - 1), max_bytes);
         Ok(to_raft_entries(low - 1, entries.cloned()))
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        match self.log.at(LogIndex(index)) {
+        let end = Some(self.log.end()).filter(|it| it.index.0 == index);
+        match end.or_else(|| self.log.at(LogIndex(index))) {
             Some(entry) => Ok(entry.epoch.0),
             None if index < self.log.base().index.0 => Err(StorageError::Compacted.into()),
             None => Err(StorageError::Unavailable.into()),
@@ -84,7 +94,7 @@ impl raft::Storage for Storage {
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.log.last().index.0)
+        Ok(self.log.end().index.0)
     }
 
     /// Raft never carries a snapshot. A copy that needs one fetches it by itself.

@@ -284,7 +284,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // So short that copies sleep between two actions.
         sleep_after: Some(ping_interval * (message_bytes % 4) as u32 / 2)
             .filter(|it| !it.is_zero()),
-        uses_express_path: message_bytes % 9 != 0,
+        uses_express_path: !message_bytes.is_multiple_of(9),
         ..draw_spreading(dice)
     }
 }

@@ -116,7 +116,7 @@ impl Standby {
 
     /// Entries that come while the world is not calm are all taken for urgent, unread.
     fn search(&mut self, group: &Group, is_calm: bool) {
-        let (log, last) = (group.log(), group.log().last().index);
+        let (log, last) = (group.log(), group.log().end().index);
         let after = std::mem::replace(&mut self.searched, last).clamp(log.base().index, last);
         let entries = log.between(after, last, usize::MAX).zip(after.0 + 1..);
         let found = match is_calm {

@@ -20,7 +20,7 @@ type Streams = [Option<VoterId>; MAX_SEATS - 1];
 impl Group {
     /// Each is the seated life of its node, so none is a stand-in, an heir without a seat or a learner.
     pub(super) fn streams(&self) -> Streams {
-        let next = self.log().last().index.0 + 1;
+        let next = self.log().end().index.0 + 1;
         let is_streaming =
             |it: &raft::Progress| it.state == ProgressState::Replicate && it.next_idx == next;
         let mut lives = self.configuration.voters.lives().filter(|seat| {
@@ -44,7 +44,7 @@ impl Group {
         }
         self.raft.raft.maybe_commit();
 
-        let after = self.log().last().index;
+        let after = self.log().end().index;
         let entries = self.write_proposals(host);
         let is_commit_news = self.commit > self.express.announced && !self.leadership.is_quiet;
         let has_news = !entries.is_empty() || is_commit_news;
@@ -92,7 +92,7 @@ impl Group {
             host.await_flush(Logged {
                 write,
                 life: self.life.id(),
-                last: self.log().last(),
+                last: self.log().end(),
             });
         }
         let entry = |it: eraftpb::Entry| Entry {

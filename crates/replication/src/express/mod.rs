@@ -99,7 +99,7 @@ impl Group {
         };
         Some(Row {
             heading: self.heading(),
-            last: Guarded::new(self.log().last().index),
+            last: Guarded::new(self.log().end().index),
             commit: Guarded::new(self.commit),
             flushed: Guarded::new(self.flushed()),
             role,
@@ -144,7 +144,7 @@ impl Group {
         if following.entries.is_empty() {
             return;
         }
-        let first = LogIndex(self.log().last().index.0 + 1);
+        let first = LogIndex(self.log().end().index.0 + 1);
         assert_eq!(
             first.0 + following.entries.len() as u64,
             last.0 + 1,
@@ -207,7 +207,7 @@ impl Group {
             && has_role()
             && self.hard_state.0 == self.present_hard_state()
             && searched >= self.express.last_configuration
-            && self.log().last().epoch == self.epoch()
+            && self.log().end().epoch == self.epoch()
             && !self.configuration.is_joint()
             && voters.len() >= LEAST_SEATS
             && voters.of(self.life.node) == Some(self.life)

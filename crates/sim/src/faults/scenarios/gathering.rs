@@ -22,9 +22,11 @@ impl Simulation {
     /// The replicas have no players, so their rows hold entries that they have acknowledged. They must vote by those.
     pub(super) fn primary_dies_while_rows_hold_entries(&mut self) -> Checked {
         self.settings.tuning.batching_worlds = 0;
+        // A replica is prompt for a second after any client has used it.
+        self.settings.thought = ms(2000);
         let world = self.play()?;
-        for _ in 0..3 {
-            self.run_for(ms(5000))?;
+        for _ in 0..5 {
+            self.run_for(ms(4000))?;
             self.until_served(world)?;
             let [primary, ..] = self.cast(world);
             self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(800));
