@@ -6,7 +6,7 @@
 use reprise_actor::Effect;
 use reprise_replication::Item;
 use reprise_types::membership::VoterId;
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::{NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,6 @@ impl UnsentItems {
     /// Whether they must be sent before this.
     pub(super) fn precede(&self, body: &Body) -> bool {
         match body {
-            _ if planted("messages-overtake-items") => false,
             Body::World(world, _) => self.items.iter().any(|it| it.0 == *world),
             _ => !self.items.is_empty(),
         }

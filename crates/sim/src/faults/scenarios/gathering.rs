@@ -27,7 +27,9 @@ impl Simulation {
         let world = self.play()?;
         for _ in 0..5 {
             self.run_for(ms(4000))?;
-            self.until_served(world)?;
+            let position = |it: &Self| it.checker.history(world).ok().map(|it| it.position());
+            let before = position(self);
+            self.until("a commit", |it| position(it) > before)?;
             let [primary, ..] = self.cast(world);
             self.inflict(Fault::Stop(Ending::Crash), primary, self.now() + ms(800));
         }
