@@ -32,6 +32,7 @@ mod host;
 mod log;
 mod lone;
 mod membership;
+mod merging;
 mod message;
 mod obstacle;
 mod primary;
