@@ -330,7 +330,9 @@ impl WorldCopy {
     }
 
     fn take_part(&mut self, context: &mut Context<'_>) {
+        self.keep_a_primary(context);
         self.move_inputs(context);
+        self.lead_moves(context);
         self.keep_pace(context);
         self.put_back_entries(context);
         self.fence.review(&self.group);
@@ -519,7 +521,7 @@ impl WorldCopy {
         }
     }
 
-    fn replicate(&mut self, context: &mut Context<'_>) {
+    fn keep_a_primary(&mut self, context: &mut Context<'_>) {
         let is_straggling = self.apply_lag.is_straggling(&self.delivery, context);
         if context.world == WorldId::DIRECTORY {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
@@ -537,6 +539,10 @@ impl WorldCopy {
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         self.begin_era(context);
+    }
+
+    /// Logs or forwards the inputs that are waiting, and has the group do what follows.
+    fn replicate(&mut self, context: &mut Context<'_>) {
         let (is_stateless, holds_inputs) = (self.is_stateless(), self.holds_inputs());
         let is_loading = self.state_manager.is_loading();
         let group = &mut self.group;
@@ -575,12 +581,16 @@ impl WorldCopy {
         }
         self.reads.ask(group, context);
         group.advance(context);
-        let is_disputed = self.delivery.progress().checks.is_disputed;
-        if self.moves.lead(group, is_disputed, context) {
-            group.advance(context);
-        }
         context.configuration = *group.configuration();
         self.reads.on_answers(group, context);
+    }
+
+    fn lead_moves(&mut self, context: &mut Context<'_>) {
+        let is_disputed = self.delivery.progress().checks.is_disputed;
+        if self.moves.lead(&mut self.group, is_disputed, context) {
+            self.group.advance(context);
+            context.configuration = *self.group.configuration();
+        }
     }
 
     /// Such a copy skips to no snapshot, which would take the place of the entries that it owes.

@@ -4,7 +4,8 @@
 //! log and committed entries to the executor. A full turn, the *review*, follows a little later, and serves for
 //! all the short turns before it. It follows at once if the copy's [`Phase`] has changed.
 //!
-//! Most short turns are shorter still. An append, an acknowledgement or a flush brings no input, so only Raft runs.
+//! A turn that only follows a commit brings no input, and is shorter still. While the copy [cruises](super::express),
+//! appends, acknowledgements and flushes need no turn.
 
 use std::time::Duration;
 

@@ -253,7 +253,9 @@ impl WorldCopy {
         let Phase::Asleep(mut summary) = self.sleep.phase else {
             return;
         };
+        self.keep_a_primary(context);
         self.replicate(context);
+        self.lead_moves(context);
         self.state_manager.keep_snapshots(&self.delivery, context);
 
         // By then they have finished whatever they had been given.

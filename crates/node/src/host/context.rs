@@ -1,5 +1,6 @@
 //! What a copy can see and do when the replicator gives it a turn.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(crate) struct Context<'a> {
     pub clocks: Now,
     /// The earliest that any part of the copy has asked to be woken.
     pub alarm: Option<Moment>,
+    /// Several parts ask for these in one turn. They are of the voters in the configuration at this entry.
+    calendars: Cell<Option<(EntryId, Calendars)>>,
 }
 
 impl Alarm for Context<'_> {
@@ -63,6 +66,7 @@ impl<'a> Context<'a> {
             effects,
             clocks,
             alarm: None,
+            calendars: Cell::new(None),
         }
     }
 
@@ -87,7 +91,11 @@ impl<'a> Context<'a> {
     /// This node's calendar, and those of the other voters that are within reach.
     pub(crate) fn calendars(&self) -> Calendars {
         let read = |peer| self.host.peers.vetted_calendar(peer, self.now());
-        self.calendars_by(read)
+        let at = self.configuration.at;
+        let known = self.calendars.get().filter(|it| it.0 == at);
+        let calendars = known.map_or_else(|| self.calendars_by(read), |it| it.1);
+        self.calendars.set(Some((at, calendars)));
+        calendars
     }
 
     /// The calendars that the world's clock goes by. For a stale clock, a voter that has just gone breaks a tie.

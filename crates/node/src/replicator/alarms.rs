@@ -1,24 +1,26 @@
 //! At most one moment for each of many keys, earliest first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::hash::Hash;
 
 use reprise_types::Moment;
+use rustc_hash::FxHashMap;
 
 pub(crate) struct Alarms<Key> {
-    by_key: BTreeMap<Key, Moment>,
+    by_key: FxHashMap<Key, Moment>,
     by_moment: BTreeSet<(Moment, Key)>,
 }
 
 impl<Key> Default for Alarms<Key> {
     fn default() -> Self {
         Self {
-            by_key: BTreeMap::new(),
+            by_key: FxHashMap::default(),
             by_moment: BTreeSet::new(),
         }
     }
 }
 
-impl<Key: Copy + Ord> Alarms<Key> {
+impl<Key: Copy + Ord + Hash> Alarms<Key> {
     /// Replaces the key's alarm, or cancels it.
     pub(crate) fn set(&mut self, key: Key, moment: Option<Moment>) {
         if self.by_key.get(&key) == moment.as_ref() {

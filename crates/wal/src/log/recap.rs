@@ -77,20 +77,16 @@ impl Recaps {
         }
 
         wire::write(out, &frames);
-        for (&world, changed) in &self.worlds {
+        for (&world, changed) in self.worlds.iter().filter(|it| it.1.anything >= since) {
             if !contents.has(world) {
-                if changed.anything >= since {
-                    let body = RecordBody::Forget;
-                    wire::write(out, &Item::Record(Record { world, body }));
-                }
+                let body = RecordBody::Forget;
+                wire::write(out, &Item::Record(Record { world, body }));
                 continue;
             }
             if changed.summary >= since {
                 contents.summary(world).for_each(|it| wire::write(out, &it));
             }
-            if changed.anything >= since {
-                wire::write(out, &contents.progress(world));
-            }
+            wire::write(out, &contents.progress(world));
         }
         if self.shared >= since {
             contents.shared().for_each(|item| wire::write(out, &item));
