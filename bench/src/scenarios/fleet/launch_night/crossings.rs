@@ -98,6 +98,7 @@ impl<'a> Ferry<'a> {
 
         let landed_at = landing.unwrap_or(Ok(None)).unwrap_or_else(|error| {
             tally.findings.add(format!("a crossing failed: {error:#}"));
+            tally.trouble(format!("a crossing failed: {error:#}"));
             tally.add("lost", 1.0);
             None
         });
