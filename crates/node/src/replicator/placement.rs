@@ -382,8 +382,8 @@ impl Replicator {
             && placement.leftovers.is_none()
             && host.spools.is_listed
             && host.spools.waiting.is_empty()
-            && worlds.all(|it| it.is_vacant())
             && directory::is_retired(host.agreed_directory.tables(), host.process.config.node)
+            && worlds.all(|it| it.is_vacant())
         {
             reached("node: a node has retired");
             placement.has_retired = true;
