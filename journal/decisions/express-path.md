@@ -1,0 +1,67 @@
+# An express path round Raft
+
+[The rules](../../crates/replication/README.md#the-express-path) say what it is. This page says why it has that shape.
+
+## The problem
+
+A small world makes about one log entry for each action, and each entry gave its three copies about ten turns: a proposal, two appends, three flushes, two acknowledgements, and the commits.
+Each turn looked up the copy, built the `raft` crate's protobuf messages and its `Ready`, and sent messages of their own, each with an envelope. One replicator thread carried about 8,000 actions a second.
+A node of the launch night must carry 20,800 with a zone lost, which is 48 µs for each.
+
+A prototype showed that a flat table and one frame for each peer would save about half. It lacked lives, bounds, the second count, heartbeats and read copies, and it folded by a list of call sites.
+
+## The options
+
+**What makes a row be folded first.**
+
+| Option | Verdict |
+|---|---|
+| A call at each place that touches a copy, as in the prototype | No. There are over sixty, and any new one would be a silent hole |
+| A flag in the group, and an assertion in each accessor | No. It finds the hole only when that path runs, and then by ending the process |
+| A narrow view for readers, with only what no row can change | No. It is the same list in another place |
+| `RefCell` round each copy | It works, but every reader gets a guard, and so a new type and lifetime |
+| A used row *owns* its copy, whose place in the map is an empty `OnceCell` | Chosen. A shared read fills the cell by folding, and returns a plain reference. No caller changed |
+
+**When a row is valid.** The prototype had a cruising mode inside the group, which each event had to remember to end. Here a fold leaves the `raft` crate's state exact, as if it had handled the messages,
+and `Group::row` works the row out afresh from that state after any change. So there is no mode to leave, and a life that is forgotten is in no later row. It costs one pass over a dozen conditions in each turn.
+
+**Who commits.** In the prototype the row did. Here a primary's row only records flushes and acknowledgements, and wakes the copy when they would commit something. That turn was needed anyway, to feed the executor.
+So Raft's quorum, its rule about the present epoch, and `counts.rs` still stand behind every commit. A row's numbers are kept twice, against a flipped bit.
+
+**Who is in a row.** The prototype cruised only if every copy within reach was a voter that kept up. After a zone's loss, nearly every world has a learner, just when cores are short.
+So the choice is made for each follower: a seated voter that has been sent the whole log gets items, and Raft serves any other beside it.
+
+**A voter that is late.** Leaving the path after 40 ms without an acknowledgement would make an overloaded node dearer still. So the primary sends the usual heartbeat, and goes on cruising. Items count against Raft's window.
+
+**An item that fits no row.** Dropping it would have saved the lives and the growth in each item, about 12 bytes. But then each change of phase on a replica would cost a round of hellos. So it is made into the message that Raft would have sent.
+
+**Telling of each commit.** A commit is cheap in a frame, so the quiet primary might have gone. It stays: a node of a large fleet has one or two dozen peers and few items for each, so each such item would be a packet.
+
+**When to cruise.** Always, and not only while batching. It is one behaviour, and every test on real nodes and the fault test then cover it.
+
+## What it replaced
+
+- The `raft` crate's count of uncommitted bytes, and our correction of it for configurations. The crate lowers it only in a `Ready`. `uncommitted.rs` has the count now.
+- A replica's turns for appends and flushes, and a primary's for flushes and spare acknowledgements.
+- Elections and moves in a short turn. They belong to reviews now.
+
+Short turns stay. A primary still needs one to log its inputs and one to execute them, and read copies, the time before revision 8 and the switch need Raft's own.
+
+FIGURES
+
+## How it was tested
+
+| Planted bug | Caught by | Seeds |
+|---|---|---|
+PLANTED
+
+All of replication's scenarios that play whole clusters passed with the path on. `tests/cruising` keeps four files of them, and has nine of its own.
+
+## What failed, and wrong guesses
+
+- **1,500 seeds passed, and hardly tested a row that holds entries.** The vote before the fold escaped every scenario that was written for it. At each poll the node asked whether it had retired, and that read the first world's copy, and so folded it.
+  The check for a stalled disk read another. Both were harmless, as a read must be, but they left nothing to go wrong. Neither reads a copy now unless it must. A new read at each poll would show as that bug's escape.
+- **Three planted bugs could not be caught, and were taken out.** A row that takes any epoch also checks the sender's life and each entry's epoch. A message that overtakes an item is made up for by a heartbeat.
+  A row beside an unapplied configuration does harm only with damage to the log as well, so a scenario checks that condition directly.
+- **A step that looks free is not.** The first build was expected to take 15 µs an entry, by counting instructions. Finding the log's last entry alone took 4 µs an action, since it is three pointers away and a pass begins with a cold cache.
+  So the log keeps its end beside its base. And each review had the crate copy every newly committed entry into a `Ready`, only to look for configurations. The log now knows where its last one is.
