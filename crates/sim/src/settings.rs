@@ -284,7 +284,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // So short that copies sleep between two actions.
         sleep_after: Some(ping_interval * (message_bytes % 4) as u32 / 2)
             .filter(|it| !it.is_zero()),
-        uses_express_path: !message_bytes.is_multiple_of(9),
         ..draw_spreading(dice)
     }
 }
@@ -301,6 +300,7 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,
         gathered_players: [0, 3, usual.gathered_players][dice.within(0..=2usize)],
+        uses_express_path: !dice.one_in(9),
         ..usual
     }
 }
