@@ -21,6 +21,7 @@
 //! | 8 | Stream the log to a copy that has acknowledged nothing | A primary that has handed over with a stalled disk still has players | `primary.rs` |
 //! | 9 | Append entries and count acknowledgements without the crate's messages and batches, while nothing is out of the ordinary | Those cost more than all else that a small world's entry needs | `express/` |
 
+mod backoff;
 mod block_queue;
 mod counts;
 mod distrust;
