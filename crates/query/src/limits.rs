@@ -1,5 +1,8 @@
 //! The bounds on what a query may say and cost. None of them decides an outcome in the log.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 /// The columns, constants and operators in all of a report's formulas.
 pub const MAX_REPORT_TERMS: usize = 256;
 /// Brackets and `NOT`s nest no deeper than this.
@@ -19,6 +22,13 @@ pub const MAX_SUBQUERIES: usize = 8;
 /// Different values that a subquery may find, and the highest `LIMIT` of a subquery or a live query.
 pub const MAX_FOUND_VALUES: usize = 1024;
 pub use reprise_types::pattern::MAX_PATTERN_BYTES;
+/// What may follow `EVERY`.
+pub const SAMPLE_GAPS: RangeInclusive<Duration> =
+    Duration::from_millis(50)..=Duration::from_secs(3600);
+/// The result of such a query has at most this many rows, and bytes in them.
+pub const MAX_SAMPLE_ROWS: usize = 4096;
+/// See [`MAX_SAMPLE_ROWS`].
+pub const MAX_SAMPLE_BYTES: usize = 1 << 20;
 
 /// The memory of a query's plan, with the rules of its tables and the types of its result.
 pub const MAX_PLAN_BYTES: usize = 8 << 20;
@@ -54,8 +64,12 @@ pub(crate) const MAX_PREDICATE_COMPARISONS: usize = 16;
 pub(crate) const MAX_LEVELS: u128 = 128;
 /// Choosing indexes counts as a row for each this many comparisons times values.
 pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
+/// Planning a query again for a sample counts as a row for each this many bytes of its text and its plan.
+pub(crate) const PLANNED_BYTES_PER_ROW_CHARGE: usize = 32;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
+/// A strip of a box is read by an index of its own if the box is this many times as wide.
+pub(crate) const THIN_STRIP_FACTOR: u64 = 2 * ENTRIES_PER_ROW_CHARGE as u64;
 /// An index that gives the order is tried for one row in this many of those that a narrower index has.
 pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
 /// An index that gives only the start of an order is looked for with up to this many of its columns.
@@ -132,8 +146,17 @@ pub(crate) const OPENING_WORK: usize = 2048;
 pub(crate) const LEAST_KIN: usize = 8;
 /// What following another in that counts as.
 pub(crate) const KIN_UPDATE_CHARGE: usize = 16;
-/// The largest query that is kept for finding out which they are.
-pub(crate) const MAX_KINSHIP_BYTES: usize = 2 << 10;
+/// What sending a feed its new totals counts as, in updates.
+pub(crate) const TOTALS_UPDATE_CHARGE: usize = 8;
+/// A list of first rows keeps this many more, and one more for each so many of its limit...
+pub(crate) const LEAST_SPARE_ROWS: usize = 8;
+pub(crate) const ROWS_PER_SPARE_ROW: usize = 8;
+/// ...unless finding them in an index would mean reading over this many times as many rows as it keeps.
+pub(crate) const SPARE_READ_FACTOR: usize = 32;
+/// A list whose filter has no more values than this is anchored only as far as its last row...
+pub(crate) const MAX_EAGERLY_NARROWED_SIZE: usize = 8;
+/// ...and any is, once this many rows for each value have found it from beyond there.
+pub(crate) const MISSES_PER_NARROWED_VALUE: usize = 16;
 /// Updates that one batch may yield, counting one for each feed that gets it. One row's may pass this, so
 /// it is short of the power of two at which their list would double...
 pub const MAX_BATCH_UPDATES: usize = 16_000_000;
@@ -172,6 +195,9 @@ pub(crate) const MAX_DOUBLED_DELIVERIES: usize = 2 << 20;
 pub(crate) const LEAST_WARMED_FEEDS: usize = 512;
 /// ...unless it has so many changes that they would be pushed out again.
 pub(crate) const MAX_WARMED_CHANGES: usize = 2048;
+
+/// A pass over feeds or probes starts to fetch the one that is this many ahead.
+pub(crate) const PREFETCH_DISTANCE: usize = 4;
 
 /// The memory of the least feed, with the rows that a mirror may keep for it.
 pub(crate) const FEED_BYTES: usize = 3 << 10;
