@@ -47,13 +47,32 @@ So the choice is made for each follower: a seated voter that has been sent the w
 
 Short turns stay. A primary still needs one to log its inputs and one to execute them, and read copies, the time before revision 8 and the switch need Raft's own.
 
-FIGURES
+## What it gains
+
+`fleet-capacity --players 4200 --seconds 12 --gb 0.3`: 154 worlds and 8,400 actions a second, on three nodes of two cores each. The build had no LTO or profile, and the cores shared their caches and disk with a machine full of compilers.
+The times are from `perf` at 299 Hz for 9 s, of all three nodes together, and each is one run.
+
+| µs for each action, in the first build | Switched off | On |
+|---|---|---|
+| The replicator's own code | 130 | 105 |
+| Of that, `Group::advance` | 32 | 14 |
+| Peers' messages, once decoded | 19 | 8 |
+| Folding rows, and making them | 0 | 10 |
+| Reply p99, and misses | It collapsed, with 10,074 | 49 ms, none |
+
+The run without the path was overloaded, and so batched more, and answered fewer actions than the 8,400 that its times are divided by. So the table understates the gain.
 
 ## How it was tested
 
 | Planted bug | Caught by | Seeds |
 |---|---|---|
-PLANTED
+| `vote-before-the-fold` | Promise 2, in `primary_dies_while_rows_hold_entries` | 1 |
+| `row-trusts-an-earlier-life` | Promise 1, in `acknowledger_is_wiped` | 1 |
+| `row-acknowledges-before-the-flush` | Promise 1 | 1 |
+| `items-commit-before-primary-flush` | Promise 1 | 2 |
+| `raft-answers-for-an-unflushed-row` | Promise 1 | 3 |
+| `row-skips-a-gap` | Promise 2 | 3 |
+| `row-outlives-its-cruise` | The assertion in the fold | 3 |
 
 All of replication's scenarios that play whole clusters passed with the path on. `tests/cruising` keeps four files of them, and has nine of its own.
 
