@@ -278,6 +278,8 @@ features! {
     /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
     /// live world can be held still for a restore that is to replace it.
     records_restores: 8,
+    /// The directory's primary passes on the question whether a world has started, and the answer.
+    relays_starts: 8,
     /// A primary tells a voter that has lost its copies which of its worlds are played.
     played_copies_are_made_first: 8,
 
@@ -308,6 +310,8 @@ features! {
     draining_nodes_rescue_worlds: 7,
     /// A new world is founded without a node that is down and has no seat in the directory.
     founds_without_the_absent: 7,
+    /// The appends and acknowledgements of all steady worlds cross to a peer in one frame.
+    peers_send_frames: 8,
 
     // World time and the state audit.
 

@@ -1,5 +1,6 @@
 //! What a copy can see and do when the replicator gives it a turn.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use rand::Rng;
 use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecutor, Tuning};
 use reprise_directory as directory;
 use reprise_limits::Alarm;
+use reprise_replication::{Item, Logged};
 use reprise_snapshot::aside::Aside;
 use reprise_types::input::{Action, Input, Invocation};
 use reprise_types::membership::{Configuration, EntryId, Succession, VoterId};
@@ -33,6 +35,8 @@ pub(crate) struct Context<'a> {
     pub clocks: Now,
     /// The earliest that any part of the copy has asked to be woken.
     pub alarm: Option<Moment>,
+    /// Several parts ask for these in one turn. They are of the voters in the configuration at this entry.
+    calendars: Cell<Option<(EntryId, Calendars)>>,
 }
 
 impl Alarm for Context<'_> {
@@ -62,6 +66,7 @@ impl<'a> Context<'a> {
             effects,
             clocks,
             alarm: None,
+            calendars: Cell::new(None),
         }
     }
 
@@ -86,7 +91,11 @@ impl<'a> Context<'a> {
     /// This node's calendar, and those of the other voters that are within reach.
     pub(crate) fn calendars(&self) -> Calendars {
         let read = |peer| self.host.peers.vetted_calendar(peer, self.now());
-        self.calendars_by(read)
+        let at = self.configuration.at;
+        let known = self.calendars.get().filter(|it| it.0 == at);
+        let calendars = known.map_or_else(|| self.calendars_by(read), |it| it.1);
+        self.calendars.set(Some((at, calendars)));
+        calendars
     }
 
     /// The calendars that the world's clock goes by. For a stale clock, a voter that has just gone breaks a tie.
@@ -350,6 +359,10 @@ impl reprise_replication::Host for Context<'_> {
         Context::is_flushed(self, write)
     }
 
+    fn await_flush(&mut self, logged: Logged) {
+        self.shard.writes.await_flush(self.world, logged);
+    }
+
     fn is_disk_backlogged(&self) -> bool {
         let (writes, is_on_ballast) = (&self.shard.writes, self.host.fullness.is_on_ballast);
         // All that a full disk is owed comes before a deletion, so a world that can do without it adds little to that.
@@ -371,6 +384,10 @@ impl reprise_replication::Host for Context<'_> {
         let to = (node, self.configuration.names(node));
         self.shard.directory_batches.add(to, message, tuning, now);
         self.send_directory_batches();
+    }
+
+    fn send_item(&mut self, node: NodeId, item: Item) {
+        self.host.send_item(node, self.world, item, self.effects);
     }
 
     fn is_sending(&self, node: NodeId, epoch: Epoch, after: LogIndex) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Done, Effect, Now, Report, Response, ToGateway};
+use reprise_actor::{Effect, Now, Report, Response, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
@@ -256,7 +256,7 @@ impl Replicator {
             self.wake_for_peer(from);
         }
         if arrival.follows_gap {
-            for (&world, copy) in &mut self.copies {
+            for (&world, copy) in self.copies.iter_mut() {
                 self.woken
                     .extend(copy.on_messages_lost(from, now.steady).then_some(world));
             }
@@ -278,8 +278,8 @@ impl Replicator {
             Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
             Body::Closed(closure) => self.on_closure(closure),
             Body::Deleting => self.tell_fleet(FleetEvent::DeletionHeard, now, effects),
-            Body::Started(world) => self.end_wait_for(world, || Done::Started, effects),
-            Body::Unfillable(world) => self.end_wait_for(world, || Done::Unfillable, effects),
+            Body::Started(world) => self.on_start_told(world, false, effects),
+            Body::Unfillable(world) => self.on_start_told(world, true, effects),
             Body::NodeReport(node_report) => self.tell_fleet(
                 FleetEvent::PeerReport(from, Box::new(node_report)),
                 now,
@@ -298,6 +298,7 @@ impl Replicator {
                 }
             }
             Body::Note(note) => self.on_note(from, note, effects),
+            Body::Frame(frame) => self.on_frame(from, frame, now, effects),
             Body::Part(_) => {}
         }
     }
@@ -400,6 +401,9 @@ impl Replicator {
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let missed_every_peer = self.host.peers.misses_every_peer();
         for (peer, up) in self.host.peers.review(now.steady) {
+            if planted("vote-before-the-fold") {
+                self.copies.skip_folds();
+            }
             self.report_link(peer, up, effects);
             let news = || ToGateway::Link(peer, up);
             (self.host.process).tell_gateways(WorldId::DIRECTORY, effects, news);
