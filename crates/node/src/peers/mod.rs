@@ -14,6 +14,7 @@ pub(crate) mod calendar;
 mod chunking;
 mod congestion;
 mod connection;
+pub(crate) mod frame;
 mod in_flight;
 mod lag;
 mod link;
@@ -78,6 +79,7 @@ struct Link {
     in_flight: InFlightMessages,
     lag: Lag,
     chunked_messages: ChunkedMessages,
+    unsent_items: frame::UnsentItems,
     assembly: Assembly,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,
