@@ -37,7 +37,7 @@ One timer decided two things: when to look for another node, and when to give up
 The earlier figures are from another rig. A stall of 2 s moved no one, where it had moved nearly everyone. The run had stretched waits of up to 4 s, which are now 2.
 The gain of each rule by itself was not measured.
 
-`failover` with 500 players, one run, with each fault dealt once to the primary and once to a replica. The nodes had their own changes for a full network, and the benchmark's worst gap was 345 to 427 ms at f116f0ee and full size.
+`failover` with 500 players, one run, with each fault dealt once to the primary and once to a replica. The nodes had their own changes for a full network, so the gain is not the clients' alone. The build before both had a worst gap of 332 ms, in one such run.
 
 | | Kill | Pause | `isolate` | `one_way` |
 |---|---|---|---|---|
