@@ -47,6 +47,8 @@ pub struct Status {
     pub refusal: Option<Error>,
     /// How long those who are connected may take to go. The copy serves them until they have.
     pub notice: Duration,
+    /// If they have any notice, how long it is before it begins.
+    pub grace: Duration,
     /// Whether they may stay in place of that, since the copy has lost touch with its peers only a moment ago.
     pub holds_players: bool,
     /// Whether the refusal is one that waiting here is unlikely to end.

@@ -6,10 +6,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{Invitation, Ticket};
+use reprise_actor::{Invitation, Status, Ticket};
 use reprise_api::Route;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
@@ -72,14 +71,15 @@ impl Gateway {
         }
     }
 
-    /// Plans for all of a world's players to have gone within `notice`.
-    pub(super) fn give_notice(&mut self, world: WorldId, notice: Duration, reason: &Error) {
+    /// Plans for all of a world's players to have gone within their notice.
+    pub(super) fn give_notice(&mut self, world: WorldId, status: &Status, reason: &Error) {
+        let (notice, start) = (status.notice, self.now + status.grace);
         self.close_all(world, reason, |it| notice.is_zero() || !it.is_playing());
         let players = self.players_of(world);
         let gap = notice / self.connections.len().max(PLAYERS_FOR_FULL_NOTICE) as u32;
         for (place, slot) in (0..).zip(players) {
             let ticket = self.connections[slot].ticket;
-            self.client_drain.0.insert((self.now + gap * place, ticket));
+            self.client_drain.0.insert((start + gap * place, ticket));
         }
     }
 

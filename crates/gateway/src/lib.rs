@@ -299,7 +299,7 @@ impl Gateway {
                     self.hold_players(world, refusal);
                 }
             } else if held_players || old.as_ref().and_then(notice) != notice(&status) {
-                self.give_notice(world, status.notice, refusal);
+                self.give_notice(world, &status, refusal);
             }
             if !status.has_state {
                 self.with_api(|api| api.abandon_reads(world, refusal));

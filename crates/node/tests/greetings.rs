@@ -348,6 +348,7 @@ fn asleep() -> Status {
         primary: Some(NodeId(1)),
         refusal: None,
         notice: Duration::ZERO,
+        grace: Duration::ZERO,
         holds_players: false,
         is_cut_off: false,
         serves_local_reads: false,

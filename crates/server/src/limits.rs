@@ -97,6 +97,9 @@ pub(crate) const KNOCK_PROBES: u32 = 2;
 pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
 /// A link whose window is full says so at each upkeep, for as long as it has heard its peer this lately.
 pub(crate) const LINK_HEARING: Duration = Duration::from_millis(60);
+/// Only so many changes of copies' roles and service are logged one by one in each period. The rest are summed up.
+pub(crate) const LOGGED_CHANGES_PER_PERIOD: usize = 200;
+pub(crate) const LOG_PERIOD: Duration = Duration::from_secs(10);
 /// A handshake may go this long without a step, and take this long in all.
 pub(crate) const HANDSHAKE_STEP_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const PEER_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);

@@ -37,6 +37,8 @@ const LEAVING_NOTICE: Duration = Duration::from_secs(1);
 /// And a copy that is behind. By then its peers will have invited all who can take an invitation.
 const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 
+/// A copy that can still serve its players waits this long before the first must go, since a brief stall is over by then.
+const PASSING_TROUBLE: Duration = Duration::from_millis(500);
 /// How long a copy that has lost touch with its peers keeps its players' sockets.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
 
@@ -45,7 +47,7 @@ pub(crate) struct Service {
     status: Option<Status>,
     pub(super) comeback: Comeback,
     leaderless_since: Option<Moment>,
-    /// Whether all that cuts it off is that peers are out of reach, as they also are on a network that is only full.
+    /// Whether all that cuts it off is that peers are out of reach or its disk is late, as on a node that is only full.
     is_out_of_touch: bool,
     /// Since when that has kept it from serving.
     out_of_touch_since: Option<Moment>,
@@ -162,6 +164,8 @@ impl Service {
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
         let may_hold = self.is_sound && !context.host.is_leaving && !is_lagging;
+        // One whose disk has stalled, and that still runs what the others commit, can serve those whom it has.
+        self.is_out_of_touch &= !is_only_stalled;
         let holds_players = self.holds_players(refusal.is_some(), cut_off.is_some(), context);
         self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
         let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
@@ -171,6 +175,7 @@ impl Service {
             primary: group.primary(),
             refusal: refusal.map(as_error),
             notice,
+            grace: PASSING_TROUBLE * u32::from(!context.host.is_leaving && !is_lagging),
             holds_players: holds_players && may_hold,
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
@@ -196,11 +201,12 @@ impl Service {
         context: &mut Context<'_>,
     ) -> bool {
         let old = self.status.as_ref();
-        let may_go_on = old.is_some_and(|it| it.refusal.is_none() || it.holds_players);
+        let may_go_on =
+            old.is_some_and(|it| it.refusal.is_none() || it.holds_players || !it.notice.is_zero());
         let since = match is_cut_off {
             true if self.is_out_of_touch => self.out_of_touch_since.or(Some(context.now())),
-            true => None,
-            false => self.out_of_touch_since,
+            true if !context.host.disk.is_stalled() => None,
+            _ => self.out_of_touch_since,
         };
         self.out_of_touch_since = since.filter(|_| is_unfit && may_go_on);
         (self.out_of_touch_since).is_some_and(|since| !context.has_come(since + LONGEST_HOLD))
@@ -327,6 +333,7 @@ impl Service {
         if context.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
             return Some(OUT_OF_ROOM.to_owned());
         } else if is_stalled {
+            self.is_out_of_touch = !context.host.disk.is_full();
             return Some("this node's disk is stalled or full".to_owned());
         }
         if group.is_primary()

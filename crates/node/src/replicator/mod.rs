@@ -503,7 +503,8 @@ impl Replicator {
         // A copy learns who votes only from entries that it has flushed, which a stall may prevent.
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
         let limit = process.config.tuning.disk_stall;
-        disk.compare(writes.wait(now.steady), best_peer, limit, now.steady);
+        let limits = (limit, peers.write_spacing());
+        disk.compare(writes.wait(now.steady), best_peer, limits, now.steady);
         if disk.is_stalled() != was_stalled {
             self.wake_active();
         }

@@ -8,6 +8,7 @@ pub(crate) mod executors;
 pub(crate) mod jobs;
 pub(crate) mod last_words;
 pub(crate) mod load;
+mod log_pacing;
 pub(crate) mod mailbox;
 pub(crate) mod pool;
 pub(crate) mod reactor;

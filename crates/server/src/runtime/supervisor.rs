@@ -15,6 +15,8 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::clock;
+use super::log_pacing::LogPacing;
 use crate::front::http::Front;
 use crate::front::metrics::Gauges;
 use crate::limits;
@@ -30,6 +32,7 @@ pub(crate) struct Supervisor(UnboundedSender<Result<Report>>);
 /// Reports, until an error ends the node.
 pub(crate) struct Reports {
     receiver: UnboundedReceiver<Result<Report>>,
+    pacing: LogPacing,
     gauges: Arc<Gauges>,
     notes: FoundingNotes,
     has_mark: bool,
@@ -67,6 +70,7 @@ impl Supervisor {
         (
             Self(sender),
             Reports {
+                pacing: LogPacing::default(),
                 receiver,
                 gauges,
                 notes: settings.founding.clone(),
@@ -153,8 +157,36 @@ impl Reports {
         Ok(Exit::Stopped)
     }
 
+    /// Meanwhile it logs any summary that falls due.
+    async fn next(&mut self) -> Option<Result<Report>> {
+        loop {
+            let now = clock::steady();
+            for (gist, count) in self.pacing.take_summary(now) {
+                let text = Escaped(&gist);
+                tracing::warn!(event = "omitted", "{count} more changes of copies: {text}");
+            }
+            let Some(due) = self.pacing.deadline() else {
+                return self.receiver.recv().await;
+            };
+            if let Ok(report) = timeout(due.since(now), self.receiver.recv()).await {
+                return report;
+            }
+        }
+    }
+
+    fn log(&self, report: &Report) {
+        let (event, world) = report.subject();
+        let world = world.and_then(|world| self.gauges.actors.name(world));
+        let text = Escaped(report);
+        match report.severity() {
+            Severity::Info => tracing::info!(event, world, "{text}"),
+            Severity::Warning => tracing::warn!(event, world, "{text}"),
+            Severity::Error => tracing::error!(event, world, "{text}"),
+        }
+    }
+
     async fn until(&mut self, is_awaited: fn(&Report) -> bool) -> Result<Exit> {
-        while let Some(report) = self.receiver.recv().await.transpose()? {
+        while let Some(report) = self.next().await.transpose()? {
             self.gauges.note(&report);
             match report {
                 Report::Founding(id) => self.notes.keep(id),
@@ -163,13 +195,8 @@ impl Reports {
                 }
                 _ => {}
             }
-            let (event, world) = report.subject();
-            let world = world.and_then(|world| self.gauges.actors.name(world));
-            let text = Escaped(&report);
-            match report.severity() {
-                Severity::Info => tracing::info!(event, world, "{text}"),
-                Severity::Warning => tracing::warn!(event, world, "{text}"),
-                Severity::Error => tracing::error!(event, world, "{text}"),
+            if self.pacing.admit(&report, clock::steady()) {
+                self.log(&report);
             }
             match report {
                 _ if is_awaited(&report) => break,
