@@ -1,13 +1,17 @@
 //! What the public port needs to know of the fleet, to pass a request on without troubling a gateway.
 
+use std::sync::Weak;
+
 use reprise_directory as directory;
+use reprise_metrics::lock;
+use reprise_types::WorldId;
 
 use super::Metrics;
 use crate::{Config, Member};
 
 impl Metrics {
     /// The URLs of a world's other voters, if there is such a world and this node has no copy of it. A copy that
-    /// has only just been added may take minutes to catch up, so it counts only if `any_copy_will_do`.
+    /// has only just been added, or was lost with its disk, may take minutes to catch up. So it counts only if `any_copy_will_do`.
     pub fn voters_elsewhere(
         &self,
         world: &str,
@@ -18,7 +22,18 @@ impl Metrics {
         let world = directory::find(directory.tables(), world)?.id;
         let copy = directory::copy(directory.tables(), world, config.node);
         let is_here = copy.is_some_and(|it| it.is_ready || any_copy_will_do);
-        (!is_here).then(|| directory.voters_urls(Some(world), config))
+        let mut urls = (!is_here || !any_copy_will_do && self.is_being_rebuilt(world))
+            .then(|| directory.voters_urls(Some(world), config))?;
+        if is_here {
+            let own = self.own_url(config);
+            urls.retain(|it| Some(it) != own.as_ref());
+        }
+        Some(urls)
+    }
+
+    fn is_being_rebuilt(&self, world: WorldId) -> bool {
+        let meter = lock(&self.copies).get(&world).and_then(Weak::upgrade);
+        meter.is_some_and(|it| it.is_being_rebuilt())
     }
 
     /// The URLs of a world's other voters, or of the directory's if there is no such world.

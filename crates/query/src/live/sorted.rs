@@ -8,6 +8,39 @@ use super::FeedId;
 const LEAST_DENSE: usize = 48;
 const MOST_SPARSE: usize = 512;
 
+/// Most have one or two, which are then found without another cache miss.
+#[derive(Clone, Default)]
+pub(super) struct FeedSet(SmallVec<[FeedId; 4]>);
+
+impl FeedSet {
+    pub(super) fn of(feed: FeedId) -> Self {
+        Self(smallvec![feed])
+    }
+
+    pub(super) fn insert(&mut self, feed: FeedId) {
+        if let Err(place) = self.0.binary_search(&feed) {
+            self.0.insert(place, feed);
+        }
+    }
+
+    /// Says whether it was there.
+    pub(super) fn remove(&mut self, feed: &FeedId) -> bool {
+        (self.0.binary_search(feed).map(|place| self.0.remove(place))).is_ok()
+    }
+
+    pub(super) fn contains(&self, feed: &FeedId) -> bool {
+        self.0.binary_search(feed).is_ok()
+    }
+}
+
+impl std::ops::Deref for FeedSet {
+    type Target = [FeedId];
+
+    fn deref(&self) -> &[FeedId] {
+        &self.0
+    }
+}
+
 /// Sorts the end of a list, from the place `start`, and drops its repeats.
 pub(super) fn sort_from(feeds: &mut Vec<FeedId>, start: usize) {
     let part = &mut feeds[start..];
@@ -36,11 +69,11 @@ pub(super) fn sort_from(feeds: &mut Vec<FeedId>, start: usize) {
 }
 
 /// Those of `feeds` that are among `others` or, unless `is_shared`, those that are not. Both are sorted.
-pub(super) fn select<'a>(
-    feeds: &'a [FeedId],
-    mut others: &'a [FeedId],
+pub(super) fn select<'a, T: Ord>(
+    feeds: &'a [T],
+    mut others: &'a [T],
     is_shared: bool,
-) -> impl Iterator<Item = &'a FeedId> {
+) -> impl Iterator<Item = &'a T> {
     feeds.iter().filter(move |&feed| {
         while let [other, rest @ ..] = others
             && other < feed
@@ -51,17 +84,19 @@ pub(super) fn select<'a>(
     })
 }
 
-/// Takes out of two sorted lists the feeds that are in both, and pass a test.
-pub(super) fn drop_shared(
-    one: &mut Vec<FeedId>,
-    other: &mut Vec<FeedId>,
-    test: impl Fn(FeedId) -> bool,
-) {
-    let dropped = Vec::from_iter(select(one, other, true).copied().filter(|&it| test(it)));
-    for feeds in [one, other].into_iter().filter(|_| !dropped.is_empty()) {
-        let mut dropped = dropped.iter().peekable();
-        feeds.retain(|feed| dropped.next_if(|&it| it == feed).is_none());
-    }
+/// The feeds of two sorted lists, each with whether it is in the first and whether in the second.
+pub(super) fn union<'a>(
+    one: &'a [FeedId],
+    other: &'a [FeedId],
+) -> impl Iterator<Item = (FeedId, [bool; 2])> {
+    let mut lists = [one, other].map(|it| it.iter().copied().peekable());
+    std::iter::from_fn(move || {
+        let feed = lists.iter_mut().filter_map(|it| it.peek().copied()).min()?;
+        Some((
+            feed,
+            lists.each_mut().map(|it| it.next_if_eq(&feed).is_some()),
+        ))
+    })
 }
 
 #[cfg(test)]
