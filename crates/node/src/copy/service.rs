@@ -135,9 +135,8 @@ impl Service {
         let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
         let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
         let trouble = trouble(role, fence, stopped, hindrance, cut_off.as_ref());
-        let trouble = absence(lifecycle, context)
-            .or(trouble)
-            .or(self.closure(context));
+        let trouble = absence(lifecycle, context).or(trouble);
+        let trouble = trouble.or(self.closure(context));
         self.is_sound = (self.is_sound || self.is_serving())
             && trouble == cut_off
             && matches!(role, Role::Primary | Role::Replica)
@@ -148,7 +147,6 @@ impl Service {
         }
 
         let is_only_stalled = self.is_only_stalled(group, context);
-        let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
         let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
         let is_current = !self.comeback.must_wait(is_current, delivery, context) && is_current;
@@ -156,17 +154,11 @@ impl Service {
             // It still runs what the others commit, so its players need not all leave at once.
             Some(_) if self.is_sound && is_only_stalled => (trouble, LEAVING_NOTICE),
             Some(_) => (trouble, Duration::ZERO),
-            None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
-            None if is_lagging && apply_lag.is_far_behind(delivery, context) => {
-                unfit("this copy is lagging", Duration::ZERO)
-            }
-            None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
-            None if is_current || sleep.is_resting() => (None, Duration::ZERO),
-            None => unfit("this copy is catching up", LAGGING_NOTICE),
+            None if is_fit && (is_current || sleep.is_resting()) => (None, Duration::ZERO),
+            None => unfitness(is_lagging, apply_lag, delivery, context),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
-        let may_hold = self.is_sound && !context.host.is_leaving && !is_lagging;
-        // One whose disk has stalled, and that still runs what the others commit, can serve those whom it has.
+        let may_pass = !context.host.is_leaving && !is_lagging;
         self.is_out_of_touch &= !is_only_stalled;
         let holds_players = self.holds_players(refusal.is_some(), cut_off.is_some(), context);
         self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
@@ -177,8 +169,8 @@ impl Service {
             primary: group.primary(),
             refusal: refusal.map(as_error),
             notice,
-            grace: PASSING_TROUBLE * u32::from(!context.host.is_leaving && !is_lagging),
-            holds_players: holds_players && may_hold,
+            grace: PASSING_TROUBLE * u32::from(may_pass),
+            holds_players: holds_players && self.is_sound && may_pass,
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
@@ -410,6 +402,24 @@ impl Service {
             .tell_gateways(world, context.effects, news);
         self.status = Some(status);
     }
+}
+
+/// Why a copy that has no trouble still takes no clients, and the notice that its players get.
+fn unfitness(
+    is_lagging: bool,
+    apply_lag: &ApplyLag,
+    delivery: &Delivery,
+    context: &mut Context<'_>,
+) -> (Option<String>, Duration) {
+    let (reason, notice) = match is_lagging {
+        _ if context.host.is_leaving => ("this node is shutting down", LEAVING_NOTICE),
+        true if apply_lag.is_far_behind(delivery, context) => {
+            ("this copy is lagging", Duration::ZERO)
+        }
+        true => ("this copy is lagging", LAGGING_NOTICE),
+        false => ("this copy is catching up", LAGGING_NOTICE),
+    };
+    (Some(reason.to_owned()), notice)
 }
 
 fn as_error(reason: String) -> Error {
