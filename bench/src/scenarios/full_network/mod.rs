@@ -33,8 +33,10 @@ const ACCOUNTS_PER_CALL: u32 = 1000;
 /// How long the first players take to arrive, and then to be spread over the nodes.
 const ARRIVAL: Duration = Duration::from_secs(5);
 const SETTLING: Duration = Duration::from_secs(5);
-/// How long the cluster is watched while it is calm.
-const CALM: Duration = Duration::from_secs(4);
+/// How long the cluster is watched while it is calm, and how often that is tried.
+const CALM_SECONDS: u32 = 4;
+const CALM_TRIES: u32 = 60;
+const SPACING_METRIC: &str = "reprise_write_spacing_seconds ";
 
 /// Banks on a routed cluster, and their players.
 struct Site {
@@ -156,10 +158,19 @@ impl Site {
     fn begin(&mut self, players: u32) -> Result<Calm> {
         eprintln!("Letting {players} players in");
         self.invite(players, ARRIVAL)?;
-        sleep(ARRIVAL + SETTLING);
-        let (before, start) = (self.network.traffic()?, clock::now());
-        sleep(CALM);
-        let (after, window) = (self.network.traffic()?, start..clock::now());
+        self.watch(ARRIVAL + SETTLING);
+        let mut tries = 0;
+        let (before, after, window) = loop {
+            tries += 1;
+            ensure!(
+                tries <= CALM_TRIES,
+                "the nodes are never calm, so this machine is too busy"
+            );
+            let (before, start) = (self.network.traffic()?, clock::now());
+            if self.stays_calm()? {
+                break (before, self.network.traffic()?, start..clock::now());
+            }
+        };
         let sent = |host: usize| after.hosts[host].packets - before.hosts[host].packets;
         let most = (1..self.players_host()).map(sent).max().unwrap_or(0);
         self.watch(Duration::from_secs(1));
@@ -167,6 +178,23 @@ impl Site {
             packets_per_s: most as f64 / clock::seconds(&window),
             reply_p99_ms: (self.tally.replies(&window, clock::now())).percentile_ms(99.0),
         })
+    }
+
+    /// Whether everyone is in, and no node holds writes back, for some seconds. One that did would seem to need less.
+    fn stays_calm(&mut self) -> Result<bool> {
+        for _ in 0..CALM_SECONDS {
+            let have_entered = self.tally.entries.len() >= self.players();
+            self.watch(Duration::from_secs(1));
+            let cluster = &self.venue.cluster;
+            for node in 0..cluster.urls.len() {
+                let page = cluster.metrics(node, &cluster.token)?;
+                let spacing = page.lines().find_map(|it| it.strip_prefix(SPACING_METRIC));
+                if !have_entered || spacing.unwrap_or("0").trim().parse::<f64>()? > 0.0 {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Lets time pass, and collects what the players have written down. Returns when it began.
