@@ -22,6 +22,7 @@ const ENTRIES_PER_BLOCK: usize = 1024;
 #[derive(Default)]
 pub struct Log {
     base: Guarded<EntryId>,
+    end: Guarded<EntryId>,
     entries: BlockQueue<Held, ENTRIES_PER_BLOCK>,
     bytes: u64,
     /// What damage has left of the committed entries before the base. They are lent to peers, and put back
@@ -88,13 +89,12 @@ fn outline(entry: &Entry) -> Outline {
 
 impl Log {
     pub(crate) fn new(base: EntryId, entries: Vec<Entry>) -> Self {
-        Self {
+        let mut log = Self {
             base: Guarded::new(base),
-            bytes: bytes_of(entries.iter()),
-            entries: Held::run(base.index.0 + 1, 0, entries).collect(),
-            earlier: Vec::new(),
-            unstored: LogIndex(0),
-        }
+            ..Self::default()
+        };
+        log.append(entries.into_iter());
+        log
     }
 
     pub(crate) fn with_earlier(self, runs: Vec<Run>) -> Self {
@@ -119,6 +119,11 @@ impl Log {
     /// The last entry, or the base if there is none.
     pub fn last(&self) -> EntryId {
         self.id_after(self.entries.len())
+    }
+
+    /// The same, without a look at the entry itself, which is seldom in the cache.
+    pub fn end(&self) -> EntryId {
+        self.end.get()
     }
 
     /// The entry at an index, from the base on.
@@ -215,10 +220,18 @@ impl Log {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
         let replaced = self.range(kept..self.entries.len()).map(|it| &it.entry);
-        self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
+        self.bytes -= bytes_of(replaced);
         self.entries.truncate(kept);
-        let offset = self.offset_after(kept);
-        (self.entries).extend(Held::run(first.0, offset, entries.iter().cloned()));
+        self.append(entries.iter().cloned());
+    }
+
+    /// Adds entries after the last.
+    pub(crate) fn append(&mut self, entries: impl Iterator<Item = Entry>) {
+        let first = self.base().index.0 + self.entries.len() as u64 + 1;
+        let offset = self.offset_after(self.entries.len());
+        let counted = entries.inspect(|it| self.bytes += it.data.len() as u64);
+        self.entries.extend(Held::run(first, offset, counted));
+        self.end = Guarded::new(self.last());
     }
 
     /// Drops the entries up to `through`, which becomes the base.

@@ -244,15 +244,10 @@ impl Group {
             outgoing,
             growth: rules::next_growth(&self.configuration, &voters, at),
         };
-        let context = Entry::sealed(at.epoch, &next.to_entry()).data.into();
-        let is_logged = (self.raft.propose_conf_change(context, conf_change(&next))).is_ok();
-        // Raft counts its own form as uncommitted. We do not store that, so the commit would never take it off.
-        if is_logged {
-            let raft = &mut self.raft.raft;
-            let entry = raft.raft_log.unstable_entries().last().cloned();
-            raft.reduce_uncommitted_size(entry.as_slice());
-        }
-        is_logged
+        let context: Vec<u8> = Entry::sealed(at.epoch, &next.to_entry()).data.into();
+        // A change that has begun must end, however much is uncommitted.
+        (!next.is_joint() || self.has_room_for(context.len()))
+            && (self.raft.propose_conf_change(context, conf_change(&next))).is_ok()
     }
 
     /// Takes an entry that is committed and on this node's disk.

@@ -25,7 +25,6 @@ pub(crate) fn start_raft(
         pre_vote: true,
         max_size_per_msg: settings.message_bytes as u64,
         max_inflight_msgs: settings.messages_in_flight,
-        max_uncommitted_size: settings.uncommitted_bytes as u64,
         ..raft::Config::default()
     };
     let hard_state = eraftpb::HardState {
@@ -36,7 +35,12 @@ pub(crate) fn start_raft(
     };
     let initial = RaftState::new(hard_state, conf_state(configuration));
     let silence = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, Storage { log, initial }, &silence).expect("the settings are valid")
+    let storage = Storage {
+        log,
+        initial,
+        last_of_use: None,
+    };
+    RawNode::new(&config, storage, &silence).expect("the settings are valid")
 }
 
 pub(crate) fn at_least(hard_state: HardState, epoch: Epoch) -> HardState {

@@ -300,6 +300,7 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,
         gathered_players: [0, 3, usual.gathered_players][dice.within(0..=2usize)],
+        uses_express_path: !dice.one_in(9),
         ..usual
     }
 }

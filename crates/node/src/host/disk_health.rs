@@ -39,12 +39,12 @@ impl DiskHealth {
     pub(crate) fn compare(
         &mut self,
         wait: Duration,
-        best_peer: Option<Duration>,
+        best_peer: impl FnOnce() -> Option<Duration>,
         (limit, leeway): (Duration, Duration),
         now: Moment,
     ) {
         let is_outpaced =
-            best_peer.is_some_and(|peer| wait > (peer * FAR_BEHIND).max(limit / FAR_BEHIND));
+            wait > limit / FAR_BEHIND && best_peer().is_some_and(|peer| wait > peer * FAR_BEHIND);
         let behind_for = now.since(self.outpaced_since.unwrap_or(now));
         self.outpaced_since = is_outpaced.then(|| self.outpaced_since.unwrap_or(now));
 
@@ -83,7 +83,7 @@ mod tests {
             let waits = (0..flush).step_by(10).chain((0..calm_s * 100).map(|_| 2));
             waits.fold(false, |has_stalled, wait| {
                 now = now + ms * 10;
-                disk.compare(ms * wait, Some(ms * 2), (ms * 120, Duration::ZERO), now);
+                disk.compare(ms * wait, || Some(ms * 2), (ms * 120, Duration::ZERO), now);
                 has_stalled || disk.is_stalled()
             })
         };
