@@ -1,0 +1,47 @@
+# Telling a slow peer from a dead one
+
+## The problem
+
+With 90% of the packets that it needed, a world answered every call, and with 80% none. Three of the loops that fed that were in the nodes.
+
+1. A peer was lost after 160 ms, and TCP sends a lost packet again after 200.
+2. A copy that had lost its peers closed every player, and each came back with a handshake.
+3. A gateway proposed a call again after 250 ms, into a link that still held it.
+
+[The night of 250,000 players](../runs/) showed a fourth. At a mean flush of 7 ms, on cores that were 90% full, a starved log thread passed for a stalled disk. That moved the node's primaries, and closed 555,000 players.
+
+Longer time-outs remove the cliff, but a dead node's players then waited 11 s. The missing rule was that **silence counts only against what the link has lately needed.**
+
+## The time-out
+
+| Option | Verdict |
+|---|---|
+| TCP's smoothed round trip and variance | Not built. One pause of 150 ms would lengthen the next failover |
+| The least round trip of each 100 ms, whose peak fades | **Built.** A pause or a lost packet changes nothing, since the newest ping of a burst is prompt |
+| 160 ms and three round trips, with a half-life of 200 ms | Built first. In the simulator links still went down under a cap, and a failover 1 s after it took 0.4 to 1.2 s |
+| 160 ms, the path's length and six times its queue, with a half-life of 100 ms | **Kept.** No link goes down in `network_is_squeezed`, and 1.5 s after it a silent primary is replaced within 300 ms |
+
+It is never over 1.5 s, which is below the 2 s that drop sessions. A connection is now replaced after 2 s of silence, not 1. A handshake has 1 s for each step and 4 s in all, since four round trips of 400 ms never fitted in one.
+
+**A node that misses all its peers suspects itself.** The first design froze its links' clocks. The one that was kept needs no second rule: what every link has in common, the least of their waits, counts as each one's round trip.
+"Most links" would be wrong, since a lost zone can be most of a node's links. Such a node's copies are cut off after the usual 160 ms, so that `isolate` is no slower, but it drops no message and calls no election.
+
+## Holding players
+
+A copy that is cut off sends `CutOff`, and keeps its sockets for 5 s. The hold goes on while the copy catches up, or the first round trip after a cut would begin to close them. Calls wait in the gateway meanwhile: a copy that has been away may not have heard that its world was closed.
+Clients of minor version 2 are closed as before, since nothing else would move them.
+
+## Evidence of loss
+
+| Option | Verdict |
+|---|---|
+| A wait that grows with the link's lag | Not built. It is a better guess, and still a guess: the commit may wait on another link |
+| A later call has been answered | Not built. The scheduler reorders callers, and the last call has no later one |
+| The trace that large inputs already had | **Built.** It follows the gateway's inputs to the primary, and comes back once this copy has run the log as far as that then went. It needs no new message between nodes |
+
+A gateway asks after 125 ms and repeats after 250, so on a healthy network a lost call waits no longer than it did.
+
+## Disks
+
+A stall that ends by itself within 960 ms is a false alarm. From the second in a minute, each doubles the limit, up to 960 ms. A node whose writes are [spaced out](full-nodes.md) gets that spacing besides.
+A stalled copy that still runs what the others commit waits 500 ms before it closes anyone, and one that does not holds its players. This is tested in a model and the simulator. **No full night has been run with it.**
