@@ -1,6 +1,6 @@
 # Writing less often when the network is full
 
-*This describes [work that was never released](unlanded-work.md), which called itself 0.2.0. Only its fixes are in the product.*
+*This describes [work that was never released](unlanded-work.md), which called itself 0.2.0. Only its fixes are in the product.* *[A later design](full-nodes.md) took its place.*
 
 ## The problem
 

@@ -23,7 +23,7 @@ So this page assigns them all, before most are built. `docs/reference/protocol.m
 | A pong names its ping | Client 10 `Probe {number uint}`; node 13 `Probed {number uint, time uint}`, with the world's time in microseconds. `Pong` stays for those that come unasked. A WebSocket ping carries a number, and only a pong with that number counts | Built, with the node's calendar for the time |
 | A copy is cut off | Node 14 `CutOff {is_cut_off bool}`. The socket stays, and the client may open another meanwhile | Built |
 | Asking another node | Node 15 `Standing {is_refusing bool, unreachable [uint]}`, unasked, to a socket that holds its hello. It [took the place](slow-or-dead.md) of `GET /v1/worlds/W/nodes` | Built |
-| Newcomers wait | No message: `Closing` with `overloaded` and `retry_after_ms`, at the hello. A browser cannot see a 503, and a hello that resumes needs no `resume=true` | Built |
+| Newcomers wait | No message: `Closing` with `overloaded` and `retry_after_ms`, [at the hello](full-nodes.md) | Built |
 | A new player goes to the right node | `Nodes` with an invitation, before `Welcome` and in place of it | [Dropped](moves-and-entering.md) |
 | Entering in four round trips | One `Subscribe` may follow `Hello`, once `Speaks` has come on that connection | Built |
 | Varints and compression | `&encoding=varints` and `&compression=deflate` in the URL. `Speaks` says what is in force for all that follows it. Only the node compresses. `Welcome` is never in a compressed stream, since it can hold a token. A node of f116f0ee refuses an unknown parameter with 400, and the client then asks without | Specified |

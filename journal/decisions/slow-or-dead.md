@@ -8,7 +8,7 @@ With 90% of the packets that it needed, a world answered every call, and with 80
 2. A copy that had lost its peers closed every player, and each came back with a handshake.
 3. A gateway proposed a call again after 250 ms, into a link that still held it.
 
-[The night of 250,000 players](../runs/) showed a fourth. At a mean flush of 7 ms, on cores that were 90% full, a starved log thread passed for a stalled disk. That moved the node's primaries, and closed 555,000 players.
+[The night of 250,000 players](../runs/where-the-time-goes.md) showed a fourth. At a mean flush of 7 ms, on cores that were 90% full, a starved log thread passed for a stalled disk. That moved the node's primaries, and closed 555,000 players.
 
 Longer time-outs remove the cliff, but a dead node's players then waited 11 s. The missing rule was that **silence counts only against what the link has lately needed.**
 
