@@ -51,6 +51,15 @@ pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
 pub(crate) const MAX_DELIVERY_BYTES: usize = 512;
 /// A copy that is behind by fewer entries than this has been held up, and not overloaded.
 pub(crate) const LEAST_SWAMPING_ENTRIES: u64 = 256;
+/// On a node that is batching, a new copy replays this many entries at a time...
+pub(crate) const CATCH_UP_SLICE_ENTRIES: u64 = 128;
+/// ...for up to one part in this many of the grace period. All such copies together have one part in so many of a core...
+pub(crate) const CATCH_UP_GRACE_DIVISOR: u32 = 2;
+pub(crate) const CATCH_UP_SPACING: u32 = 2;
+/// ...or in so many, for a while after a copy that serves has waited this long for its executor.
+pub(crate) const STRAINED_CATCH_UP_SPACING: u32 = 10;
+pub(crate) const STRAIN_MEMORY: Duration = Duration::from_secs(1);
+pub(crate) const STRAINED_WAIT: Duration = Duration::from_millis(15);
 /// Reads that wait for a primary. More are dropped, and time out.
 pub(crate) const MAX_WAITING_READS: usize = 1 << 16;
 

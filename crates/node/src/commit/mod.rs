@@ -6,6 +6,7 @@
 pub(crate) mod apply_lag;
 pub(crate) mod beginning;
 pub(crate) mod cap;
+pub(crate) mod catch_up;
 pub(crate) mod deferred_inputs;
 pub(crate) mod delivery;
 pub(crate) mod in_flight_inputs;

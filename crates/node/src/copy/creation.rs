@@ -38,6 +38,8 @@ impl WorldCopy {
             self.sleep.forget_use();
         }
 
+        self.catch_up = Default::default();
+
         // Looking for its snapshots would mean listing every world's.
         if (context.host.worlds_with_files.as_ref()).is_some_and(|it| !it.contains(&context.world))
         {

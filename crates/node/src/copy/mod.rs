@@ -37,6 +37,7 @@ use crate::backup::match_expiry::MatchExpiry;
 use crate::backup::{Archiver, Holdings};
 use crate::commit::apply_lag::ApplyLag;
 use crate::commit::beginning::Beginner;
+use crate::commit::catch_up::CatchUp;
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
 use crate::commit::reads::Reads;
@@ -92,6 +93,7 @@ pub(crate) struct WorldCopy {
     lifecycle: Lifecycle,
     moves: Moves,
     rebuild: rebuild::Rebuild,
+    catch_up: CatchUp,
     audience: pacing::Audience,
     matches: Matches,
     removed_copies: RemovedCopies,
@@ -150,6 +152,7 @@ impl WorldCopy {
             lifecycle,
             moves: Moves::default(),
             rebuild: Default::default(),
+            catch_up: CatchUp::default(),
             audience: Default::default(),
             matches: Matches::default(),
             removed_copies: RemovedCopies::default(),
@@ -516,12 +519,13 @@ impl WorldCopy {
         let may_wait = self
             .standby
             .review(&mut self.group, &self.delivery, is_serving, context);
-        let (log, commit) = (self.group.log(), self.fence.limit(self.group.commit()));
+        let commit = self.fence.limit(self.group.commit());
         let through =
             (self.poison).advance(commit, &mut self.state_manager, &mut self.delivery, context);
         if !may_wait {
             let through = self.state_manager.limit(through);
-            self.delivery.deliver(log, through, context);
+            let through = self.give_way_to_players(through, is_serving, context);
+            self.delivery.deliver(self.group.log(), through, context);
         }
 
         // A request that has been brought up to date is served even by a copy that turns others away.

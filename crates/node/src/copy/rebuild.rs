@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use reprise_directory as directory;
-use reprise_types::membership::VoterId;
+use reprise_types::membership::{LEAST_SEATS, VoterId};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Features, Moment, WorldId};
+use reprise_types::{Features, LogIndex, Moment, WorldId};
 
 use super::WorldCopy;
 use crate::host::context::Context;
@@ -85,6 +85,31 @@ impl WorldCopy {
         }
         let seconds = self.moves.listed_weight().bytes / SNAPSHOT_FETCH_BYTES_PER_S;
         context.tuning().node_lost + Duration::from_secs(seconds)
+    }
+
+    /// How much of the log to run now. Only a new copy holds back, and only if its world serves without it.
+    pub(super) fn give_way_to_players(
+        &mut self,
+        through: LogIndex,
+        is_serving: bool,
+        context: &mut Context<'_>,
+    ) -> LogIndex {
+        if is_serving {
+            let now = context.now();
+            (context.shard.replay_share).observe(self.delivery.behind_since(), now);
+            return through;
+        }
+        let is_new = self.rebuild.is_under_way() || self.moves.is_arriving(context.config().node);
+        let (voters, peers) = (context.other_voters(), &context.host.peers);
+        let is_background = is_new
+            && context.world != WorldId::DIRECTORY
+            && context.shard.activity.is_batching()
+            && !self.group.is_primary()
+            && voters.filter(|&it| peers.is_up(it)).count() >= LEAST_SEATS;
+        match is_background {
+            true => self.catch_up.limit(through, &self.delivery, context),
+            false => through,
+        }
     }
 
     /// The primary of a played world asks each node that should vote, and has not spoken, to make its copy first. It

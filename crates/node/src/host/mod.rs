@@ -17,6 +17,7 @@ pub(crate) mod freezes;
 pub(crate) mod load_queue;
 pub(crate) mod lost;
 pub(crate) mod rebuild_queue;
+pub(crate) mod replay_share;
 pub(crate) mod requests;
 pub(crate) mod round_robin;
 pub(crate) mod shard;

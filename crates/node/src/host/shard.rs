@@ -14,6 +14,7 @@ use crate::host::clock::WorldClock;
 use crate::host::directory_batches::DirectoryBatches;
 use crate::host::directory_news::NewsQueue;
 use crate::host::rebuild_queue::RebuildQueue;
+use crate::host::replay_share::ReplayShare;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
 use crate::state::snapshot_check::CheckTurns;
@@ -23,6 +24,7 @@ pub(crate) struct ShardState {
     pub activity: Activity,
     pub news: NewsQueue,
     pub rebuilds: RebuildQueue,
+    pub replay_share: ReplayShare,
     pub directory_batches: DirectoryBatches,
     pub random: ChaCha12Rng,
     /// The first moment that no copy has booked to trim its log.
@@ -45,6 +47,7 @@ impl ShardState {
             writes: Writes::default(),
             activity: Activity::default(),
             news: NewsQueue::default(),
+            replay_share: ReplayShare::default(),
             rebuilds: RebuildQueue::default(),
             directory_batches: DirectoryBatches::default(),
             random,
