@@ -76,6 +76,7 @@ impl Simulation {
 
     /// The played world is repaired ahead of the sleepers, and so bears the death of one more machine.
     pub(super) fn zone_is_lost_and_then_a_machine(&mut self) -> Checked {
+        self.settings.tuning.batching_worlds = 0;
         let world = self.play_in_zones()?;
         let [_, dead, away] = self.cast(world);
         let zone = self.zone_of(away);
@@ -152,6 +153,12 @@ impl Simulation {
                 under_way < SLEEPERS / 4 && self.now() < deadline,
                 "node {wiped} is making {under_way} copies"
             );
+            // This one would be made last, if no one were using it.
+            let name = format!("sleeper-{}", SLEEPERS - 1);
+            let last = directory::find(self.directory(), &name)
+                .expect("it was made")
+                .id;
+            self.ask_as_operator(self.leading_voter(last), RequestKind::Schema, name);
             self.require_prompt_service(world)?;
         }
         self.settings.review_time = Duration::ZERO;
