@@ -10,6 +10,7 @@ use reprise_types::input::{Action, Input, Keyed, Origin};
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::activity::Activity;
+use crate::host::check_turns::CheckTurns;
 use crate::host::clock::WorldClock;
 use crate::host::directory_batches::DirectoryBatches;
 use crate::host::directory_news::NewsQueue;
@@ -17,7 +18,6 @@ use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::replay_share::ReplayShare;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
-use crate::state::snapshot_check::CheckTurns;
 
 pub(crate) struct ShardState {
     pub writes: Writes,
