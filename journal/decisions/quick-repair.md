@@ -61,6 +61,37 @@ The last two rows had 100 played worlds. With only the plan, the window and the 
 which were not measured apart. The waking of 0.58 s is a player's time-out at the dead node, from before its return.
 
 **Sleepers are still exposed for a while after a zone returns.** They went back at about 20 a second for each node, so 2,208 were left after a minute. At that rate all are spread in under three minutes, which was not run to its end.
+In two more runs at a higher load, played worlds were repaired 3 and 4 s after the grace, and 350 and 1,045 sleepers were still waiting 45 s after it.
+
+## Why `fleet` misses calls
+
+[F3](../bugs/fleet/F3-misses-during-a-repair.md) shows on eight cores, with `fleet --nodes 6 --worlds 60 --players 200` and a grace of 12 s. The nodes take five cores before the loss, and the players most of the rest.
+These are the cores that each kind of thread took, summed over the nodes, with the new budget:
+
+| Seconds after the loss | Executors | Gateways and views | Replicators | All |
+|---|---|---|---|---|
+| 12 | 0.5 | 1.5 | 1.9 | 4.5 |
+| 13, when 29 copies are ordered | 1.6 | 1.2 | 1.8 | 5.1 |
+| 14 | 2.6 | 1.5 | 1.3 | 6.5 |
+| 15 | 1.8 | 2.1 | 1.5 | 6.6 |
+| 16 | 0.7 | 2.1 | 1.7 | 5.2 |
+
+So the new copies' replays took about five seconds of a core within three seconds, and the replicators were squeezed by a third. Many replayed their world from its first entry, since it had no snapshot yet.
+Within those seconds serving copies said that they lagged, a link dropped, and gateways refused calls.
+
+**New copies now replay in slices of 128 entries** (`commit/catch_up.rs`), on a node that is batching. Together they have half a core, or a tenth for a second after a serving copy has waited 15 ms for its executor.
+Each is held back for at most half a grace period, so a machine that stays busy cannot leave a world on two voters. A copy that its world cannot serve without is never held back.
+
+| Run | Reply p99 from the loss to the repair's end | Longest wait | Misses | Repair ended after |
+|---|---|---|---|---|
+| Before any of this page; 796 calls were missed before the loss | 299 ms | 0.7 s | 0 | 16.4 s |
+| The new budget, three runs | 1,766; 340; 524 ms | A miss; 1.8 s; a miss | 26; 0; 1 | 17.5; 16.4; 16.9 s |
+| With slices | 149 ms | 0.8 s | 0 | 20.2 s |
+| With slices, while builds shared the cores, and the p99 was 226 ms before the loss | 1,176 ms | A miss | 472 | 27.4 s |
+
+**This is weak evidence, and the target of 500 ms is not met.** The runs did not alternate, the builds with slices also had other changes to peers' time-outs, and the full size was not run.
+The budget alone may have made F3 worse, since it begins all of a lost node's small copies at once.
+A fresh snapshot for each joiner would remove the replay instead of spreading it. By estimate it saves only half for the largest worlds, and it was not built.
 
 ## Other options, and wrong guesses
 

@@ -1,6 +1,6 @@
 # F3. The fleet misses calls while a lost node's copies are made again
 
-**Open.** One fix was tried, and failed.
+**Open.** New copies now replay in slices, which helped in one scaled run. The full size has not been run since.
 
 **How it showed.** PERFORMANCE.md had one run of `fleet`, with no miss. On another idle machine of 32 cores, `dce1050` missed 17,141 and 20,799 calls after the loss of a node.
 [It now has more runs](../../runs/figures-before-revision-6.md#the-full-sizes-again): 0 and 3,672 misses at `dce1050`, and 639 to 12,504 at `a8dd1ed`. That spread is too wide to say which is worse. No answer was wrong.
@@ -18,5 +18,7 @@ or it never catches up, so on a machine that stays busy the world would be left 
 
 **A try at a smaller size showed nothing.** `fleet` was held to four cores, twice on twelve nodes and twice on six. Other work kept the machine at a load of over 200, and in none of the four could the players enter.
 So it is not known whether [more patient clients](../clients/KN-2-overload-feeds-itself.md) and links help here. No new fix was built.
+
+**It shows at a small size on quiet cores,** and [new copies now give way](../../decisions/quick-repair.md#why-fleet-misses-calls). That page has the profile and the figures.
 
 **Test.** `tests/known-bugs/full-size/f3_misses_during_repair.py`, which is expected to fail. It showed the bug in both of those runs. It needs the whole machine, so `./x test` skips it.

@@ -121,19 +121,17 @@ impl Service {
             delivery,
             apply_lag,
             fence,
-            lifecycle,
-            archiver,
             sleep,
-            is_being_rebuilt,
+            ..
         } = parts;
         let stop = poison::stop(state_manager, fence, group, context);
-        let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
+        let cut_off = (self.cut_off(group, context)).filter(|_| parts.lifecycle.is_following());
         let stopped = self.why_stopped(group, state_manager, delivery, context);
         let role = role(group, stopped.is_some());
         let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
         let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
         let trouble = trouble(role, fence, stopped, hindrance, cut_off.as_ref());
-        let trouble = absence(lifecycle, context)
+        let trouble = absence(parts.lifecycle, context)
             .or(trouble)
             .or(self.closure(context));
         self.is_sound = (self.is_sound || self.is_serving())
@@ -178,14 +176,14 @@ impl Service {
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
             is_asleep: sleep.is_resting() && !is_current,
-            is_being_rebuilt,
+            is_being_rebuilt: parts.is_being_rebuilt,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
             is_out_of_room: context.is_out_of_room(),
             votes: group.is_seated(),
             stop,
             is_outrun: apply_lag.is_outrun(context),
-            archive: archiver.status().map(Box::new),
+            archive: parts.archiver.status().map(Box::new),
         };
         self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
