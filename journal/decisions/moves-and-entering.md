@@ -6,7 +6,7 @@ An invited player closed its socket and then opened another: TCP, TLS, the upgra
 
 ## What was built
 
-- The new socket is opened while the old one plays on, as [a spare is](slow-or-dead.md). The hello goes last, and the old socket is closed with it, so one link feeds the view at a time.
+- The new socket is opened while the old one plays on, as [a spare is](asking-another-node.md). The hello goes last, and the old socket is closed with it, so one link feeds the view at a time.
 - `Speaks` follows the upgrade without waiting for the hello. So the client knows in time that it may put one `Subscribe` behind its `Hello`, on its very first connection. The gateway keeps that until the welcome.
 - Such a `Subscribe` resumes on the guess that the schema is the same. If the welcome shows another, the client reconnects, and does not try to make sense of the answer.
 

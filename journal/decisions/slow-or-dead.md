@@ -1,64 +1,47 @@
-# Silence starts a question, and not a move
+# Telling a slow peer from a dead one
 
 ## The problem
 
-A client pinged after 80 ms and left 120 ms later. On a full network one stall of 400 ms moved 853 of 1,500 players, and a world with 80% of the packets that it needed answered nothing. At 100 ms and 1% loss a player moved up to 20 times an hour for no reason.
-Each node had its own back-off. In a night of 250,000 players who had been given 120 URLs, every node took the same 2,400 connections a second, whatever its worlds.
+With 90% of the packets that it needed, a world answered every call, and with 80% none. Three of the loops that fed that were in the nodes.
 
-One timer decided two things: when to look for another node, and when to give up this one. The first should be quick and the second sure.
+1. A peer was lost after 160 ms, and TCP sends a lost packet again after 200.
+2. A copy that had lost its peers closed every player, and each came back with a handshake.
+3. A gateway proposed a call again after 250 ms, into a link that still held it.
 
-## The options
+[The night of 250,000 players](../runs/where-the-time-goes.md) showed a fourth. At a mean flush of 7 ms, on cores that were 90% full, a starved log thread passed for a stalled disk. That moved the node's primaries, and closed 555,000 players.
+
+Longer time-outs remove the cliff, but a dead node's players then waited 11 s. The missing rule was that **silence counts only against what the link has lately needed.**
+
+## The time-out
 
 | Option | Verdict |
 |---|---|
-| Longer time-outs | They remove the collapse, and a dead node's players wait 11 s |
-| Ask another node over HTTP, as [first specified](protocol-minor-3.md) | Not built. It is three round trips, and the move is then four more. Each client would need an HTTP request, and one behind a proxy does not know its node's URL |
-| Open a spare WebSocket, and ask on it | Not built. One more round trip, and a stranger's first message would no longer have to be a hello, which is what bounds its frames |
-| Move once a spare socket is open, with no question | Kept only for older nodes. By arithmetic, two losses of one packet would still move a player about four times an hour |
-| **Open a spare WebSocket, whose node speaks unasked** | Built. The verdict comes with the upgrade, and the socket is the one that the client moves to. Invitations and `CutOff` use the same mechanism |
+| TCP's smoothed round trip and variance | Not built. One pause of 150 ms would lengthen the next failover |
+| The least round trip of each 100 ms, whose peak fades | **Built.** A pause or a lost packet changes nothing, since the newest ping of a burst is prompt |
+| 160 ms and three round trips, with a half-life of 200 ms | Built first. In the simulator links still went down under a cap, and a failover 1 s after it took 0.4 to 1.2 s |
+| 160 ms, the path's length and six times its queue, with a half-life of 100 ms | **Kept.** No link goes down in `network_is_squeezed`, and 1.5 s after it a silent primary is replaced within 300 ms |
 
-[The clients' page](../../sdk/client/README.md) has the rules. The reasons for some of them:
+It is never over 1.5 s, which is below the 2 s that drop sessions. A connection is now replaced after 2 s of silence, not 1. A handshake has 1 s for each step and 4 s in all, since four round trips of 400 ms never fitted in one.
 
-- **A node that is said to be alive is still left,** after 600 ms. To the client, a change of its address looks the same as a lost packet, and only time tells them apart.
-- **The round trip is the lower of the last two probes,** and any prompt answer lowers it. An average would stay high for many probes after a squeeze, and slow the next failover. Only `Probe` is timed, since a `Pong` may come unasked.
-- **The back-off is a third of the search's age,** and not a count of failures. So it is the same for three URLs and for a hundred, and the wait after an election is in proportion to the election.
-- **Of two sockets that are opening, the newer makes way.** The first then finishes however far its node is. The Rust client used to give it up from 100 ms on.
+**A node that misses all its peers suspects itself.** The first design froze its links' clocks. The one that was kept needs no second rule: what every link has in common, the least of their waits, counts as each one's round trip.
+"Most links" would be wrong, since a lost zone can be most of a node's links. Such a node's copies are cut off after the usual 160 ms, so that `isolate` is no slower, but it drops no message and calls no election.
 
-## What it gained
+## Holding players
 
-`far-players`, one run of 60 s with 40 players for each link and client, on eight cores of a machine whose load was 130. That is 0.7 player-hours for each cell, so 0 means under about 1.5. Players hear four changes a second.
+A copy that is cut off sends `CutOff`, and keeps its sockets for 5 s. The hold goes on while the copy catches up, or the first round trip after a cut would begin to close them. Calls wait in the gateway meanwhile: a copy that has been away may not have heard that its world was closed.
+Clients of minor version 2 are closed as before, since nothing else would move them.
 
-| Round trip; loss | Needless moves an hour at f116f0ee: Rust; TypeScript | Now: Rust; TypeScript; C# | Spare sockets an hour | Reply p99, ms |
-|---|---|---|---|---|
-| 100 ms; 1% | 20; 8 | 0; 0; 0 | 29 to 32 | 445 to 467 |
-| 100 ms; 5% | 180; 57 | 0; 0; 3 | 128 to 149 | 763 to 822 |
-| 250 ms; 2% | 125; 17 | 0; 0; 0 | 30 to 48 | 999 to 1,061 |
+## Evidence of loss
 
-The earlier figures are from another rig. A stall of 2 s moved no one, where it had moved nearly everyone. The run had stretched waits of up to 4 s, which are now 2.
-The gain of each rule by itself was not measured.
+| Option | Verdict |
+|---|---|
+| A wait that grows with the link's lag | Not built. It is a better guess, and still a guess: the commit may wait on another link |
+| A later call has been answered | Not built. The scheduler reorders callers, and the last call has no later one |
+| The trace that large inputs already had | **Built.** It follows the gateway's inputs to the primary, and comes back once this copy has run the log as far as that then went. It needs no new message between nodes |
 
-`failover` with 500 players, one run, with each fault dealt once to the primary and once to a replica. The nodes had their own changes for a full network, so the gain is not the clients' alone. The build before both had a worst gap of 332 ms, in one such run.
+A gateway asks after 125 ms and repeats after 250, so on a healthy network a lost call waits no longer than it did.
 
-| | Kill | Pause | `isolate` | `one_way` |
-|---|---|---|---|---|
-| The worst gap, ms | 145 | 275 | 297 | 300 |
-| That of a player who only watches | 104 | 857 | 223 | 847 |
+## Disks
 
-A kill just after a squeeze was not measured.
-
-## What it costs
-
-- A false alarm is a handshake: about as many as there used to be moves, with no session or view.
-- A client that hears nothing pings every 700 ms, where it was every second.
-- A game hears of a lost network after five seconds, and no longer after 200 ms.
-- A change of address has a reply p99 of 1.9 to 3.5 s at 100 ms and 1%, which is worse than Rust's 1.0 s was, and about as bad as TypeScript's 4. It came 10 s after a stall, so some players' waits were still stretched.
-
-## Wrong guesses
-
-- Stretched waits of four seconds, a back-off of eight, and a round trip with no limit each seemed modest. Together they kept a simulated player out for over 20 s of calm. They are now two, four and one.
-- At first a node that does not serve the world only came a second later in the order. In a long outage that is still one attempt in four. A client now keeps to its world's nodes while any of them answers.
-- The benchmark's players were thought to behave as the shipped client did. But they told the core that a frame was part way in after every read, so watchers were up to three seconds more patient.
-
-## What stands in the way
-
-With four changes a second, TCP mends a loss by its timer and not by the next packet, and that is the reply's p99. Only redundancy would lower it. A client could learn of a new address from its system, and move at once.
+A stall that ends by itself within 960 ms is a false alarm. From the second in a minute, each doubles the limit, up to 960 ms. A node whose writes are [spaced out](full-nodes.md) gets that spacing besides.
+A stalled copy that still runs what the others commit waits 500 ms before it closes anyone, and one that does not holds its players. This is tested in a model and the simulator. **No full night has been run with it.**
