@@ -70,8 +70,8 @@ Microseconds of live queries for an action, at 5,000 watchers, from `./x bench q
 **The targets are missed.** Sixteen shapes take over 33 µs, where four may, and the worst takes 522, where 200 was the aim.
 What is left is mostly cache misses. A following box spends 28% reading its strips, 15% passing on, 11% matching, 10% on anchors and seals, and 6% planning.
 
-**One shape got worse.** With ten times the rows, "my chats" closed 3,485 watchers, where the old engine closed none. The likely cause is that a list with spares read far back through all channels.
-So the first rows under up to 32 values are now read for each value and merged. A test holds that to a few rows, but the benchmark has not confirmed the cure.
+**One shape got worse at first.** With ten times the rows, "my chats" closed 3,485 watchers, where the old engine closed none. The likely cause is that a list with spares read far back through all channels.
+So the first rows under up to 32 values are now read for each value and merged. Side by side, that closed none, against 1,418 without it. It takes about 270 µs there, and 299 at the plain scale. The table was made before this.
 
 ## Two faults that came to light
 
