@@ -240,6 +240,10 @@ impl Nodes {
                 _ => {}
             }
         }
+        // What the others said before this denial is no reason to wait with asking them about it.
+        if exempt == Exempt::All && self.search.as_ref().is_some_and(|it| it.exempt != exempt) {
+            self.known.iter_mut().for_each(|it| it.is_tried = false);
+        }
         if let Some(node) = self.find(url) {
             node.failures = node.failures.saturating_add(1);
             (node.failed_at, node.is_tried) = (Some(now), true);

@@ -499,6 +499,22 @@ fn a_ban_stops_the_client_but_a_bad_token_or_an_unknown_world_only_once_every_no
 }
 
 #[test]
+fn a_denial_after_a_long_outage_is_put_to_the_other_nodes_at_once() {
+    let mut stage = Stage::connected();
+    waits_while_refused(&mut stage, &ErrorCode::Unavailable.because("no"), 40_000);
+
+    let revoked = ErrorCode::Unauthenticated.because("no");
+    for _ in 0..2 {
+        stage.open();
+        stage.hear(ServerMessage::Closing(revoked.clone()));
+        assert!(
+            stage.link.is_some()
+                || stage.events.last() == Some(&Event::Closed(Some(revoked.clone())))
+        );
+    }
+}
+
+#[test]
 fn a_source_of_tokens_that_panics_is_asked_again() {
     let asked = AtomicUsize::new(0);
     let source = move || {

@@ -169,6 +169,9 @@ namespace Reprise
             var code = failure == Failure.Refused ? refusal.Code : (ErrorCode?)null;
             double asked = failure == Failure.Refused ? refusal.RetryAfterMs ?? 0 : 0;
             if (code == ErrorCode.Overloaded && isPresent) asked = Math.Min(asked, longest);
+            var isDenial = code == ErrorCode.UnknownWorld || code == ErrorCode.Unauthenticated;
+            // What the others said before this denial is no reason to wait with asking them about it.
+            if (isDenial && exempt != Exempt.All) known.ForEach(it => it.IsTried = false);
             node.Failures++;
             node.FailedAt = now;
             node.IsTried = true;
@@ -180,7 +183,7 @@ namespace Reprise
             asksStranger = now >= informedAt + Limits.StrangerWait;
             if (failure == Failure.Silent) return;
             if (code == ErrorCode.Overloaded && !isPresent) exempt = Exempt.None;
-            else exempt = code == ErrorCode.UnknownWorld || code == ErrorCode.Unauthenticated ? Exempt.All : Exempt.FirstFew;
+            else exempt = isDenial ? Exempt.All : Exempt.FirstFew;
             backoffUntil = now + (exempt == Exempt.None ? asked : 0) + backoff;
         }
 

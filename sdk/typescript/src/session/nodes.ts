@@ -193,6 +193,10 @@ export class Nodes {
     else if (refusal?.code === "unknown_world" || refusal?.code === "unauthenticated")
       exempt = "all";
 
+    // What the others said before this denial is no reason to wait with asking them about it.
+    if (exempt === "all" && this.#search?.exempt !== "all") {
+      for (const other of this.#known) other.isTried = false;
+    }
     node.failures++;
     [node.failedAt, node.isTried, node.restsUntil] = [now, true, now + asked];
     node.turn = node.restsUntil + (refusal ? 0 : SHUNNED_MS);
