@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{self, Window};
 use crate::report::Report;
+use crate::swarm::WireUsage;
 use crate::venue::Venue;
 
 /// A run counts neither way if the host stole more than this percentage of the processors' time.
@@ -24,6 +25,7 @@ pub(crate) struct GeneratorUsage {
     /// With WebSocket framing and without TCP's.
     pub(crate) bytes_received: u64,
     pub(crate) frames_received: u64,
+    pub(crate) wire: WireUsage,
     pub(crate) machine: MachineTime,
 }
 
@@ -66,6 +68,7 @@ pub(crate) struct Costs {
     pub(crate) generator_processes: usize,
     pub(crate) bytes_per_s: f64,
     pub(crate) frames_per_s: f64,
+    pub(crate) wire: WireUsage,
     /// On the generator's machine where it was most.
     pub(crate) stolen_percent: f64,
     pub(crate) elections: Option<u64>,
@@ -116,6 +119,7 @@ impl Meter {
             generator_processes: end.generators.len(),
             bytes_per_s: per_s(|it| it.bytes_received),
             frames_per_s: per_s(|it| it.frames_received),
+            wire: generators().map(|(start, end)| end.wire - start.wire).sum(),
             stolen_percent: 100.0 * stolen.fold(0.0, f64::max),
             elections: (self.epoch.zip(end.epoch)).map(|(start, end)| end.saturating_sub(start)),
         })

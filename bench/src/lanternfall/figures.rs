@@ -131,6 +131,8 @@ impl History {
         costs.report(per_s, &mut report);
         let bytes = costs.bytes_per_s / f64::from(self.size.players);
         report.add("bytes_per_player_s", bytes, "received");
+        let player_seconds = f64::from(self.size.players) * clock::seconds(window);
+        costs.wire.report(player_seconds, &mut report);
 
         report.heading("The workload, and what its definition asks for");
         report.add("state_gb", self.size.gigabytes, "1, loaded before play");

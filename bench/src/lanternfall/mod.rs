@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Window;
 use crate::meter::{Costs, GeneratorUsage, Meter};
 use crate::owner::Owner;
+use crate::swarm::WireUsage;
 use crate::venue::Venue;
 pub(crate) use audit::Travellers;
 pub(crate) use dials::{Burst, USUAL_PACE};
@@ -132,6 +133,11 @@ impl Game {
     /// How many actions have been answered so far.
     pub(crate) fn answers(&self) -> Result<u64> {
         Ok(self.generator.progress()?.iter().map(|it| it.answers).sum())
+    }
+
+    /// What the players have received so far.
+    pub(crate) fn wire(&self) -> Result<WireUsage> {
+        Ok(self.usage()?.iter().map(|it| it.wire).sum())
     }
 
     fn usage(&self) -> Result<Vec<GeneratorUsage>> {

@@ -6,6 +6,7 @@ mod frames;
 mod greeting;
 mod notebook;
 mod socket;
+mod wire;
 mod worker;
 
 use std::marker::PhantomData;
@@ -24,6 +25,7 @@ use crate::venue::Venue;
 pub(crate) use door::{Door, Secured};
 pub(crate) use greeting::greet;
 use notebook::Notebook;
+pub(crate) use wire::WireUsage;
 use worker::Worker;
 
 /// How long calls have to settle once the bots have stopped making them.
@@ -81,6 +83,7 @@ struct Control {
     is_stopped: AtomicBool,
     bytes_received: AtomicU64,
     frames_received: AtomicU64,
+    wire: Mutex<WireUsage>,
 }
 
 impl<B: Bot> Swarm<B> {
@@ -121,6 +124,7 @@ impl<B: Bot> Swarm<B> {
             cpu: Usage::of(std::process::id())?.cpu,
             bytes_received: self.control.bytes_received.load(Ordering::Relaxed),
             frames_received: self.control.frames_received.load(Ordering::Relaxed),
+            wire: *self.control.wire.lock().expect("nothing panics with it"),
             machine: MachineTime::now()?,
         })
     }

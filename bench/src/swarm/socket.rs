@@ -13,7 +13,7 @@ use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Error, HandshakeError, Message, WebSocket};
 
 use super::frames::{Frames, Received};
-use super::{Door, Secured};
+use super::{Door, Secured, WireUsage};
 
 type Handshake = ClientHandshake<Secured<Stream>>;
 
@@ -23,6 +23,7 @@ pub(super) struct Socket {
     frames: Frames,
     /// Whether the library holds bytes that the system would not take.
     has_unsent: bool,
+    counted: WireUsage,
 }
 
 #[derive(Default)]
@@ -53,6 +54,7 @@ impl Socket {
             state: State::Broken,
             frames: Frames::default(),
             has_unsent: false,
+            counted: WireUsage::default(),
         };
         match door.open(url, |address| Stream::connect(address, registry, token)) {
             Ok((url, stream)) => {
@@ -129,6 +131,15 @@ impl Socket {
             core.handle_progress(self.link, now);
         }
         pumped
+    }
+
+    /// What has come since this was last called.
+    pub(super) fn count_wire(&mut self) -> WireUsage {
+        let State::Open(open) = &mut self.state else {
+            return WireUsage::default();
+        };
+        let total = WireUsage::of(&open.get_mut().inner().tcp);
+        total - std::mem::replace(&mut self.counted, total)
     }
 
     pub(super) fn prefetch(&self) {

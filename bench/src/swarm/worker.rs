@@ -16,6 +16,7 @@ use reprise_types::Moment;
 use super::alarm::Alarm;
 use super::notebook::Notebook;
 use super::socket::Socket;
+use super::wire::Census;
 use super::{Bot, Control, Door};
 use crate::clock;
 
@@ -41,6 +42,7 @@ pub(super) struct Worker<B> {
     door: Door,
     control: Arc<Control>,
     phase: Phase,
+    census: Census,
     /// What each socket is read into in turn.
     buffer: Vec<u8>,
 }
@@ -78,6 +80,7 @@ impl<B: Bot> Worker<B> {
             door,
             control,
             phase: Phase::Starting,
+            census: Census::new(clock::now()),
             buffer: vec![0; READ_BYTES],
         })
     }
@@ -98,6 +101,7 @@ impl<B: Bot> Worker<B> {
             self.read_sockets(&events, notes);
             self.fire_timers(notes);
             drop(notebook);
+            self.count_wire();
 
             if self.phase != Phase::Playing && self.seats.iter().all(|it| it.core.is_none()) {
                 return Ok(());
@@ -175,6 +179,15 @@ impl<B: Bot> Worker<B> {
         }
         (self.control.bytes_received).fetch_add(bytes, Ordering::Relaxed);
         (self.control.frames_received).fetch_add(frames, Ordering::Relaxed);
+    }
+
+    fn count_wire(&mut self) {
+        while let Some(place) = self.census.take_due(self.seats.len(), clock::now()) {
+            let sockets = self.seats[place].socket.iter_mut();
+            let added = sockets.map(Socket::count_wire).sum();
+            let mut total = self.control.wire.lock().expect("nothing panics with it");
+            *total = *total + added;
+        }
     }
 
     fn fire_timers(&mut self, notes: &mut B::Notes) {

@@ -170,6 +170,7 @@ fn start_threads(
         waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
+        sent: reactors.iter().map(|_| Arc::default()).collect(),
         executors: Executors::new(
             shared_pool("executor", threads(limits::EXECUTOR_THREADS))?,
             pool("directory", 1)?,
@@ -211,9 +212,10 @@ fn start_threads(
         events: Vec::new(),
         effects: Vec::new(),
     })];
-    for (gateway, reactor) in node.gateways.into_iter().zip(reactors) {
+    let gateways = node.gateways.into_iter().zip(reactors);
+    for ((gateway, reactor), sent) in gateways.zip(addresses.sent.clone()) {
         let router = Router::new(addresses.clone());
-        parts.push(Box::new(GatewayPart::new(gateway, reactor, router)));
+        parts.push(Box::new(GatewayPart::new(gateway, reactor, router, sent)));
     }
     let on_failure = move |error: anyhow::Error| {
         supervisor.fail(error.context("the replicator or a gateway failed"))

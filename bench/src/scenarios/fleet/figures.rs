@@ -12,6 +12,7 @@ use crate::findings::Findings;
 use crate::lanternfall::{History, Replies};
 use crate::latency::Latencies;
 use crate::report::Report;
+use crate::swarm::WireUsage;
 
 /// How many of the busiest worlds get a row, and how many of the slowest.
 const WORLDS_SHOWN: usize = 5;
@@ -25,6 +26,7 @@ pub(super) struct Record<'a> {
     /// The stretch before the loss, and what the nodes had used at its two ends.
     pub(super) healthy: Window,
     pub(super) usage: (Usage, Usage),
+    pub(super) wire: WireUsage,
     pub(super) loss: Option<Loss>,
     pub(super) most_moves: usize,
     /// The rows and indexes of all copies, before the loss.
@@ -86,6 +88,9 @@ impl Record<'_> {
             all.lags.percentile_ms(99.0),
             "until it was sent",
         );
+
+        let players: u32 = self.worlds.iter().map(|it| it.0.players).sum();
+        self.wire.report(f64::from(players) * seconds, report);
 
         let (start, end) = self.usage;
         let cores = end.cpu.saturating_sub(start.cpu).as_secs_f64() / seconds;

@@ -20,6 +20,7 @@ use self::realm::Realm;
 use super::busy_world;
 use crate::lanternfall::{ARRIVAL_GAP, Game, History, WARM_UP};
 use crate::report::Report;
+use crate::swarm::WireUsage;
 use crate::venue::Venue;
 use crate::{Options, clock};
 
@@ -94,9 +95,12 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let length = busy_world::length(options);
     eprintln!("Measuring for {length:?}");
     let nodes = venue.cluster.at(Atlas::read(&venue.cluster)?.urls());
+    let received = || games.iter().map(Game::wire).sum::<Result<WireUsage>>();
     let (before, began) = (nodes.reported_usage()?, clock::now());
+    let received_before = received()?;
     std::thread::sleep(length);
-    let (healthy, usage) = (began..clock::now(), (before, nodes.reported_usage()?));
+    let (ended, wire) = (clock::now(), received()? - received_before);
+    let (healthy, usage) = (began..ended, (before, nodes.reported_usage()?));
 
     let row_bytes = sum_of_metric(&nodes, "purpose=\"rows\"")?;
 
@@ -112,6 +116,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         idle_costs,
         healthy,
         usage,
+        wire,
         loss,
         most_moves: atlas::Moves::most(&[&moves]),
         row_bytes,

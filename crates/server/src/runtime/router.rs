@@ -30,6 +30,8 @@ pub(crate) struct Addresses {
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
     pub(crate) waiting_writes: Arc<WaitingWrites>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
+    /// For each of those.
+    pub(crate) sent: Vec<Arc<crate::front::clients::Sent>>,
     pub(crate) executors: Executors,
     pub(crate) views: Views,
     /// One thread for the light worlds that have no players here, while the node is batching.

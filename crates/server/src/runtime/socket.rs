@@ -13,6 +13,16 @@ use crate::limits;
 use crate::runtime::reactor::Ready;
 use crate::runtime::tls::{MAX_RECORD_BYTES, Tls};
 
+/// What TCP puts in one Ethernet frame.
+const SEGMENT_BYTES: usize = 1448;
+
+/// What a socket has been given to send. The counts wrap.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Written {
+    pub(crate) packets: u32,
+    pub(crate) bytes: u32,
+}
+
 pub(crate) struct Socket {
     stream: TcpStream,
     /// The start of a message.
@@ -23,6 +33,7 @@ pub(crate) struct Socket {
     can_read: bool,
     has_read: bool,
     is_ending: bool,
+    written: Written,
 }
 
 impl Socket {
@@ -36,6 +47,7 @@ impl Socket {
             can_read: false,
             has_read: false,
             is_ending: false,
+            written: Written::default(),
         })
     }
 
@@ -65,6 +77,11 @@ impl Socket {
 
     pub(crate) fn unsent_bytes(&self) -> usize {
         self.unsent.len()
+    }
+
+    /// What it has been given since this was last called.
+    pub(crate) fn take_written(&mut self) -> Written {
+        mem::take(&mut self.written)
     }
 
     pub(crate) fn notice(&mut self, ready: Ready) {
@@ -127,6 +144,10 @@ impl Socket {
     }
 
     fn send_plain(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        let (written, packets) = (&mut self.written, bytes.len().div_ceil(SEGMENT_BYTES));
+        written.packets = written.packets.wrapping_add(packets as u32);
+        written.bytes = written.bytes.wrapping_add(bytes.len() as u32);
+
         if self.unsent.is_empty() {
             bytes = &bytes[write(&self.stream, bytes)?..];
         }

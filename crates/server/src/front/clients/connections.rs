@@ -1,6 +1,7 @@
 //! One thread's WebSockets: what they send becomes news for the gateway.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::{io, mem};
 
 use reprise_node::{ConnectionId, GatewayEvent, Rope};
@@ -8,9 +9,9 @@ use reprise_types::Moment;
 use rustc_hash::FxHashMap;
 use tungstenite::protocol::frame::coding::OpCode;
 
-use super::Upgraded;
 use super::outgoing::Outgoing;
 use super::websocket::{self, Decoder, Message};
+use super::{Sent, Upgraded};
 use crate::front::http::Seat;
 use crate::limits;
 use crate::runtime::clock;
@@ -26,6 +27,7 @@ pub(super) struct Connections {
     lingering: VecDeque<(Moment, ConnectionId)>,
     shared: Shared,
     read_buffer: Vec<u8>,
+    sent: Arc<Sent>,
 }
 
 struct Shared {
@@ -56,8 +58,9 @@ enum Stage {
 }
 
 impl Connections {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(sent: Arc<Sent>) -> Self {
         Self {
+            sent,
             open: FxHashMap::default(),
             opened: 0,
             readable: Vec::new(),
@@ -203,6 +206,7 @@ impl Connections {
     ) -> Option<T> {
         let connection = self.open.get_mut(&id)?;
         let result = step(connection, &mut self.shared).ok();
+        self.sent.add(connection.socket.take_written());
         if result.is_none() {
             if connection.stage != Stage::Closing {
                 (self.shared.news).push(GatewayEvent::Closed { connection: id });

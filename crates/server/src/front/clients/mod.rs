@@ -2,11 +2,13 @@
 
 mod connections;
 mod outgoing;
+mod sent;
 #[cfg(test)]
 mod tests;
 mod websocket;
 
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::{io, mem};
 
 use anyhow::Result;
@@ -17,6 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use self::connections::Connections;
+pub(crate) use self::sent::Sent;
 use crate::front::http::Seat;
 use crate::runtime::clock;
 use crate::runtime::mailbox::Mailbox;
@@ -122,12 +125,17 @@ impl Part for GatewayPart {
 }
 
 impl GatewayPart {
-    pub(crate) fn new(gateway: Gateway, reactor: Reactor<Mail>, router: Router) -> Self {
+    pub(crate) fn new(
+        gateway: Gateway,
+        reactor: Reactor<Mail>,
+        router: Router,
+        sent: Arc<Sent>,
+    ) -> Self {
         Self {
             gateway,
             reactor,
             router,
-            connections: Connections::new(),
+            connections: Connections::new(sent),
             responders: FxHashMap::default(),
             requests: 0,
             events: Vec::new(),

@@ -67,7 +67,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
 
     let mut server = Server {
         reactor: Reactor::new().unwrap(),
-        connections: Connections::new(),
+        connections: Connections::new(Arc::default()),
         news: Default::default(),
     };
     let upgraded = Upgraded {

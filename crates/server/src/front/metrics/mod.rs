@@ -15,6 +15,7 @@ use reprise_types::{Moment, Revision, WorldId};
 
 use crate::Settings;
 use crate::front::address_limiter::AddressLimiter;
+use crate::front::clients::Sent;
 use crate::runtime::clock;
 use crate::runtime::router::Addresses;
 
@@ -163,6 +164,7 @@ impl Gauges {
         page.add(CONNECTIONS, &[], open);
         page.add(CONNECTION_LIMIT, &[], limit);
         page.add(TURNED_AWAY, &[], refused);
+        Sent::write(&threads.sent, &mut page);
 
         for (queue, length) in [
             ("replicator", threads.replicator.waiting()),
