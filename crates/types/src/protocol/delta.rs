@@ -55,7 +55,7 @@ impl<'a> Operation<'a> {
     }
 
     #[inline]
-    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+    pub(super) fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let head = reader.length()?;
         let bytes = reader.take(usize::try_from(head >> 2).unwrap_or(usize::MAX))?;
         Ok(match head & 3 {
@@ -87,10 +87,13 @@ pub fn begin_section(delta: &mut Vec<u8>, query: QueryId, length: usize) {
 
 /// Each section of a delta.
 pub fn sections(delta: &[u8]) -> impl Iterator<Item = Result<(QueryId, &[u8]), Malformed>> {
-    read_all(delta, |reader| {
-        let query = u32::try_from(reader.length()?).map_err(|_| Malformed("no such query"))?;
-        Ok((QueryId(query), reader.bytes()?))
-    })
+    read_all(delta, read_section)
+}
+
+#[inline]
+pub(super) fn read_section<'a>(reader: &mut Reader<'a>) -> Result<(QueryId, &'a [u8]), Malformed> {
+    let query = u32::try_from(reader.length()?).map_err(|_| Malformed("no such query"))?;
+    Ok((QueryId(query), reader.bytes()?))
 }
 
 /// Each operation of a section.

@@ -3,6 +3,7 @@
 //! Each binary frame holds one or more messages, end to end, in the [`wire`](crate::wire) format.
 //! The order of variants and fields is the protocol: add new variants last.
 
+pub mod compression;
 pub mod delta;
 mod rows_hash;
 
@@ -198,6 +199,12 @@ pub enum ServerMessage {
 }
 
 impl ServerMessage {
+    /// The first bytes of some messages, for code that does not decode them.
+    const WELCOME: u8 = 0;
+    const UPDATE: u8 = 1;
+    const ROWS: u8 = 4;
+    const UPGRADED: u8 = 8;
+
     /// Asks a client to move to one of the nodes that serve its world, by naming that one first and
     /// then again among them all. A client that knows nothing of invitations sees only the list.
     pub fn invitation(to: String, mut nodes: Vec<String>) -> Self {
@@ -219,7 +226,7 @@ impl ServerMessage {
 
     /// Appends what comes before an update's delta, which takes `length` bytes.
     pub fn begin_update(out: &mut Vec<u8>, position: Position, length: usize) {
-        out.push(1);
+        out.push(Self::UPDATE);
         write_length(out, position.0);
         write_length(out, length as u64);
     }
