@@ -1,5 +1,7 @@
 //! How many writes to clients are waiting their turn, which is the load of a node's watchers.
 
+use std::time::Duration;
+
 use reprise_metrics::Count;
 
 use crate::GatewayId;
@@ -9,6 +11,8 @@ pub struct WaitingWrites {
     counts: Vec<Count>,
     /// Only the replicator sets this.
     is_batching: Count,
+    /// This too.
+    write_spacing_us: Count,
 }
 
 impl WaitingWrites {
@@ -17,6 +21,7 @@ impl WaitingWrites {
         Self {
             counts: (0..gateways).map(|_| Count::default()).collect(),
             is_batching: Count::default(),
+            write_spacing_us: Count::default(),
         }
     }
 
@@ -28,6 +33,17 @@ impl WaitingWrites {
     /// Replaces that.
     pub fn set_batching(&self, is_batching: bool) {
         self.is_batching.set(is_batching.into());
+    }
+
+    /// The least time between two writes of changes to one client, whatever rate its world has. It is zero unless
+    /// the node is short of something.
+    pub fn write_spacing(&self) -> Duration {
+        Duration::from_micros(self.write_spacing_us.get())
+    }
+
+    /// Replaces that.
+    pub fn set_write_spacing(&self, spacing: Duration) {
+        self.write_spacing_us.set(spacing.as_micros() as u64);
     }
 
     /// Replaces one gateway's count.

@@ -123,7 +123,7 @@ fn declared_resources(project: &Path) -> Result<Vec<u8>> {
             .find(|it| it.name == name)
             .with_context(|| {
                 format!(
-                    "{} declares `{name}`; a module may declare `memory_mib` and `prepare_ms`",
+                    "{} declares `{name}`; a module may declare `memory_mib`, `prepare_ms` and `updates_per_s`",
                     path.display()
                 )
             })?;

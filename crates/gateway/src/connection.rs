@@ -290,10 +290,11 @@ impl Gateway {
         }
         let outbox = &mut self.connections[slot].outbox;
         outbox.say(&ServerMessage::Reply { sequence, answer });
+        outbox.cadence.note_reply(self.now);
 
         if !self.routes.get(world).admission.is_limiting() {
             self.hurry(slot);
-        } else if !outbox.is_scheduled() {
+        } else {
             self.schedule.soon(slot, outbox, self.now);
         }
     }

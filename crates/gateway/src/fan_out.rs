@@ -40,6 +40,7 @@ impl Recipients {
         let is_refused = connection.outbox.len() >= SMALL_UNSENT_BYTES
             && (self.full.contains(&slot) || connection.outgrows_room());
         let outbox = &mut connection.outbox;
+        outbox.cadence.note_change(self.now);
         if is_refused || !outbox.has_room_for_changes() {
             self.full.insert(slot);
         } else if add(outbox) {
@@ -56,7 +57,7 @@ impl Gateway {
         self.note_wait(world);
         self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
         let slots = self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes);
-        self.write_soon(slots, advance.waiting_since);
+        self.write_soon(world, slots, advance.waiting_since);
 
         for notice in &advance.notices {
             let ticket = Ticket(notice.to.ticket);
@@ -68,10 +69,11 @@ impl Gateway {
         }
     }
 
-    pub(super) fn write_soon(&mut self, slots: Vec<usize>, waiting_since: Moment) {
+    pub(super) fn write_soon(&mut self, world: WorldId, slots: Vec<usize>, since: Moment) {
+        let interval = self.schedule.interval(self.routes.get(world).updates_per_s);
         for slot in slots {
-            self.schedule
-                .soon(slot, &mut self.connections[slot].outbox, waiting_since);
+            let outbox = &mut self.connections[slot].outbox;
+            self.schedule.changes(slot, outbox, since, interval);
         }
     }
 

@@ -4,6 +4,7 @@
 mod admission;
 mod api_host;
 mod backpressure;
+mod cadence;
 mod calls;
 mod client_drain;
 mod closed_worlds;

@@ -84,6 +84,10 @@ pub(crate) const PREFETCHED_COPIES: usize = 32;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 
+/// How often a stream of changes is written to a client, unless its module declares `updates_per_s`.
+pub(crate) const USUAL_UPDATES_PER_S: u32 = 30;
+/// A tick may come early by one part in this many of that interval, and still follow a quiet gap.
+pub(crate) const TICK_JITTER_DIVISOR: u32 = 10;
 /// How late a write may be, if nothing wakes its gateway sooner: one part in this many of its delay...
 pub(crate) const WRITE_SLACK_DIVISOR: u32 = 8;
 /// ...and at most this.

@@ -13,6 +13,7 @@ use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Bytes, Moment, Position, QueryId, wire};
 use reprise_world::NoticeBody;
 
+use crate::cadence::Cadence;
 use crate::limits::{MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES};
 
 #[derive(Default)]
@@ -28,6 +29,7 @@ pub(super) struct Outbox {
     /// When it is in the schedule for.
     pub due: Option<Moment>,
     pub last_write: Moment,
+    pub cadence: Cadence,
     /// Since when the socket has been full.
     pub backlogged_since: Option<Moment>,
     /// The size that the changes were last merged down to.

@@ -99,7 +99,7 @@ impl Gateway {
         self.drop_overrun_watchers(world, lane, round.changes.overrun());
         let mut slots = self.share_changes(world, lane, position, &round.changes);
         if !round.is_paced {
-            self.write_soon(std::mem::take(&mut slots), round.waiting_since);
+            self.write_soon(world, std::mem::take(&mut slots), round.waiting_since);
         }
 
         let known = self.routes.get(world).lanes.get(lane);

@@ -1,20 +1,27 @@
 //! The order in which clients are written to.
 //!
-//! A change waits for a short *gap* for each write that is already waiting, up to a bound. By Little's
-//! law about one write is then made in each gap, or fewer. So with few watchers nobody waits, and with
-//! more of them each write carries more changes, while the work stays the same until the bound.
+//! A reply goes at once. A change waits for two things, which `journal/decisions/write-rate.md` compares.
 //!
-//! The writes of all a node's gateways count, which spares the machine. Small worlds gain little by waiting, so
+//! - **The rate.** A stream of changes is written once in each of its world's intervals, which spares the network.
+//!   A change that follows a [quiet gap](crate::cadence) is exempt.
+//! - **The load.** A change waits for a short *gap* for each write that is already waiting, up to a bound, which
+//!   spares the processor. By Little's law about one write is then made in each gap, or fewer. A tick is exempt.
+//!
+//! The writes of all a node's gateways count. Small worlds gain little by waiting, so
 //! the gap for the node's writes is shorter in a gateway that is not crowded, and on a node that is batching.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use reprise_actor::{GatewayId, Tuning, WaitingWrites};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_DIVISOR};
+use crate::cadence::Rhythm;
+use crate::limits::{
+    CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS, USUAL_UPDATES_PER_S, WRITE_SLACK_DIVISOR,
+};
 use crate::outbox::Outbox;
 
 /// The slots whose outboxes have something to write.
@@ -25,13 +32,17 @@ pub(super) struct Schedule {
     /// The least delay while the node is batching, and whether it was at the last poll.
     batching_delay: Duration,
     is_batching: bool,
+    /// The least interval of any world, while the node is short of something.
+    least_interval: Duration,
     /// In the node's other gateways, at the last poll.
     waiting_elsewhere: usize,
     urgent: Vec<usize>,
     /// Those that had been quiet. Company is unlikely to come, so they wait only for the replies.
     lonely: VecDeque<usize>,
-    /// With when each is due. They are taken in order.
-    later: VecDeque<(Moment, usize)>,
+    /// With when each is due.
+    later: BinaryHeap<Reverse<(Moment, usize)>>,
+    /// Those whose time has come, in order.
+    due: VecDeque<usize>,
 }
 
 impl Schedule {
@@ -42,10 +53,12 @@ impl Schedule {
             longest_delay: tuning.write_delay,
             batching_delay: tuning.batching_write_delay,
             is_batching: false,
+            least_interval: Duration::ZERO,
             waiting_elsewhere: 0,
             urgent: Vec::new(),
             lonely: VecDeque::new(),
-            later: VecDeque::new(),
+            later: BinaryHeap::new(),
+            due: VecDeque::new(),
         }
     }
 
@@ -55,29 +68,73 @@ impl Schedule {
         }
     }
 
-    /// Schedules a write for something that happened at `since`.
-    pub(super) fn soon(&mut self, slot: usize, outbox: &mut Outbox, since: Moment) {
-        if since >= outbox.last_write + self.longest_delay * QUIET_DELAYS {
-            outbox.due = Some(since);
-            return self.lonely.push_back(slot);
+    /// The least time between two writes of a stream of changes, in a world that may have declared its rate.
+    pub(super) fn interval(&self, updates_per_s: Option<u32>) -> Duration {
+        let of_rate = |rate| Duration::from_secs(1) / rate;
+        let usual = of_rate(USUAL_UPDATES_PER_S).min(self.longest_delay);
+        (updates_per_s.map_or(usual, of_rate)).max(self.least_interval)
+    }
+
+    /// Schedules a write for changes that were committed at `since`.
+    pub(super) fn changes(
+        &mut self,
+        slot: usize,
+        outbox: &mut Outbox,
+        since: Moment,
+        interval: Duration,
+    ) {
+        let earliest = match outbox.cadence.rhythm(interval) {
+            Rhythm::Stream => outbox.last_write + interval,
+            Rhythm::Gap => since,
+            Rhythm::Tick => return self.without_company(slot, outbox, since),
+        };
+        if earliest > since {
+            reached("node: a write waits for its world's rate");
+        }
+        outbox.due = None;
+        self.not_before(earliest, slot, outbox, since);
+    }
+
+    /// Schedules a write that waits for the load alone, unless one is due sooner.
+    pub(super) fn soon(&mut self, slot: usize, outbox: &mut Outbox, now: Moment) {
+        self.not_before(now, slot, outbox, now);
+    }
+
+    fn not_before(&mut self, earliest: Moment, slot: usize, outbox: &mut Outbox, since: Moment) {
+        let quiet_at = outbox.last_write + self.longest_delay * QUIET_DELAYS;
+        if since >= quiet_at.max(earliest) && !outbox.is_scheduled() {
+            return self.without_company(slot, outbox, since);
         }
         let delay = self.delay();
         if delay == self.longest_delay {
             reached("node: so many writes wait that the delay is at its bound");
         }
-        outbox.due = Some(since + delay);
-        self.later.push_back((since + delay, slot));
+        let due = earliest.max(since + delay);
+        if outbox.due.is_none_or(|scheduled| due < scheduled) {
+            outbox.due = Some(due);
+            self.later.push(Reverse((due, slot)));
+        }
+    }
+
+    fn without_company(&mut self, slot: usize, outbox: &mut Outbox, since: Moment) {
+        outbox.due = Some(since);
+        self.lonely.push_back(slot);
     }
 
     /// Tells the other gateways how many writes wait here, and learns how many wait there.
     pub(super) fn compare_loads(&mut self, gateway: GatewayId, node: &WaitingWrites) {
-        node.set(gateway, self.later.len());
+        node.set(gateway, self.waiting());
         self.waiting_elsewhere = node.elsewhere(gateway);
         self.is_batching = node.is_batching();
+        self.least_interval = node.write_spacing();
+    }
+
+    fn waiting(&self) -> usize {
+        self.later.len() + self.due.len()
     }
 
     fn delay(&self) -> Duration {
-        let here = self.later.len() as u32 + 1;
+        let here = self.waiting() as u32 + 1;
         let on_node = here + self.waiting_elsewhere as u32;
         if here > CROWDED_WRITES && !self.is_batching {
             return (self.gap * on_node).min(self.longest_delay);
@@ -94,22 +151,27 @@ impl Schedule {
 
     /// The next slot whose turn has come. It may have been written to since.
     pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
-        let mut due = || self.later.pop_front_if(|(due, _)| *due <= now);
-        (self.lonely.pop_front()).or_else(|| Some(due()?.1))
+        while let Some(&Reverse((at, slot))) = self.later.peek()
+            && at <= now
+        {
+            self.later.pop();
+            self.due.push_back(slot);
+        }
+        self.lonely.pop_front().or_else(|| self.due.pop_front())
     }
 
-    /// The slot that has so many before it, of those that wait for their turn.
+    /// The slot that has so many before it, of those whose turn has come.
     pub(super) fn waiting_at(&self, place: usize) -> Option<usize> {
-        self.later.get(place).map(|&(_, slot)| slot)
+        self.due.get(place).copied()
     }
 
     /// A little after the next write is due. A busy gateway is woken before then by something else,
     /// which saves it a timer.
     pub(super) fn deadline(&self, now: Moment) -> Option<Moment> {
         let slack = (self.delay() / WRITE_SLACK_DIVISOR).min(MAX_WRITE_SLACK);
-        match self.later.front() {
-            _ if !self.lonely.is_empty() => Some(now),
-            Some(&(due, _)) if due > now => Some(due + slack),
+        match self.later.peek() {
+            _ if !self.lonely.is_empty() || !self.due.is_empty() => Some(now),
+            Some(&Reverse((due, _))) if due > now => Some(due + slack),
             next => next.map(|_| now),
         }
     }
@@ -155,6 +217,102 @@ mod tests {
         (writes, longest)
     }
 
+    /// What happens to one client at a step.
+    #[derive(Clone, Copy, PartialEq)]
+    enum News {
+        Nothing,
+        Change,
+        /// A change of its own, and the reply.
+        Reply,
+    }
+
+    /// Plays for eleven seconds. Gives the writes in a second after the
+    /// first, and the longest that anything then waited.
+    fn watch(
+        updates_per_s: Option<u32>,
+        node: &WaitingWrites,
+        mut news: impl FnMut(u32) -> News,
+    ) -> (u32, Duration) {
+        let (mut schedule, mut outbox) = (Schedule::new(&Tuning::default()), Outbox::default());
+        schedule.compare_loads(GatewayId(0), node);
+        let (mut since, mut writes, mut longest) = (None, 0, Duration::ZERO);
+        for step in 0..110_000 {
+            let (now, news) = (Moment(0) + STEP * step, news(step));
+            if news != News::Nothing {
+                outbox.cadence.note_change(now);
+                since.get_or_insert(now);
+                if !outbox.is_scheduled() {
+                    let interval = schedule.interval(updates_per_s);
+                    schedule.changes(0, &mut outbox, now, interval);
+                }
+            }
+            if news == News::Reply {
+                outbox.cadence.note_reply(now);
+                schedule.now(0, &mut outbox, now);
+            }
+            while schedule
+                .take_urgent()
+                .or_else(|| schedule.take_due(now))
+                .is_some()
+            {
+                if outbox.claim(now) {
+                    outbox.take_frame(now);
+                    let wait = now.since(since.take().unwrap());
+                    if step >= 10_000 {
+                        (writes, longest) = (writes + 1, longest.max(wait));
+                    }
+                }
+            }
+        }
+        (writes / 10, longest)
+    }
+
+    fn at_random(changes_per_s: u32, replies_per_s: u32) -> impl FnMut(u32) -> News {
+        let mut random = ChaCha12Rng::seed_from_u64(1);
+        move |_| match random.random_range(0..10_000) {
+            drawn if drawn < replies_per_s => News::Reply,
+            drawn if drawn < replies_per_s + changes_per_s => News::Change,
+            _ => News::Nothing,
+        }
+    }
+
+    #[test]
+    fn a_stream_of_changes_is_written_at_its_worlds_rate() {
+        let quiet = &WaitingWrites::new(2);
+        for changes_per_s in [60, 300, 3000] {
+            let (writes, longest) = watch(None, quiet, at_random(changes_per_s, 0));
+            assert!((24..=30).contains(&writes), "{writes}");
+            assert!(longest <= Duration::from_millis(34), "{longest:?}");
+        }
+        let with_replies = watch(None, quiet, at_random(300, 6)).0;
+        assert!((31..=34).contains(&with_replies), "{with_replies}");
+        assert_eq!(watch(Some(100), quiet, at_random(3000, 0)).0, 100);
+        assert_eq!(watch(Some(5), quiet, at_random(3000, 0)).0, 5);
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_something_lowers_the_rate_even_of_ticks() {
+        let node = WaitingWrites::new(2);
+        node.set_write_spacing(Duration::from_millis(200));
+        let tick = |step| [News::Nothing, News::Change][usize::from(step % 333 == 0)];
+        assert_eq!(watch(Some(60), &node, tick).0, 5);
+    }
+
+    #[test]
+    fn a_tick_is_not_delayed_by_its_jitter_by_replies_by_an_earlier_stream_or_by_the_load() {
+        let news = |step: u32| match step % 333 {
+            _ if step < 5000 => News::Change,
+            phase if phase == step / 333 % 3 * 10 => News::Change,
+            150 => News::Reply,
+            _ => News::Nothing,
+        };
+        for waiting in [0, 100_000] {
+            let node = WaitingWrites::new(2);
+            node.set(GatewayId(1), waiting);
+            assert_eq!(watch(None, &node, news), (60, Duration::ZERO));
+        }
+    }
+
     #[test]
     fn the_delay_grows_with_the_watchers_so_that_the_writes_do_not() {
         let tuning = Tuning::default();
@@ -188,7 +346,7 @@ mod tests {
         let tuning = Tuning::default();
         let delay = |here: usize, is_batching| {
             let mut schedule = Schedule::new(&tuning);
-            schedule.later.resize(here - 1, (Moment(0), 0));
+            schedule.due.resize(here - 1, 0);
             (schedule.waiting_elsewhere, schedule.is_batching) = (1500 - here, is_batching);
             schedule.delay()
         };

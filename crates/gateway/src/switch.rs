@@ -73,9 +73,7 @@ impl Gateway {
                 reached("node: a view is carried across an upgrade");
                 let outbox = &mut connection.outbox;
                 outbox.write_at(switch.position, kept.clone());
-                if !outbox.is_scheduled() {
-                    self.schedule.soon(slot, outbox, self.now);
-                }
+                self.schedule.soon(slot, outbox, self.now);
                 // The view actor has dropped whatever was planned under the old schema.
                 self.begin_view_change(slot);
             } else {

@@ -24,6 +24,8 @@ pub(super) struct WorldRoute {
     pub status: Option<Status>,
     /// `None` until the world has a module.
     pub catalog: Option<Arc<Catalog>>,
+    /// What its module declares.
+    pub updates_per_s: Option<u32>,
     pub catalog_version: CatalogVersion,
     /// Those of the catalog's reducers.
     pub signatures: Vec<Signature>,
@@ -79,6 +81,7 @@ pub(super) struct Watcher {
 impl WorldRoute {
     pub(super) fn adopt(&mut self, catalog_version: CatalogVersion, catalog: Arc<Catalog>) {
         self.signatures = catalog.schema().signatures();
+        self.updates_per_s = catalog.updates_per_s();
         (self.catalog_version, self.catalog) = (catalog_version, Some(catalog));
     }
 

@@ -132,6 +132,11 @@ impl Catalog {
         }
     }
 
+    /// How often its module wants a stream of changes written to a player, if it says.
+    pub fn updates_per_s(&self) -> Option<u32> {
+        self.declarations.as_ref()?.updates_per_s
+    }
+
     /// The same, with the form of its schema that clients are told.
     pub fn telling(self, client_schema: Arc<Schema>) -> Self {
         Self {

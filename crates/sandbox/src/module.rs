@@ -106,6 +106,7 @@ impl Module {
                 heritage,
                 // Every SDK that describes a vocabulary does.
                 marks_cursors: !vocabulary.is_empty(),
+                updates_per_s: resources.updates_per_s,
             }),
             linked,
             deep_linker,
@@ -166,6 +167,9 @@ impl Module {
 
     /// The first revision that has all that it uses.
     pub fn revision(&self) -> Revision {
+        if self.resources.updates_per_s.is_some() {
+            return Features::SINCE.declared_update_rate;
+        }
         if self.resources != Resources::default() {
             return Features::SINCE.declared_resources;
         }

@@ -1,4 +1,4 @@
-//! Reads the memory and the budget for preparing that a module declares.
+//! Reads the memory, the budget for preparing and the rate of updates that a module declares.
 //!
 //! Memory that is declared is all there before the first call, so no call grows it. Growing would cost a new
 //! instance, and with that a copy of all that was prepared.
@@ -16,6 +16,7 @@ use crate::limits::{LOAD_BUDGET_US, PAGE_BYTES};
 pub(crate) struct Resources {
     memory_mib: Option<u32>,
     prepare_ms: Option<u32>,
+    pub(crate) updates_per_s: Option<u32>,
 }
 
 impl Resources {
@@ -45,10 +46,11 @@ impl Resources {
                 "the module declares `{name}` twice"
             );
         }
-        let [memory_mib, prepare_ms] = amounts;
+        let [memory_mib, prepare_ms, updates_per_s] = amounts;
         Ok(Self {
             memory_mib,
             prepare_ms,
+            updates_per_s,
         })
     }
 

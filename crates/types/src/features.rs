@@ -48,6 +48,8 @@ features! {
     interpreters: 6,
     /// A module may declare its memory, and its budget for being prepared.
     declared_resources: 6,
+    /// A module may declare how often its players are written to.
+    declared_update_rate: 8,
     /// A table may have over 64 columns.
     wide_tables: 6,
     /// The message of a call that runs out of budget says where it was, and what the work went on.

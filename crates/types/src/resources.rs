@@ -30,8 +30,14 @@ pub const PREPARE_MS: Resource = Resource {
     name: "prepare_ms",
     most: 5000,
 };
+/// How often a stream of changes is written to each player.
+pub const UPDATES_PER_S: Resource = Resource {
+    number: 2,
+    name: "updates_per_s",
+    most: 1000,
+};
 /// Every resource, by its number.
-pub const ALL: [Resource; 2] = [MEMORY_MIB, PREPARE_MS];
+pub const ALL: [Resource; 3] = [MEMORY_MIB, PREPARE_MS, UPDATES_PER_S];
 
 impl Resource {
     /// The bytes that declare this amount.

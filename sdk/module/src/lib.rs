@@ -67,7 +67,7 @@ pub mod prelude {
 #[doc(hidden)]
 pub mod internal {
     pub use inventory;
-    pub use reprise_types::resources::{MEMORY_MIB, PREPARE_MS};
+    pub use reprise_types::resources::{MEMORY_MIB, PREPARE_MS, UPDATES_PER_S};
     pub use reprise_types::{
         Data, Field, KeyPart, Malformed, Reader, Trigger, Type, describe_once,
     };

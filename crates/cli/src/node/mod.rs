@@ -196,8 +196,8 @@ struct Node {
     /// node the same [default: 32768]
     #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
     world_quota_mb: Option<u32>,
-    /// The longest that an update to a client waits for others to join it, on a busy node. On a quiet
-    /// one it does not wait, and replies never do [default: 40]
+    /// The longest that an update to a client waits for others to join it, unless its module declares
+    /// fewer `updates_per_s`. Replies never wait [default: 40]
     #[arg(long, value_name = "MS", env = "REPRISE_WRITE_DELAY_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     write_delay_ms: Option<u64>,
     /// The form of what it prints

@@ -1,6 +1,6 @@
 //! Modules that declare more memory, or more time to be prepared in, and modules that are large.
 
-use reprise_types::resources::{MEMORY_MIB, PREPARE_MS, SECTION};
+use reprise_types::resources::{MEMORY_MIB, PREPARE_MS, SECTION, UPDATES_PER_S};
 use reprise_types::{FailureKind, Field, Revision, Type, wire};
 
 use crate::game::*;
@@ -47,6 +47,14 @@ fn preparing_has_the_budget_that_is_declared() {
     assert!(refusal(&module(slow, "")).contains("declare a larger `prepare_ms`"));
     assert!(refusal(&within(210)).contains("budget of 210 ms"));
     assert!(load(&within(400)).is_ok());
+}
+
+#[test]
+fn a_rate_of_updates_may_be_declared_from_revision_8() {
+    let loaded = load(&module(&declaring(&UPDATES_PER_S.declare(60)), "")).unwrap();
+
+    assert_eq!(loaded.declarations().updates_per_s, Some(60));
+    assert_eq!(loaded.revision().0, 8);
 }
 
 #[test]

@@ -52,6 +52,8 @@ pub struct Declarations {
     pub heritage: Vec<Heritage>,
     /// Whether its SDK is known to [mark](crate::cursor) each cursor that it writes.
     pub marks_cursors: bool,
+    /// See [`UPDATES_PER_S`](crate::resources::UPDATES_PER_S).
+    pub updates_per_s: Option<u32>,
 }
 
 /// Where a column of an upgraded row gets its value.
