@@ -292,6 +292,11 @@ pub(crate) const MAX_EAGER_ROUNDS: usize = 10;
 /// The same with those that are known to be needed. An executor remembers 16, and the usual rounds need room.
 pub(crate) const MAX_PROMPT_ROUNDS: usize = 12;
 
+/// The messages that a node which only follows the directory is sent at once, before the rest go in batches.
+pub(crate) const DIRECTORY_BURST_MESSAGES: u32 = 16;
+
+/// The directory's runs of deleted worlds that a node joins to its own as it forgets a world.
+pub(crate) const RUNS_PER_DELETION: usize = 64;
 /// The matches that one copy of a template may be getting its rows ready for. Any more ask again.
 pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;
 
@@ -301,6 +306,12 @@ pub(crate) const SLEEPING_COPY_BYTES: u64 = 48 << 10;
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
 /// A node wakes one copy in each such time after a restart, or when the cluster's revision rises.
 pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
+/// After a restart, a node begins one job in each such time to check a sleeping copy's snapshot...
+pub(crate) const SNAPSHOT_CHECK_GAP: Duration = Duration::from_micros(500);
+/// ...unless so many are under way.
+pub(crate) const MAX_SNAPSHOT_CHECKS: usize = 8;
+/// The parts of a snapshot that one of them reads.
+pub(crate) const SNAPSHOT_CHECK_PARTS: u32 = 4;
 /// The parcels that a waking copy keeps until it can take them. Any more are sent again.
 pub(crate) const MAX_WAKING_MAIL: usize = 16;
 /// A waking copy is expected to load its rows at least this fast.

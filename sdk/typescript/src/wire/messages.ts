@@ -121,7 +121,11 @@ export type NodeMessage =
   | { kind: "upgraded"; upgrade: Upgrade }
   | { kind: "spoilt"; query: number }
   | { kind: "takesHashes" }
-  | { kind: "kept"; kept: Kept };
+  | { kind: "kept"; kept: Kept }
+  | { kind: "speaks"; minor: number; encoding: number; compression: number; node: bigint }
+  | { kind: "probed"; number: number; time: bigint }
+  | { kind: "cutOff"; isCutOff: boolean }
+  | { kind: "standing"; isRefusing: boolean; unreachable: bigint[] };
 
 export function readMessage(reader: Reader): NodeMessage {
   switch (reader.uint()) {
@@ -149,6 +153,24 @@ export function readMessage(reader: Reader): NodeMessage {
       return { kind: "takesHashes" };
     case 11:
       return { kind: "kept", kept: readKept(reader) };
+    case 12:
+      return {
+        kind: "speaks",
+        minor: reader.uint(),
+        encoding: reader.uint(),
+        compression: reader.uint(),
+        node: reader.bigUint(),
+      };
+    case 13:
+      return { kind: "probed", number: reader.uint(), time: reader.bigUint() };
+    case 14:
+      return { kind: "cutOff", isCutOff: reader.bool() };
+    case 15:
+      return {
+        kind: "standing",
+        isRefusing: reader.bool(),
+        unreachable: reader.list(() => reader.bigUint()),
+      };
     default:
       throw malformed("a message is of an unknown kind");
   }
