@@ -30,8 +30,6 @@ namespace Reprise
             public Schema Schema;
             public long WelcomedAt;
             public double AskAt;
-            /// <summary>Whether the attempt that is on its way also makes the next change.</summary>
-            public bool IsChanging;
         }
 
         /// <summary>Takes whether events were missed.</summary>
@@ -50,6 +48,8 @@ namespace Reprise
         private bool isStale;
         private Restoration restoration;
         private Subscribe inFlight;
+        /// <summary>Whether the restoration that is on its way also makes the next change.</summary>
+        private bool isChanging;
         /// <summary>Retries of spoilt queries that have followed it without waiting.</summary>
         private readonly Queue<Subscribe> following = new Queue<Subscribe>();
         private long requests;
@@ -61,11 +61,16 @@ namespace Reprise
         private double? refreshAt;
         private long refreshRequest;
         private int refreshAttempts;
+        /// <summary>The queries that the present attempt has yet to replace. The whole may be too much for one swap.</summary>
+        private readonly Stack<List<int>> refreshParts = new Stack<List<int>>();
         private long retryRequest;
-        private readonly double refreshDelay =
-            Limits.RefreshDelay * (1 + new Random(Guid.NewGuid().GetHashCode()).NextDouble());
+        private readonly double refreshDelay;
 
-        public View(Cache cache) { this.cache = cache; }
+        public View(Cache cache, double refreshSpread)
+        {
+            this.cache = cache;
+            refreshDelay = Limits.RefreshDelay * (1 + refreshSpread);
+        }
 
         public long Position { get; private set; }
         public bool IsLive { get; private set; }
@@ -81,7 +86,7 @@ namespace Reprise
         public bool IsWaiting => inFlight != null;
 
         /// <summary>A node holds both views during a refresh, and may never have room for that.</summary>
-        public bool NeedsReload => refreshAttempts >= Limits.MaxRefreshAttempts;
+        public bool NeedsReload => refreshAttempts >= Limits.MaxRefreshAttempts && refreshParts.Count == 0;
 
         /// <summary>How much of the session's history the view is known to show.</summary>
         private long Floor => isStale ? 0 : Position;
@@ -96,7 +101,6 @@ namespace Reprise
         public void Welcomed(Schema schema, long position, double now)
         {
             CheckRising(position);
-            LinkLost();
             restoration = new Restoration { Schema = schema, WelcomedAt = position, AskAt = now };
             if (queries.Count > 0) return;
             GoLive();
@@ -109,6 +113,7 @@ namespace Reprise
             if (upgrade.Kept == null)
             {
                 socket.Send(Encode.Noted);
+                LinkLost();
                 Welcomed(upgrade.Schema, upgrade.Position, now);
             }
             else if (restoration != null)
@@ -136,6 +141,7 @@ namespace Reprise
             restoration = null;
             inFlight = null;
             following.Clear();
+            refreshParts.Clear();
         }
 
         public void Send(ISocket socket, double now)
@@ -147,11 +153,30 @@ namespace Reprise
             }
             else if (restoration?.AskAt <= now)
             {
-                inFlight = NextAttempt(now);
+                inFlight = NextAttempt(restoration.Schema, now);
             }
             if (inFlight != null) socket.Send(Encoded(inFlight));
             foreach (var asked in following) socket.Send(Encoded(asked));
         }
+
+        /// <summary>Asks before the welcome, if that takes no more than <c>room</c>. The schema is the last that a node sent.</summary>
+        public void SendEarly(ISocket socket, Schema schema, int room, double now)
+        {
+            // For a query's number, its length and its hash.
+            const int FramingBytes = 24;
+
+            if (inFlight != null) return;
+            var texts = queries.Values.Concat(changes.Take(1).SelectMany(it => it.Add));
+            if (texts.Sum(sql => System.Text.Encoding.UTF8.GetByteCount(sql) + FramingBytes) > room) return;
+            inFlight = queries.Count == 0 ? NextChange() : NextAttempt(schema, now);
+            if (inFlight != null) socket.Send(Encoded(inFlight));
+        }
+
+        /// <summary>Whether it has asked to carry on from rows that turn out to be of another schema.</summary>
+        public bool HasResumedInVain(Schema schema) => inFlight?.ResumeFrom != null && !MayResume(schema);
+
+        private bool MayResume(Schema schema) =>
+            !isStale && !IsSetAside && !NeedsReload && schema.Encoded.Equals(cache.Schema.Encoded);
 
         /// <summary>Vouches for the rows that the cache has, unless the view nearly fills a frame without that.</summary>
         private byte[] Encoded(Subscribe asked)
@@ -164,16 +189,14 @@ namespace Reprise
         }
 
         /// <summary>If the view keeps being refused, this asks for what the next change would make of it.</summary>
-        private Subscribe NextAttempt(double now)
+        private Subscribe NextAttempt(Schema schema, double now)
         {
             var change = now >= RefusedSince + Limits.RefusedBeforeChanging ? NextChange() : null;
-            restoration.IsChanging = change != null;
+            isChanging = change != null;
             var asked = change ?? new Subscribe { Request = ++requests };
             asked.Add.AddRange(queries.Where(it => !asked.Remove.Contains(it.Key) && !Spoilt.Omitted.ContainsKey(it.Key)));
             asked.Remove.Clear();
-            var hasRows = !isStale && !IsSetAside && !NeedsReload;
-            var mayResume = hasRows && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
-            if (mayResume && change == null) asked.ResumeFrom = Position;
+            if (MayResume(schema) && change == null) asked.ResumeFrom = Position;
             return asked;
         }
 
@@ -181,12 +204,16 @@ namespace Reprise
         private Subscribe Refresh(double now)
         {
             if (queries.Count == 0) Loaded();
-            if (refreshAt == null || now < refreshAt) return null;
-            refreshAt = now + refreshDelay;
-            refreshAttempts++;
+            if (refreshParts.Count == 0 && now >= refreshAt)
+            {
+                refreshAt = now + refreshDelay;
+                refreshAttempts++;
+                refreshParts.Push(queries.Keys.OrderBy(it => it).ToList());
+            }
+            if (refreshParts.Count == 0) return null;
             var asked = new Subscribe { Request = refreshRequest = ++requests };
-            asked.Add.AddRange(queries);
-            asked.Remove.AddRange(queries.Keys);
+            asked.Remove.AddRange(refreshParts.Peek());
+            asked.Add.AddRange(asked.Remove.Select(it => new KeyValuePair<int, string>(it, queries[it])));
             return asked;
         }
 
@@ -279,9 +306,7 @@ namespace Reprise
             }
             else if (request == refreshRequest)
             {
-                if (result.Error != null) return;
-                Loaded();
-                Exchange(asked.Remove.Except(kept.Queries).ToList(), asked, result.Value, false);
+                FinishRefresh(asked, result, kept, named.HasValue);
             }
             else if (IsLive)
             {
@@ -290,8 +315,28 @@ namespace Reprise
             }
             else if (result.Error == null) Restore(asked, result.Value, kept, now);
             else if (named != null && queries.ContainsKey(named.Value)) Spoilt.Omitted[named.Value] = result.Error;
-            else if (result.Error.IsTransient || restoration.IsChanging) Refused(result.Error, now);
+            else if (result.Error.IsTransient || isChanging) Refused(result.Error, now);
             else Abandon(result.Error);
+        }
+
+        /// <summary>A node names a query when the rows are to blame, and then each half may do by itself.</summary>
+        private void FinishRefresh(Subscribe asked, Result<Swap> result, Kept kept, bool namesAQuery)
+        {
+            var part = refreshParts.Pop();
+            if (result.Error == null)
+            {
+                if (refreshParts.Count == 0) Loaded();
+                Exchange(part.Except(kept.Queries).ToList(), asked, result.Value, false);
+            }
+            else if (namesAQuery && part.Count > 1)
+            {
+                refreshParts.Push(part.Skip(part.Count / 2).ToList());
+                refreshParts.Push(part.Take(part.Count / 2).ToList());
+            }
+            else
+            {
+                refreshParts.Clear();
+            }
         }
 
         private void Return(Subscribe asked, Swap swap, double now)
@@ -314,7 +359,7 @@ namespace Reprise
             RefusedSince = RefusedSince + Math.Max(now - refusedAt - Limits.RefusedBeforeMoving, 0) ?? now;
             refusedAt = now;
             RefusedHereSince = RefusedHereSince ?? now;
-            if (restoration.IsChanging) changes.Dequeue().Finish(error);
+            if (isChanging) changes.Dequeue().Finish(error);
         }
 
         private void Restore(Subscribe asked, Swap swap, Kept kept, double now)
@@ -322,7 +367,6 @@ namespace Reprise
             var isResumed = swap.IsResumed && asked.ResumeFrom.HasValue;
             if (isResumed) refreshAt = refreshAt ?? now + refreshDelay;
             else Loaded();
-            var isChanging = restoration.IsChanging;
             GoLive();
             var omitted = Spoilt.Omitted.ToDictionary(it => queries[it.Key], it => it.Value);
             var dropped = isResumed ? Spoilt.Omitted.Keys : queries.Keys.Except(kept.Queries);
