@@ -180,6 +180,7 @@ impl History {
     pub(crate) fn troubles(&self) -> impl Iterator<Item = String> {
         let refusals = self.notes.deeds.iter().filter_map(|it| match &it.verdict {
             Verdict::Refused(error) => Some(format!("a call was refused: {error}")),
+            Verdict::Unknown(error) => Some(format!("a call's outcome is unknown: {error}")),
             _ => None,
         });
         let loss = |it: &Disconnection| format!("a player lost their node: {}", it.reason);

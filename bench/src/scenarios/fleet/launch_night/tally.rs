@@ -31,10 +31,18 @@ const LAYOUT: [(&str, &[(&str, &str)]); 4] = [
             ("players", "at once"),
             ("worlds", "that last"),
             (
+                "players_kept_out",
+                "of worlds that had not filled 30 s after their last arrival; each is a miss",
+            ),
+            (
                 "misses",
                 "calls refused or unanswered after 5 s, and matches and crossings missed",
             ),
-            ("lost", ""),
+            (
+                "unchecked",
+                "checks that could not be made; each counts as a wrong answer",
+            ),
+            ("lost", "with crossings that were not seen to arrive"),
             ("duplicated", ""),
             (
                 "operator_commands",
@@ -145,6 +153,10 @@ impl Tally {
     pub(super) fn of(history: &History, times: &Timetable) -> Self {
         let mut tally = Self::default();
         tally.findings.merge(history.findings());
+        // The findings keep only their first few examples, which may all be of worlds that could not be read.
+        for example in &history.findings().examples {
+            tally.trouble(format!("the model differs: {example}"));
+        }
         history.troubles().for_each(|it| tally.trouble(it));
         tally.add("lost", history.losses.lost as f64);
         tally.add("duplicated", history.losses.duplicated as f64);
