@@ -22,8 +22,8 @@ pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
     ChangeLog, Cost, Event, EventDelivery, FeedChanges, FeedEvents, FeedId, Feeds, History,
-    Holdings, Hurry, Lease, LiveQuery, Loader, Memory, Passage, Past, Watcher, WorkLimits,
-    merge_delta, unstamped,
+    Holdings, Hurry, Lease, LiveQuery, Loader, Memory, Passage, Past, SharedResumes, Watcher,
+    WorkLimits, merge_delta, unstamped,
 };
 pub use once::Query;
 pub use plan::MissingIndex;

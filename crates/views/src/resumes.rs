@@ -2,13 +2,13 @@
 //!
 //! When a node is lost, thousands of its players come here at once, and each resume is as much work
 //! as a hundred transactions. So those who are waiting are taken together: the tables are frozen once
-//! for all of them, jobs work out what each has missed, and what changes meanwhile is kept by feed.
+//! for all of them, jobs work out once what each feed has had, and what changes meanwhile is kept by feed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use reprise_actor::{Effect, Missed, Permit, Reader, Ticket, ToViews, Watch};
-use reprise_query::{Budget, FeedChanges, FeedId, Feeds, LiveQuery, Loader, Past};
+use reprise_query::{Budget, FeedChanges, FeedId, Feeds, LiveQuery, Loader, Past, SharedResumes};
 use reprise_types::probe::planted;
 use reprise_types::{Bytes, Position};
 use rustc_hash::FxHashMap;
@@ -40,6 +40,7 @@ pub(super) struct Resume {
 struct Task {
     ticket: Ticket,
     queries: Arc<[LiveQuery]>,
+    feeds: Vec<FeedId>,
     permit: Permit,
     past: Past,
     loaders: Vec<Loader>,
@@ -71,12 +72,14 @@ impl Resumes {
 
     pub(super) fn begin_round(
         &mut self,
-        round: Vec<(Resume, Past, Vec<Loader>)>,
+        mut round: Vec<(Resume, Past, Vec<Loader>)>,
         place: &Place,
         reader: &Reader<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let mut tasks = Vec::new();
+        // What is found for one position may serve later ones.
+        round.sort_by_key(|(resume, ..)| resume.watch.resume_from);
+        let (mut tasks, shared) = (Vec::new(), Arc::<SharedResumes>::default());
         for (resume, past, loaders) in round {
             let ticket = resume.watch.ticket;
             let factor = resume
@@ -91,6 +94,7 @@ impl Resumes {
                 },
                 ticket,
                 queries: resume.watch.queries.clone(),
+                feeds: resume.feeds.clone(),
                 permit: resume.permit.clone(),
                 past,
                 loaders,
@@ -100,7 +104,7 @@ impl Resumes {
         }
         while !tasks.is_empty() {
             let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
-            effects.push(job(share.collect(), place.clone(), reader));
+            effects.push(job(share.collect(), shared.clone(), place.clone(), reader));
         }
     }
 
@@ -162,14 +166,20 @@ impl Resumes {
 }
 
 /// It is vital, since no other round could begin if it never answered.
-fn job(tasks: Vec<Task>, place: Place, reader: &Reader<'_>) -> Effect {
+fn job(tasks: Vec<Task>, shared: Arc<SharedResumes>, place: Place, reader: &Reader<'_>) -> Effect {
     let (world, catalog_version, tables) =
         (reader.world, reader.catalog_version, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
             let read = |left: &mut _| {
-                task.past
-                    .resume_with(&tables, &task.queries, &task.loaders, left)
+                let Task {
+                    past,
+                    queries,
+                    loaders,
+                    feeds,
+                    ..
+                } = task;
+                past.resume_sharing(&tables, queries, loaders, feeds, &shared, left)
             };
             (task.ticket, task.permit.spend(task.budget.clone(), read))
         };

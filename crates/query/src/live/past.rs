@@ -16,6 +16,7 @@ use super::outbox::Outbox;
 use super::query::{OUTPUT, PARTNER};
 use super::replay::Replay;
 use super::segment::{Segment, Time};
+use super::shared_resumes::{Missed, SharedResumes};
 use super::step::Step;
 use super::{FeedId, Feeds, History, LiveQuery, Loader};
 use crate::Budget;
@@ -67,27 +68,64 @@ impl Past {
         queries: &[LiveQuery],
         budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
-        self.resume_with(tables, queries, &[], budget)
+        let places = Vec::from_iter(0..queries.len());
+        let missed = self.resume_some(tables, queries, &[], &places, budget)?;
+        Some(missed.into_iter().map(|it| it.operations).collect())
     }
 
-    /// The same with a loader for each query, or none, by which totals are read.
-    pub fn resume_with(
+    /// The same for queries that have these feeds, and loaders by which totals are read.
+    /// It works out only what `shared` lacks, and adds that.
+    pub fn resume_sharing(
         &self,
         tables: &Tables,
         queries: &[LiveQuery],
         loaders: &[Loader],
+        feeds: &[FeedId],
+        shared: &SharedResumes,
         budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
-        let plain: Vec<_> = queries.iter().filter(|it| it.is_plain()).cloned().collect();
+        let mut all = shared.find(feeds, self.from);
+        let known_bytes = all.iter().flatten().map(Bytes::len).sum();
+        budget.spend_bytes(known_bytes).ok()?;
+        if known_bytes > 0 {
+            probe::reached("query: a resume uses what another has found");
+        }
+
+        let places = Vec::from_iter((0..all.len()).filter(|&place| all[place].is_none()));
+        let missed = self.resume_some(tables, queries, loaders, &places, budget)?;
+        for (&place, missed) in places.iter().zip(&missed) {
+            all[place] = Some(missed.operations.clone());
+        }
+        shared.add(places.iter().map(|&place| feeds[place]).zip(missed));
+        all.into_iter().collect()
+    }
+
+    /// Resumes the queries that are at some places in a list.
+    fn resume_some(
+        &self,
+        tables: &Tables,
+        queries: &[LiveQuery],
+        loaders: &[Loader],
+        places: &[usize],
+        budget: &mut Budget,
+    ) -> Option<Vec<Missed>> {
+        let chosen = places.iter().map(|&place| &queries[place]);
+        let plain = Vec::from_iter(chosen.clone().filter(|it| it.is_plain()));
         let mut plain = self.resume_plain(tables, &plain, budget)?.into_iter();
         let mut replay = Replay::new(self, tables);
-        let resume = |(place, query): (usize, &LiveQuery)| match loaders.get(place) {
-            _ if query.is_plain() => plain.next(),
-            Some(loader) if query.totals().is_some() => loader.load(tables, budget).ok(),
-            _ => self.resume_derived(tables, query, &mut replay, budget).ok(),
+        let resume = |(query, &place): (&LiveQuery, _)| {
+            let operations = match loaders.get(place) {
+                _ if query.is_plain() => return plain.next(),
+                Some(loader) if query.totals().is_some() => Loader::load(loader, tables, budget),
+                _ => self.resume_derived(tables, query, &mut replay, budget),
+            };
+            Some(Missed {
+                operations: operations.ok()?,
+                starts: self.from..self.from.next_entry(),
+            })
         };
-        let missed = queries.iter().enumerate().map(resume).collect();
-        queries.iter().for_each(LiveQuery::check_seal);
+        let missed = chosen.clone().zip(places).map(resume).collect();
+        chosen.for_each(LiveQuery::check_seal);
         missed
     }
 
@@ -117,25 +155,38 @@ impl Past {
     fn resume_plain(
         &self,
         tables: &Tables,
-        queries: &[LiveQuery],
+        queries: &[&LiveQuery],
         budget: &mut Budget,
-    ) -> Option<Vec<Bytes>> {
+    ) -> Option<Vec<Missed>> {
         let mut search = Search {
             past: self,
             tables,
             budget,
             found: Vec::new(),
         };
-        queries
-            .iter()
-            .try_for_each(|query| search.gather(query))
-            .ok()?;
+        // For each query, the time of the first change that could matter to it.
+        let mut first_changes = Vec::with_capacity(queries.len());
+        for query in queries {
+            let start = search.found.len();
+            search.gather(query).ok()?;
+            first_changes.push(search.found[start..].iter().map(|&it| self.time(it)).min());
+        }
         let Search {
             budget, mut found, ..
         } = search;
         found.sort_unstable();
         found.dedup();
-        self.replay(tables, &found, queries, budget)
+
+        let changed = queries.iter().zip(&first_changes);
+        let changed = Vec::from_iter(changed.filter_map(|(&query, first)| first.and(Some(query))));
+        let mut changed = self.replay(tables, &found, &changed, budget)?.into_iter();
+        let missed = |first_change: Option<Time>| {
+            Some(Missed {
+                operations: first_change.map_or(Some(Bytes::new()), |_| changed.next())?,
+                starts: self.from..first_change.unwrap_or(Time::NOW),
+            })
+        };
+        first_changes.into_iter().map(missed).collect()
     }
 
     /// Advances feeds of the client's own over the changes that were found.
@@ -143,12 +194,12 @@ impl Past {
         &self,
         tables: &Tables,
         found: &[Place],
-        queries: &[LiveQuery],
+        queries: &[&LiveQuery],
         budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
         // The budget has paid for every anchor, so there are too few for collisions to matter.
         let mut feeds = Feeds::with_ceiling(0, budget.clone());
-        let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
+        let ids = queries.iter().map(|&query| feeds.open(query.clone()).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 
         // No plain query cares about the order of one table's steps against another's.
@@ -167,6 +218,10 @@ impl Past {
             Some(Bytes::copy_from_slice(section))
         };
         ids.iter().map(copy).collect()
+    }
+
+    fn time(&self, place: Place) -> Time {
+        self.tables[&place.table][place.segment as usize].time(place.entry)
     }
 
     fn step(
@@ -209,10 +264,7 @@ impl Past {
         places.sort_unstable();
         places.dedup();
 
-        let timed = |place: Place| {
-            let time = self.tables[&id][place.segment as usize].time(place.entry);
-            (time, self.step(place))
-        };
+        let timed = |place| (self.time(place), self.step(place));
         Ok(places.into_iter().map(timed).collect())
     }
 

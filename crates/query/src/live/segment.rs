@@ -84,6 +84,11 @@ impl Time {
         Self { position, events }
     }
 
+    /// The earliest time after the end of this one's entry.
+    pub(super) const fn next_entry(self) -> Self {
+        Self::start_of(Position(self.position.0.saturating_add(1)))
+    }
+
     pub(super) const fn end_of(position: Position) -> Self {
         let events = u32::MAX;
         Self { position, events }

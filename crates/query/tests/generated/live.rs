@@ -7,8 +7,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reprise_limits::Principal;
 use reprise_query::{
-    Budget, ChangeLog, Event, FeedId, Feeds, History, Lease, Memory, Passage, Watcher, merge_delta,
-    unstamped,
+    Budget, ChangeLog, Event, FeedId, Feeds, History, Lease, Memory, Passage, SharedResumes,
+    Watcher, merge_delta, unstamped,
 };
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::protocol::delta::{self, Operation};
@@ -215,6 +215,39 @@ fn resuming_from_any_kept_position_equals_the_query_run_afresh() {
                 };
                 view.apply_exactly(story.table(watch), &operations);
                 assert_eq!(view, story.expected(watch, since), "{}", watch.sql);
+            }
+        }
+    });
+}
+
+#[test]
+fn resumes_from_many_positions_that_share_their_work_each_equal_the_query_run_afresh() {
+    for_each_seed(|dice| {
+        let mut story = Story::new(dice, usize::MAX);
+        for _ in 0..10 {
+            story.run_entries(dice);
+            let watches = Vec::from_iter((0..4).map(|_| Watch::generate(dice, &story.world)));
+            let (now, shared) = (story.world.store.tables(), SharedResumes::default());
+            for _ in 0..12 {
+                let entry = dice.random_range(0..story.past.len());
+                let (ref then, since) = story.past[entry];
+                let feeds = Vec::from_iter((0..4).filter(|_| dice.random_bool(0.7)).map(FeedId));
+                let chosen = || feeds.iter().map(|it| &watches[it.0 as usize]);
+                let queries = Vec::from_iter(chosen().map(|it| it.query.clone()));
+
+                let past = story.history.since(position(entry)).unwrap();
+                let budget = &mut { Budget::UNLIMITED };
+                let resumed = past.resume_sharing(now, &queries, &[], &feeds, &shared, budget);
+
+                for (watch, operations) in chosen().zip(resumed.unwrap()) {
+                    let mut view = View {
+                        rows: watch.rows(&story.world, then),
+                        events: Vec::new(),
+                        since,
+                    };
+                    view.apply_exactly(story.table(watch), &operations);
+                    assert_eq!(view, story.expected(watch, since), "{}", watch.sql);
+                }
             }
         }
     });

@@ -1,6 +1,6 @@
 //! Carrying on from an earlier position, or being told to reload.
 
-use reprise_query::{Budget, History};
+use reprise_query::{Budget, FeedId, History, SharedResumes};
 use reprise_types::Position;
 use serde_json::json;
 
@@ -55,6 +55,28 @@ fn only_the_ends_of_records_can_be_resumed_from() {
     assert_eq!(from(10).unwrap(), ["patch 1 1000", "patch 2 1000"]);
     assert_eq!(from(30), Some(Vec::new()));
     assert_eq!((from(15), from(40)), (None, None));
+}
+
+#[test]
+fn a_feed_is_resumed_once_for_every_position_before_its_next_change() {
+    let (mut game, mut history) = (Game::with_crowd(30), History::new(1 << 20));
+    walk(&mut game, &mut history, 0..22);
+    let queries = [game.live(ANN, "SELECT * FROM location WHERE chunk = 2")];
+    let shared = SharedResumes::default();
+    let mut from = |position, rows| {
+        let (past, tables) = (history.since(Position(position))?, game.store.tables());
+        let mut budget = Budget {
+            rows,
+            ..Budget::UNLIMITED
+        };
+        let missed = past.resume_sharing(tables, &queries, &[], &[FeedId(0)], &shared, &mut budget);
+        Some(describe(&missed?[0]).len())
+    };
+
+    assert_eq!(from(50, 100), Some(2));
+    assert_eq!([50, 60, 200].map(|it| from(it, 0)), [Some(2); 3]);
+    assert_eq!([40, 210].map(|it| from(it, 0)), [None; 2]);
+    assert_eq!(from(210, 100), Some(1));
 }
 
 #[test]
