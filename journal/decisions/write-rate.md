@@ -1,0 +1,46 @@
+# A player is written to 30 times a second
+
+## The problem
+
+[The write delay follows the load](write-delay.md), so a quiet node spent all that it could spare on promptness. In `small-world` it sent each player 236 packets
+and 27,700 bytes a second, four in each frame of a 60 Hz screen. At $0.05 a GB that is $1,247 an hour for 250,000 such players, against $10 for their cores.
+Machines that carry 65,000 packets a second ran out of those long before they ran out of cores.
+
+## The rule
+
+A stream of changes is written once in each interval, which is a thirtieth of a second, or what the module declares as `updates_per_s`. The wait for the load still applies
+where it is longer. There are three exceptions.
+
+- **A reply** goes at once, takes the changes along, and starts the interval again.
+- **A change after a quiet gap,** of nine tenths of an interval, does not wait for the rate.
+- **After two such gaps in a row** it does not wait for the load either. That is a tick, and nothing would have joined it.
+
+A gap is measured between changes, and leaves out those that went with a reply. `WaitingWrites::set_write_spacing` lengthens every world's interval, and with it the gap.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| A fixed delay after the first change | Every tick waits all of it |
+| One write in each interval since the last | A tick of 30 Hz that is once put out of step, by a reply or a stray change, stays late for good |
+| A token bucket | The same, since it fills no faster than such a tick empties it |
+| A reply spends the next write's turn | It gives exactly 30 packets where we have 33, but the change after a reply can wait 66 ms |
+| One quiet gap exempts from the load too | By arithmetic, 40% of 30 random changes a second would go alone on a full node. With two it is 16% |
+| The rate as a setting in the directory | A new stored field for archives, restores and matches to carry. The game's author knows its tick, and a declaration travels with the module |
+
+## What it gains by itself
+
+One run each, on eight cores of a busy machine, without TLS or compression.
+
+| `small-world` | Packets to a player in a second | Bytes | Watcher p50, p99, ms |
+|---|---|---|---|
+| f116f0ee, with TLS | 236 | 27,700 | About 5, 7 |
+| With the rate | 33.5 | 10,500 | 21, 39 |
+
+So watchers pay 16 ms at the median, which is one frame. A game that wants it back declares 1,000.
+A busy world was already near this rate, and its watchers now wait up to 33 ms where they waited about 20.
+
+## What is left
+
+- A paced lane keeps its own 25 rounds a second, and ignores a lower rate.
+- A tick whose changes reach a gateway in two batches has the second wait for the rate.
