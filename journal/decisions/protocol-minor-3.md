@@ -19,14 +19,14 @@ So this page assigns them all, before most are built. `docs/reference/protocol.m
 |---|---|---|
 | Events once and in order | No new message. [The gateway merges sections](events-in-order.md) | Built |
 | No client without `minor` | `Closing` with `unsupported_version`, at its hello | Built |
-| What this node speaks | Node 12 `Speaks {minor uint, encoding uint, compression uint}`, first on the connection, in place of `TakesHashes`. A client that is not sent it keeps to minor 2 | Built, with the node's id. It is sent as the socket opens |
+| What this node speaks | Node 12 `Speaks {minor uint, compression uint}`, first on the connection, in place of `TakesHashes`. A client that is not sent it keeps to minor 2 | Built, with the node's id. It is sent as the socket opens |
 | A pong names its ping | Client 10 `Probe {number uint}`; node 13 `Probed {number uint, time uint}`, with the world's time in microseconds. `Pong` stays for those that come unasked. A WebSocket ping carries a number, and only a pong with that number counts | Built, with the node's calendar for the time |
 | A copy is cut off | Node 14 `CutOff {is_cut_off bool}`. The socket stays, and the client may open another meanwhile | Built |
 | Asking another node | Node 15 `Standing {is_refusing bool, unreachable [uint]}`, unasked, to a socket that holds its hello. It [took the place](slow-or-dead.md) of `GET /v1/worlds/W/nodes` | Built |
 | Newcomers wait | No message: `Closing` with `overloaded` and `retry_after_ms`, at the hello. A browser cannot see a 503, and a hello that resumes needs no `resume=true` | Built |
 | A new player goes to the right node | `Nodes` with an invitation, before `Welcome` and in place of it | [Dropped](moves-and-entering.md) |
 | Entering in four round trips | One `Subscribe` may follow `Hello`, once `Speaks` has come on that connection | Built |
-| Varints and compression | `&encoding=varints` and `&compression=deflate` in the URL. `Speaks` says what is in force for all that follows it. Only the node compresses. `Welcome` is never in a compressed stream, since it can hold a token. A node of f116f0ee refuses an unknown parameter with 400, and the client then asks without | Specified |
+| Compression | `Speaks` offers it, and client 11 `Compress` takes it up. A frame that starts with 254 or 255 is [compressed](compression.md). It is not in the URL, since a browser cannot see the 400 of a node of f116f0ee. Varints were dropped | Built |
 | The time of an update | Node 18 `Time {micros uint}`, as the step from the last `Time`, before an `Update` or a `Subscribed` | Specified |
 | Queries at a rate | `Subscribe` with `EVERY` in the text. Its table is 65534. Node 16 `Sampled {query uint, position uint, operations bytes}` brings that query alone to its own position. It is never resumed, and no reply waits for it | Specified |
 | Where a result's columns come from | Node 17 `Sources {query uint, [{table uint, column uint}?]}`, before the `Subscribed` that describes a result. A client could then narrow a widened column, where it now [closes](../bugs/clients/B4807-result-changes-its-type.md) | Specified |

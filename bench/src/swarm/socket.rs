@@ -7,6 +7,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use reprise_client::{Core, LinkId};
+use reprise_types::protocol::compression::{Decompressor, is_compressed};
 use reprise_types::{Bytes, Moment};
 use tungstenite::handshake::MidHandshake;
 use tungstenite::protocol::WebSocketConfig;
@@ -21,6 +22,8 @@ pub(super) struct Socket {
     pub(super) link: LinkId,
     state: State,
     frames: Frames,
+    /// Frames are screened before the core sees them, so it is given only plain ones.
+    decompressor: Decompressor,
     /// Whether the library holds bytes that the system would not take.
     has_unsent: bool,
     counted: WireUsage,
@@ -53,6 +56,7 @@ impl Socket {
             link,
             state: State::Broken,
             frames: Frames::default(),
+            decompressor: Decompressor::default(),
             has_unsent: false,
             counted: WireUsage::default(),
         };
@@ -90,6 +94,7 @@ impl Socket {
         };
 
         open.get_mut().inner().wake(ready);
+        let mut plain = Vec::new();
         let is_open = loop {
             let length = match open.get_mut().read(buffer) {
                 Ok(0) => break false,
@@ -99,8 +104,14 @@ impl Socket {
             let read = self
                 .frames
                 .read(&buffer[..length], |received| match received {
-                    Received::Message(frame) => {
+                    Received::Message(mut frame) => {
                         pumped.frames += 1;
+                        if is_compressed(frame) {
+                            plain.reserve(8 * frame.len());
+                            let read = self.decompressor.decompress(frame, &mut plain);
+                            read.expect("a node's compressed frame can be read");
+                            frame = &plain;
+                        }
                         if let Some(frame) = screen(frame) {
                             pumped.has_news = true;
                             core.handle_frame(self.link, frame, now);

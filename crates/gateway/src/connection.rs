@@ -10,6 +10,7 @@ use reprise_limits::Principal;
 use reprise_query::{EventDelivery, merge_delta};
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
+use reprise_types::protocol::compression::Compressor;
 use reprise_types::protocol::{ClientMessage, NEWEST_MINOR, ServerMessage};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
@@ -33,6 +34,8 @@ use crate::limits::MAX_DETACH_TRIES;
 pub(super) struct Connection {
     pub outbox: Outbox,
     pub flow: FlowControl,
+    /// Once its client has asked for one.
+    pub compressor: Option<Box<Compressor>>,
     pub id: ConnectionId,
     pub ticket: Ticket,
     pub stage: Stage,
@@ -131,6 +134,7 @@ impl Gateway {
         self.connections.insert(Connection {
             outbox: Outbox::default(),
             flow: FlowControl::default(),
+            compressor: None,
             id,
             ticket,
             stage,
@@ -168,13 +172,12 @@ impl Gateway {
 
     /// An error ends the connection.
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
+        let has_greeted = self.connections[slot].identity().is_some();
         match (message, self.connections[slot].is_playing()) {
-            (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
-                self.on_ping(slot, &ServerMessage::Pong);
-            }
-            (ClientMessage::Probe { number }, _) if self.connections[slot].identity().is_some() => {
-                let time = u64::try_from(self.wall.0).unwrap_or_default();
-                self.on_ping(slot, &ServerMessage::Probed { number, time });
+            (ClientMessage::Ping, _) if has_greeted => self.on_ping(slot, &ServerMessage::Pong),
+            (ClientMessage::Probe { number }, _) if has_greeted => self.on_probe(slot, number),
+            (ClientMessage::Compress, _) if has_greeted => {
+                self.connections[slot].compressor.get_or_insert_default();
             }
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
@@ -195,7 +198,8 @@ impl Gateway {
             (ClientMessage::Resubscribe(subscribe, held), false) => {
                 self.keep_early_view(slot, subscribe, Some(held))?;
             }
-            (_, false) | (ClientMessage::Ping | ClientMessage::Probe { .. }, _) => {
+            (_, false)
+            | (ClientMessage::Ping | ClientMessage::Probe { .. } | ClientMessage::Compress, _) => {
                 return Err(out_of_turn());
             }
             (
@@ -238,6 +242,11 @@ impl Gateway {
             }
         }
         Ok(Reading::Done)
+    }
+
+    fn on_probe(&mut self, slot: usize, number: u32) {
+        let time = u64::try_from(self.wall.0).unwrap_or_default();
+        self.on_ping(slot, &ServerMessage::Probed { number, time });
     }
 
     fn on_query(&mut self, slot: usize, query: SocketQuery) -> Result<(), Error> {
@@ -369,11 +378,23 @@ impl Gateway {
 
     fn send(&mut self, slot: usize) {
         let Connection {
-            outbox, flow, id, ..
+            outbox,
+            flow,
+            compressor,
+            id,
+            ..
         } = &mut self.connections[slot];
-        if let Some(frame) = outbox.take_frame(self.now) {
+        if let Some(mut frame) = outbox.take_frame(self.now) {
+            // A slow reader falls behind by what it has to apply, however few bytes that took.
+            let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
+            // What many clients share is too large to be compressed for each.
+            if let Some((compressor, plain)) = compressor.as_mut().zip(frame.as_slice())
+                && let Some(compressed) = compressor.compress(plain)
+            {
+                reached("node: a frame is compressed");
+                frame = compressed.into();
+            }
             let (bytes, shared) = (frame.len(), frame.shared_len());
-            let needs_ping = flow.on_write(bytes, &self.process.config.tuning, self.now);
             self.effects.push(Effect::SendClient(*id, frame));
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_actor::Effect;
 use reprise_api::Route;
 use reprise_directory as directory;
-use reprise_types::protocol::{ServerMessage, Speaks, Standing};
+use reprise_types::protocol::{Compression, ServerMessage, Speaks, Standing};
 use reprise_types::{NodeId, WorldId, wire};
 
 use super::Gateway;
@@ -39,7 +39,10 @@ impl Spares {
 impl Gateway {
     /// The first frame follows the upgrade at once, so the client has it a round trip before a welcome.
     pub(super) fn introduce(&mut self, slot: usize, world: Option<WorldId>) {
-        let speaks = Speaks::plain(self.process.config.node);
+        let speaks = Speaks {
+            compression: Compression::Slots,
+            ..Speaks::plain(self.process.config.node)
+        };
         let mut frame = wire::encode(&ServerMessage::Speaks(speaks));
         if let Some(world) = world {
             let standing = self.standing(world);

@@ -16,6 +16,8 @@ pub struct Config {
     pub nodes: Vec<String>,
     /// Whether to use the other nodes that they name, too.
     pub discover: bool,
+    /// Whether to ask a node to compress its updates.
+    pub compress: bool,
     /// An admin token, a player's, or the studio's JWT. If it is missing or empty, the client is a new guest.
     pub token: Option<String>,
     /// Where to get another token, when the one that has been in use is refused.
@@ -38,6 +40,7 @@ impl Config {
         Self {
             nodes: nodes.into_iter().map(Into::into).collect(),
             discover: true,
+            compress: true,
             token: None,
             refresh_token: None,
             authority: None,

@@ -6,6 +6,8 @@ namespace Reprise
     internal static class Limits
     {
         public const int MaxFrameBytes = 1 << 20;
+        /// <summary>What a compressed frame from a node may come to.</summary>
+        public const int MaxDecompressedBytes = 2 << 20;
         public const int MaxArgumentBytes = 512 << 10;
         public const int MaxSqlBytes = 16 << 10;
         public const int MaxQueriesInFlight = 32;

@@ -106,6 +106,7 @@ namespace Reprise
             {
                 Token = template.Token,
                 Discover = template.Discover,
+                Compress = template.Compress,
                 PingAfterMs = template.PingAfterMs,
                 LeaveAfterMs = template.LeaveAfterMs,
                 IdleMs = template.IdleMs,

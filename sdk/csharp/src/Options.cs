@@ -30,6 +30,9 @@ namespace Reprise
         /// <summary>Whether to use the other nodes that these name, too.</summary>
         public bool Discover { get; set; } = true;
 
+        /// <summary>Whether to ask a node to compress its updates.</summary>
+        public bool Compress { get; set; } = true;
+
         /// <summary>While an answer is owed, the silence, besides a round trip and a half, after which the client pings.</summary>
         public double PingAfterMs { get; set; } = 80;
 

@@ -312,6 +312,8 @@ export interface Options {
 	refreshToken?: (() => string | Promise<string>) | undefined;
 	/** Whether to use the other nodes that these name, too. It does unless told not to. */
 	discover?: boolean;
+	/** Whether to ask a node to compress its updates. It does unless told not to. */
+	compress?: boolean;
 	/** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
 	view?: {
 		toString(): string;

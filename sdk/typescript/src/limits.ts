@@ -1,6 +1,8 @@
 // The protocol's bounds, which a node enforces, and the client's own.
 
 export const MAX_FRAME_BYTES = 1 << 20;
+/** What a compressed frame from a node may come to. */
+export const MAX_DECOMPRESSED_BYTES = 2 << 20;
 export const MAX_ARGUMENT_BYTES = 512 << 10;
 export const MAX_SQL_BYTES = 16 << 10;
 export const MAX_QUERIES_IN_FLIGHT = 32;

@@ -152,6 +152,7 @@ impl Simulation {
                 let mut config = Config::new(self.settings.node_ids().map(url));
                 let has_account = history.model().game.takes_accounts() && !id.is_multiple_of(3);
                 let account = || credentials(2 * id).filter(|_| has_account).map(|it| it.1);
+                config.compress = !id.is_multiple_of(4);
                 config.token = player.token.clone().or_else(account);
                 player.client = Some(Client::new(
                     Core::new(config, dice.number(), now),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use reprise_client::LinkId;
 use reprise_node::{ConnectionId, GatewayEvent, GatewayId};
 use reprise_types::protocol::ServerMessage;
+use reprise_types::protocol::compression::{Decompressor, is_compressed};
 use reprise_types::protocol::{MINOR, NEWEST_MINOR};
 use reprise_types::{Answer, Moment, NodeId, Position, probe, wire};
 
@@ -30,6 +31,8 @@ struct Socket {
     gateway: GatewayId,
     opened_at: Moment,
     is_accepted: bool,
+    /// By which the checkers read what its client will.
+    decompressor: Decompressor,
     is_backlogged: bool,
     /// What has arrived while the node is not reading.
     unread: Option<Vec<SocketEvent>>,
@@ -74,6 +77,7 @@ impl Simulation {
             gateway: GatewayId(self.dice.within(0..self.settings.gateways)),
             opened_at: self.now(),
             is_accepted: false,
+            decompressor: Decompressor::default(),
             is_backlogged: false,
             unread: None,
             to_node: Fifo::default(),
@@ -178,16 +182,24 @@ impl Simulation {
     ) -> Checked {
         let now = self.now();
         self.trace.absorb(now, &frame);
-        let Some(socket) = self.sockets.open.get(&connection) else {
+        let Some(socket) = self.sockets.open.get_mut(&connection) else {
             return Ok(());
         };
         let (player, opened_at) = (socket.player, socket.opened_at);
 
-        let (mut rest, mut refusal) = (&frame[..], None);
+        let bad = |problem| {
+            Promise::NoBreakdown.broken(format!("node {node} sends a bad frame: {problem}"))
+        };
+        let (mut rest, mut plain, mut refusal) = (&frame[..], Vec::new(), None);
+        if is_compressed(&frame) {
+            socket
+                .decompressor
+                .decompress(&frame, &mut plain)
+                .map_err(bad)?;
+            rest = &plain;
+        }
         while !rest.is_empty() {
-            let message = wire::take(&mut rest).map_err(|problem| {
-                Promise::NoBreakdown.broken(format!("node {node} sends a bad frame: {problem}"))
-            })?;
+            let message = wire::take(&mut rest).map_err(bad)?;
             (self.trace).detail(now, || {
                 format!("node {node} to player {player}: {message:?}")
             });

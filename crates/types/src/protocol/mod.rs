@@ -94,6 +94,8 @@ pub enum ClientMessage {
         /// Repeated in the answer.
         number: u32,
     },
+    /// Takes up the [`Compression`] that `Speaks` has offered. It may follow the hello at once.
+    Compress,
 }
 
 impl ClientMessage {
@@ -228,37 +230,26 @@ pub struct Standing {
     pub unreachable: Vec<NodeId>,
 }
 
-/// What is in force on a connection, for everything that the node sends after it.
+/// What a node can do for a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Speaks {
     /// The lower of the client's minor version and the node's.
     pub minor: u32,
-    /// How values are written.
-    pub encoding: Encoding,
-    /// What is done to frames.
+    /// What it will do to frames if it is asked.
     pub compression: Compression,
     /// Which node this is, whatever URL it was reached by.
     pub node: NodeId,
 }
 
 impl Speaks {
-    /// For a client that asks for nothing but the newest minor version.
+    /// That of a node that offers nothing but the newest minor version.
     pub fn plain(node: NodeId) -> Self {
         Self {
             minor: NEWEST_MINOR,
-            encoding: Encoding::Plain,
             compression: Compression::None,
             node,
         }
     }
-}
-
-/// How the game's values are written on a connection.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Encoding {
-    /// Packed, as the world stores them.
-    #[default]
-    Plain,
 }
 
 /// How a node's frames are compressed.
@@ -267,6 +258,8 @@ pub enum Compression {
     /// They are not.
     #[default]
     None,
+    /// See [`compression`].
+    Slots,
 }
 
 impl ServerMessage {

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::panic::{self, AssertUnwindSafe};
 
 use reprise_types::input::Claim;
+use reprise_types::protocol::compression::{Decompressor, is_compressed};
 use reprise_types::protocol::{
-    ClientMessage, Rows, ServerMessage, Speaks, Standing, Upgraded, VERSION, Welcome,
+    ClientMessage, Compression, Rows, ServerMessage, Speaks, Standing, Upgraded, VERSION, Welcome,
 };
 use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, NodeId, probe, wire};
 
@@ -27,6 +28,9 @@ pub(super) struct Link {
     pub(super) standing: Standing,
     pub(super) cut_off_at: Option<Moment>,
     phase: Phase,
+    /// What the node has offered.
+    compression: Compression,
+    decompressor: Decompressor,
     frames: VecDeque<Bytes>,
     /// How much of the first frame has been read.
     offset: usize,
@@ -53,6 +57,8 @@ impl Link {
             standing: Standing::default(),
             cut_off_at: None,
             phase: Phase::Attempted,
+            compression: Compression::None,
+            decompressor: Decompressor::default(),
             frames: VecDeque::new(),
             offset: 0,
             is_broken: false,
@@ -61,6 +67,7 @@ impl Link {
 
     pub(super) fn introduced(&mut self, speaks: Speaks) {
         self.node = Some(speaks.node);
+        self.compression = speaks.compression;
     }
 
     pub(super) fn receive(&mut self, frame: Bytes) {
@@ -70,7 +77,14 @@ impl Link {
     }
 
     pub(super) fn next_message(&mut self) -> Option<Result<ServerMessage, Malformed>> {
-        let frame = self.frames.front()?;
+        let frame = self.frames.front_mut()?;
+        if self.offset == 0 && is_compressed(frame) {
+            let mut plain = Vec::with_capacity(4 * frame.len());
+            if let Err(problem) = self.decompressor.decompress(frame, &mut plain) {
+                return Some(Err(problem));
+            }
+            *frame = plain.into();
+        }
         let mut rest = &frame[self.offset..];
         let message = wire::take(&mut rest);
 
@@ -144,6 +158,11 @@ impl Core {
     fn use_minor_3(&mut self) {
         if self.link.as_ref().is_some_and(|it| it.node.is_some()) {
             self.view.vouching.is_offered = true;
+        }
+        if let Some(link) = self.link.as_ref().filter(|_| self.config.compress)
+            && link.compression == Compression::Slots
+        {
+            self.outbox.send(link.id, &ClientMessage::Compress);
         }
     }
 

@@ -38,7 +38,11 @@ impl Refresh {
     }
 
     /// The queries to replace now, if any. If that is refused, or its link breaks, the next attempt is due after the same delay.
-    pub(super) fn next_part(&mut self, all: impl Iterator<Item = QueryId>, now: Moment) -> Option<&[QueryId]> {
+    pub(super) fn next_part(
+        &mut self,
+        all: impl Iterator<Item = QueryId>,
+        now: Moment,
+    ) -> Option<&[QueryId]> {
         if self.parts.is_empty() && self.due_at.is_some_and(|at| at <= now) {
             (self.due_at, self.attempts) = (Some(now + self.delay), self.attempts + 1);
             self.parts.push(all.collect());

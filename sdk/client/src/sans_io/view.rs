@@ -258,7 +258,10 @@ impl View {
         let part = self.refresh.next_part(self.queries.keys().copied(), now)?;
         Some(Subscribe {
             request: RESTORATION,
-            add: part.iter().map(|id| (*id, self.queries[id].clone())).collect(),
+            add: part
+                .iter()
+                .map(|id| (*id, self.queries[id].clone()))
+                .collect(),
             remove: part.to_vec(),
             resume_from: None,
         })
@@ -364,7 +367,10 @@ impl View {
             }
             (Ok(swap), _) if request == RESTORATION => {
                 self.refresh.part_replaced();
-                let replaced = asked.remove.into_iter().filter(|it| !kept.queries.contains(it));
+                let replaced = asked
+                    .remove
+                    .into_iter()
+                    .filter(|it| !kept.queries.contains(it));
                 self.swap(&Vec::from_iter(replaced), asked.add, &swap)?;
                 self.arrive(swap.position, false, outbox);
             }

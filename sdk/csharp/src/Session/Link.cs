@@ -15,6 +15,7 @@ namespace Reprise
         public Phase Phase;
         public long BytesReceived;
         public readonly Pieces Pieces = new Pieces();
+        public readonly Decompressor Decompressor = new Decompressor();
         public double DialledAt;
         public double OpenedAt = double.PositiveInfinity;
         /// <summary>Null unless its node speaks minor version 3.</summary>

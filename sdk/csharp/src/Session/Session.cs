@@ -131,6 +131,8 @@ namespace Reprise
                 var frame = heard.Pieces.NextFrame(heard.Socket);
                 if (frame == null) break;
                 watch.Heard(Now);
+                try { frame = heard.Decompressor.Expand(frame); }
+                catch (RepriseException error) { Close(error); return; }
                 Read(heard, new Reader(frame));
             }
             if (link == heard && state == SocketState.Closed) Leave(Unavailable(heard.DescribeFailure()), Failure.Broken);
@@ -192,6 +194,7 @@ namespace Reprise
         private void UseMinor3()
         {
             if (link.Speaks != null) View.MayVouch = true;
+            if (link.Speaks?.MayCompress == true && options.Compress) link.Socket.Send(Encode.Compress);
         }
 
         /// <summary>The view is asked for behind the hello, which saves a round trip.</summary>

@@ -21,6 +21,7 @@ namespace Reprise
         public static readonly byte[] Ping = { 5 };
         public static readonly byte[] Goodbye = { 6 };
         public static readonly byte[] Noted = { 7 };
+        public static readonly byte[] Compress = { 11 };
 
         public static byte[] Probe(long number) => new Writer().Uint(10).Uint(number).ToArray();
 
@@ -65,16 +66,16 @@ namespace Reprise
         Speaks, Probed, CutOff, Standing,
     }
 
-    /// <summary>What is in force on a connection, for everything that the node sends after it.</summary>
+    /// <summary>What a node can do for a connection.</summary>
     internal sealed class Speaks
     {
         public int Minor;
-        public int Encoding;
-        public int Compression;
+        /// <summary>Whether it offers the compression that this client can read.</summary>
+        public bool MayCompress;
         public ulong Node;
 
         public static Speaks Read(Reader reader) =>
-            new Speaks { Minor = reader.Int(), Encoding = reader.Int(), Compression = reader.Int(), Node = reader.Uint() };
+            new Speaks { Minor = reader.Int(), MayCompress = reader.Int() == 1, Node = reader.Uint() };
     }
 
     /// <summary>What a client that already has a connection needs, to decide whether to move to this one.</summary>

@@ -97,6 +97,8 @@ namespace Reprise
             return this;
         }
 
+        internal long Length => bytes.Length;
+
         internal byte[] ToArray() => bytes.ToArray();
 
         private Writer BigEndian(ulong value, int count)

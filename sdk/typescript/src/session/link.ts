@@ -3,6 +3,7 @@
 import { RepriseError } from "../errors.js";
 import { MAX_FRAME_BYTES } from "../limits.js";
 import { Reader, Writer } from "../wire/bytes.js";
+import { Decompressor } from "../wire/decompressor.js";
 import { type NodeMessage, readMessage } from "../wire/messages.js";
 import type { Failure, Node } from "./nodes.js";
 import { noteFailedOpening, probeBeforeOpening } from "./probes.js";
@@ -52,6 +53,9 @@ export class Link {
   isRefusing = false;
   unreachable: bigint[] = [];
   cutOffAt = Infinity;
+  /** Whether its node offers the compression that this client can read. */
+  mayCompress = false;
+  readonly decompressor = new Decompressor();
   #socket: Socket | undefined;
   #owner: LinkOwner | undefined;
   #pieces: Uint8Array[] = [];
@@ -96,6 +100,7 @@ export class Link {
 
   introduced(speaks: NodeMessage & { kind: "speaks" }): void {
     this.nodeId = speaks.node;
+    this.mayCompress = speaks.compression === 1;
   }
 
   /** Reads a frame that has come before the hello. Returns why the link is of no use, if it is not. */

@@ -39,6 +39,8 @@ export interface Options {
   refreshToken?: (() => string | Promise<string>) | undefined;
   /** Whether to use the other nodes that these name, too. It does unless told not to. */
   discover?: boolean;
+  /** Whether to ask a node to compress its updates. It does unless told not to. */
+  compress?: boolean;
   /** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
   view?: { toString(): string }[] | undefined;
   /**
@@ -241,6 +243,7 @@ export class Session {
   /** Once the hello is out and the node has sent `Speaks`, in either order. */
   #useMinor3(link: Link): void {
     if (link.nodeId !== undefined) this.view.mayVouch = true;
+    if (link.mayCompress && this.#options.compress !== false) link.send([encode.compress()]);
   }
 
   #readAttempt(attempt: Link, frame: Uint8Array): void {
@@ -258,9 +261,10 @@ export class Session {
   }
 
   #read(link: Link, frame: Uint8Array): void {
-    const [reader, now] = [new Reader(frame), performance.now()];
+    const now = performance.now();
     this.#watch.heard(now);
     try {
+      const reader = new Reader(link.decompressor.expand(frame));
       while (reader.remaining > 0 && this.#link === link) {
         this.#handle(link, readMessage(reader), now);
         this.calls.release(this.view);

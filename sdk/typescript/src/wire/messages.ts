@@ -47,6 +47,10 @@ export const encode = {
     return writer.string(reducer).bytes(packed).finish();
   },
 
+  compress(): Uint8Array {
+    return Uint8Array.of(11);
+  },
+
   withdraw(sequence: number): Uint8Array {
     return new Writer().uint(2).uint(sequence).finish();
   },
@@ -123,7 +127,7 @@ export type NodeMessage =
   | { kind: "spoilt"; query: number }
   | { kind: "takesHashes" }
   | { kind: "kept"; kept: Kept }
-  | { kind: "speaks"; minor: number; encoding: number; compression: number; node: bigint }
+  | { kind: "speaks"; minor: number; compression: number; node: bigint }
   | { kind: "probed"; number: number; time: bigint }
   | { kind: "cutOff"; isCutOff: boolean }
   | { kind: "standing"; isRefusing: boolean; unreachable: bigint[] };
@@ -158,7 +162,6 @@ export function readMessage(reader: Reader): NodeMessage {
       return {
         kind: "speaks",
         minor: reader.uint(),
-        encoding: reader.uint(),
         compression: reader.uint(),
         node: reader.bigUint(),
       };

@@ -16,7 +16,7 @@ pub(super) fn piece(tag: u32, zone: u32, worth: i64) -> Vec<u8> {
     (format!("é\0{tag}"), Some(-7_i16), tag, zone, worth).to_packed()
 }
 
-fn key(tag: u32) -> Vec<u8> {
+pub(super) fn key(tag: u32) -> Vec<u8> {
     let mut key = Vec::new();
     format!("é\0{tag}").pack_key(&mut key);
     Some(-7_i16).pack_key(&mut key);

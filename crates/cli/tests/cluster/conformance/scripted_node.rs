@@ -176,8 +176,11 @@ impl ScriptedNode {
     }
 
     pub(super) fn say(&mut self, message: &ServerMessage) {
-        let socket = self.socket.as_mut().unwrap();
-        socket.send(wire::encode(message).into()).unwrap();
+        self.send(wire::encode(message));
+    }
+
+    pub(super) fn send(&mut self, frame: Vec<u8>) {
+        self.socket.as_mut().unwrap().send(frame.into()).unwrap();
     }
 
     /// The next message that is not a ping.

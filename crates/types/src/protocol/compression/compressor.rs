@@ -1,29 +1,28 @@
 //! The node's end. Which slot it chooses affects only the size of a frame, so its hashes may collide.
 
-use super::{
-    COPY, DELTA, FILL, LITERAL, MASK_BITS, MASK_GOES_ON, MESSAGES, SLOT_BYTES, SLOTS, UPDATE,
-};
+use super::{COPY, DELTA, FILL, LITERAL, MESSAGES, REMASK, SLOT_BYTES, SLOTS, UPDATE, places};
 use crate::data::pack_bytes;
 use crate::protocol::ServerMessage;
 use crate::protocol::delta::{self, Operation};
 use crate::{Malformed, QueryId, Reader, wire, write_length};
 
 /// A longer operation would push too many others out of the slots.
-const MAX_SLOTS_PER_OPERATION: usize = 8;
+const MAX_OPERATION_BYTES: usize = 8 * SLOT_BYTES;
+/// A key with more bytes than this that are not zero is worth a slot for its row.
+const SHORT_KEY_BYTES: usize = 3;
 /// How many tags are compared at once.
 const LANES: usize = 32;
 
 /// One connection's. It takes 1 KiB at first, and at most 17.
+#[repr(C)]
 pub struct Compressor {
     slots: Vec<Slot>,
-    /// For each slot, a hash of what makes a later operation its successor.
-    successors: Tags,
-    /// For each slot, a hash of its query, its length and the kind of its operation.
-    shapes: Tags,
     next_slot: usize,
     position: u64,
-    /// The operation at hand, in a section of its own.
-    section: Vec<u8>,
+    /// For each slot, a hash of what makes a later operation its successor: its shape, and any long key.
+    successors: Tags,
+    /// For each slot, a hash of its query, its length, its kind and its columns.
+    shapes: Tags,
 }
 
 #[derive(Clone, Copy)]
@@ -31,6 +30,7 @@ pub struct Compressor {
 struct Slot {
     /// Those beyond its length are zero.
     bytes: [u8; SLOT_BYTES],
+    mask: u64,
     query: QueryId,
     length: u8,
 }
@@ -46,7 +46,6 @@ impl Default for Compressor {
             shapes: Tags([0; _]),
             next_slot: 0,
             position: 0,
-            section: Vec::new(),
         }
     }
 }
@@ -55,6 +54,11 @@ impl Compressor {
     /// A larger frame goes plain, since many clients may share its bytes. An operation of one byte comes to seven
     /// in its own section, so no client is sent more than it takes.
     pub const MAX_FRAME_BYTES: usize = super::MAX_DECOMPRESSED_BYTES / 16;
+
+    /// The memory that the next frame is sure to need, for a caller to prefetch.
+    pub fn hottest(&self) -> &[u16] {
+        &self.successors.0
+    }
 
     /// There is no answer for a frame that is too large or has no delta. It is then sent as it is, and otherwise
     /// the answer must be.
@@ -96,53 +100,45 @@ impl Compressor {
     }
 
     fn write_section(&mut self, out: &mut Vec<u8>, query: QueryId, operations: &[u8]) {
-        let (mut reader, mut section) =
-            (Reader::new(operations), std::mem::take(&mut self.section));
+        let mut reader = Reader::new(operations);
         while let rest @ [_, ..] = reader.rest() {
             let operation = Operation::read(&mut reader).inspect_err(|_| reader = Reader::new(&[]));
             let bytes = &rest[..rest.len() - reader.rest().len()];
-            section.clear();
-            delta::write_section(&mut section, query, bytes);
             match operation {
-                Ok(operation) if section.len() <= MAX_SLOTS_PER_OPERATION * SLOT_BYTES => {
-                    self.write_operation(out, query, operation, &section);
+                Ok(operation) if bytes.len() <= MAX_OPERATION_BYTES => {
+                    self.write_operation(out, query, operation, bytes);
                 }
-                _ => write_literal(out, &std::mem::take(&mut section)),
+                _ => {
+                    let mut section = Vec::new();
+                    delta::write_section(&mut section, query, bytes);
+                    write_literal(out, &section);
+                }
             }
         }
-        self.section = section;
     }
 
-    /// A patch takes the place of the last to the same columns of its row. Any other operation is unlikely to
-    /// come again, so it takes that of the last with its shape.
+    /// Writes it as a section of its own, in as many slots as that takes.
     fn write_operation(
         &mut self,
         out: &mut Vec<u8>,
         query: QueryId,
         operation: Operation<'_>,
-        section: &[u8],
+        mut bytes: &[u8],
     ) {
-        let (kind, key) = match operation {
-            Operation::Put(_) => (0, &[][..]),
-            Operation::Remove(_) => (1, &[][..]),
-            Operation::Event(_) => (2, &[][..]),
-            Operation::Patch { key, mask, .. } => (mask << 2 | 3, key),
+        let (kind, row) = match operation {
+            Operation::Put(_) => (0, 0),
+            Operation::Remove(_) => (1, 0),
+            Operation::Event(_) => (2, 0),
+            Operation::Patch { key, mask, .. } => (mask << 2 | 3, hash_if_long(key)),
         };
-        let mut shape = mix(
-            mix(0, u64::from(query.0) << 32 | section.len() as u64),
-            kind,
-        );
-        let row = key.chunks(8).fold(0, |hash, it| mix(hash, word(it)));
-        for piece in section.chunks(SLOT_BYTES) {
-            let mut bytes = [0; SLOT_BYTES];
-            bytes[..piece.len()].copy_from_slice(piece);
-            let slot = Slot {
-                bytes,
-                query,
-                length: piece.len() as u8,
-            };
-            self.write_slot(out, &slot, tag(mix(shape, row)), tag(shape));
-            shape = mix(shape, 1);
+        let mut shape = mix(mix(query.0.into(), (bytes.len() as u64) << 32), kind);
+        let mut new = Slot::empty(query);
+        new.push_number(query.0);
+        new.push_number(bytes.len() as u32);
+        while !bytes.is_empty() {
+            bytes = new.push(bytes);
+            self.write_slot(out, &new, tag(shape ^ row), tag(shape));
+            (shape, new) = (mix(shape, 1), Slot::empty(query));
         }
     }
 
@@ -152,61 +148,87 @@ impl Compressor {
             (old.query, old.length) == (new.query, new.length)
         };
         if let Some(number) = self.successors.find(successor).filter(fits) {
-            out.push(number as u8);
-            self.slots[number].write_change(out, new);
-            self.slots[number] = *new;
-            return;
+            let slot = &mut self.slots[number];
+            let changed = slot.differences(new);
+            // A new mask takes at least two bytes, so the old one may name that many too many.
+            let is_kept = changed & !slot.mask == 0 && !has_more_bits(slot.mask & !changed, 2);
+            if is_kept {
+                out.push(number as u8);
+            } else {
+                out.extend_from_slice(&[REMASK, number as u8]);
+                write_length(out, changed);
+                slot.mask = changed;
+            }
+            slot.bytes = new.bytes;
+            return slot.write_masked(out);
         }
 
-        if let Some(number) = self.shapes.find(shape).filter(fits) {
+        let mask = if let Some(number) = self.shapes.find(shape).filter(fits) {
             out.extend_from_slice(&[COPY, number as u8]);
-            self.slots[number].write_change(out, new);
+            self.slots[number].differences(new)
         } else {
-            out.push(FILL);
-            pack_bytes(out, &new.bytes[..new.length.into()]);
-        }
-        let number = self.next_slot;
+            out.extend_from_slice(&[FILL, new.length]);
+            Slot::empty(new.query).differences(new)
+        };
+        let (slot, number) = (Slot { mask, ..*new }, self.next_slot);
+        write_length(out, mask);
+        slot.write_masked(out);
+
         self.next_slot = (number + 1) % SLOTS;
         (self.successors.0[number], self.shapes.0[number]) = (successor, shape);
         match self.slots.get_mut(number) {
-            Some(old) => *old = *new,
-            None => self.slots.push(*new),
+            Some(old) => *old = slot,
+            None => self.slots.push(slot),
         }
     }
 }
 
 impl Slot {
-    /// A key comes first and what changes comes last, so masks begin at the end.
-    fn write_change(&self, out: &mut Vec<u8>, new: &Self) {
-        let mut end = usize::from(new.length);
-        let mut changed = self.differences(new).reverse_bits() >> (u64::BITS as usize - end);
-        loop {
-            let mut mask = changed as u8 & !MASK_GOES_ON;
-            changed >>= MASK_BITS;
-            out.push(mask | if changed == 0 { 0 } else { MASK_GOES_ON });
-            while mask != 0 {
-                out.push(new.bytes[end - 1 - mask.trailing_zeros() as usize]);
-                mask &= mask - 1;
-            }
-            if changed == 0 {
-                return;
-            }
-            end -= MASK_BITS;
+    fn empty(query: QueryId) -> Self {
+        Self {
+            bytes: [0; SLOT_BYTES],
+            mask: 0,
+            query,
+            length: 0,
         }
     }
 
-    /// A bit for each byte that differs, the first lowest.
-    fn differences(&self, other: &Self) -> u64 {
+    /// As [`write_length`] does.
+    fn push_number(&mut self, mut number: u32) {
+        while number >= 0x80 {
+            self.push(&[number as u8 | 0x80]);
+            number >>= 7;
+        }
+        self.bytes[usize::from(self.length)] = number as u8;
+        self.length += 1;
+    }
+
+    /// Returns the bytes that did not fit.
+    fn push<'a>(&mut self, bytes: &'a [u8]) -> &'a [u8] {
+        let room = &mut self.bytes[self.length.into()..];
+        let (taken, rest) = bytes.split_at(bytes.len().min(room.len()));
+        room[..taken.len()].copy_from_slice(taken);
+        self.length += taken.len() as u8;
+        rest
+    }
+
+    fn write_masked(&self, out: &mut Vec<u8>) {
+        places(self.mask, self.length.into()).for_each(|place| out.push(self.bytes[place]));
+    }
+
+    /// The mask of the bytes in which `new` differs.
+    fn differences(&self, new: &Self) -> u64 {
         const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
         /// Multiplying by this gathers the top bit of each byte into the top byte.
         const GATHER: u64 = 0x0002_0408_1020_4081;
 
-        let words = self.bytes.chunks(8).zip(other.bytes.chunks(8));
-        words.enumerate().fold(0, |bits, (place, (old, new))| {
-            let changed = word(old) ^ word(new);
+        let words = self.bytes.as_chunks().0.iter().zip(new.bytes.as_chunks().0);
+        let mask = words.fold(0, |mask, (&old, &new)| {
+            let changed = u64::from_be_bytes(old) ^ u64::from_be_bytes(new);
             let top_bits = (((changed & LOW_BITS) + LOW_BITS) | changed) & !LOW_BITS;
-            bits | (top_bits.wrapping_mul(GATHER) >> 56) << (8 * place)
-        })
+            mask << 8 | top_bits.wrapping_mul(GATHER) >> 56
+        });
+        mask >> (SLOT_BYTES - usize::from(new.length))
     }
 }
 
@@ -279,12 +301,20 @@ fn write_literal(out: &mut Vec<u8>, bytes: &[u8]) {
     pack_bytes(out, bytes);
 }
 
-/// Of up to eight bytes.
-#[inline]
-fn word(bytes: &[u8]) -> u64 {
-    match bytes.try_into() {
-        Ok(whole) => u64::from_le_bytes(whole),
-        Err(_) => (bytes.iter()).fold(0, |word, &it| word << 8 | u64::from(it)),
+fn has_more_bits(mask: u64, count: usize) -> bool {
+    (0..count).fold(mask, |mask, _| mask & mask.wrapping_sub(1)) != 0
+}
+
+/// Rows with short keys share one slot, and each with a long key has its own.
+fn hash_if_long(key: &[u8]) -> u64 {
+    let is_long = match key.try_into() {
+        Ok(word) if u64::from_be_bytes(word) >> (8 * SHORT_KEY_BYTES) == 0 => false,
+        _ => key.iter().filter(|&&it| it != 0).count() > SHORT_KEY_BYTES,
+    };
+    let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &it| word << 8 | u64::from(it));
+    match is_long {
+        true => key.chunks(8).fold(0, |hash, it| mix(hash, word(it))),
+        false => 0,
     }
 }
 

@@ -1,8 +1,8 @@
 //! The client's end.
 
 use super::{
-    COPY, DELTA, FILL, LITERAL, MASK_BITS, MASK_GOES_ON, MAX_DECOMPRESSED_BYTES, MESSAGES,
-    SLOT_BYTES, SLOTS, UPDATE,
+    COPY, DELTA, FILL, LITERAL, MAX_DECOMPRESSED_BYTES, MESSAGES, REMASK, SLOT_BYTES, SLOTS,
+    UPDATE, places,
 };
 use crate::protocol::ServerMessage;
 use crate::{Malformed, Position, Reader, wire};
@@ -19,6 +19,8 @@ pub struct Decompressor {
 #[repr(align(64))]
 struct Slot {
     bytes: [u8; SLOT_BYTES],
+    /// Its lowest bit stands for the last byte.
+    mask: u64,
     length: u8,
 }
 
@@ -56,10 +58,11 @@ impl Decompressor {
         while reader.rest().first().is_some_and(|&it| it < DELTA) {
             let bytes = match reader.byte()? {
                 LITERAL => reader.bytes()?,
-                FILL => self.keep(Slot::of(reader.bytes()?)?).bytes(),
+                REMASK => self.slot(reader.byte()?)?.remask(reader)?,
+                FILL => self.keep(Slot::of_zeros(reader.byte()?)?).remask(reader)?,
                 COPY => {
                     let base = *self.slot(reader.byte()?)?;
-                    self.keep(base).change(reader)?
+                    self.keep(base).remask(reader)?
                 }
                 number => self.slot(number)?.change(reader)?,
             };
@@ -92,35 +95,30 @@ impl Decompressor {
 }
 
 impl Slot {
-    fn of(content: &[u8]) -> Result<Self, Malformed> {
-        let mut bytes = [0; SLOT_BYTES];
-        let room = bytes.get_mut(..content.len());
-        (room.ok_or(Malformed("a slot is given too much"))?).copy_from_slice(content);
-        let length = content.len() as u8;
-        Ok(Self { bytes, length })
+    fn of_zeros(length: u8) -> Result<Self, Malformed> {
+        let slot = Self {
+            bytes: [0; SLOT_BYTES],
+            mask: 0,
+            length,
+        };
+        let fits = usize::from(length) <= SLOT_BYTES;
+        fits.then_some(slot).ok_or(Malformed("a slot is too long"))
     }
 
-    fn bytes(&self) -> &[u8] {
-        &self.bytes[..self.length.into()]
-    }
-
-    /// Reads masks and the bytes that they call for, from the slot's end backwards.
-    fn change(&mut self, reader: &mut Reader<'_>) -> Result<&[u8], Malformed> {
-        const BEYOND: Malformed = Malformed("a mask reaches beyond its slot");
-
-        let mut end = usize::from(self.length);
-        loop {
-            let mask = reader.byte()?;
-            let mut changed = mask & !MASK_GOES_ON;
-            while changed != 0 {
-                let place = end.checked_sub(changed.trailing_zeros() as usize + 1);
-                self.bytes[place.ok_or(BEYOND)?] = reader.byte()?;
-                changed &= changed - 1;
-            }
-            if mask & MASK_GOES_ON == 0 {
-                return Ok(self.bytes());
-            }
-            end = end.checked_sub(MASK_BITS).ok_or(BEYOND)?;
+    fn remask(&mut self, reader: &mut Reader<'_>) -> Result<&[u8], Malformed> {
+        let mask = reader.length()?;
+        if mask >> self.length != 0 {
+            return Err(Malformed("a mask reaches beyond its slot"));
         }
+        self.mask = mask;
+        self.change(reader)
+    }
+
+    fn change(&mut self, reader: &mut Reader<'_>) -> Result<&[u8], Malformed> {
+        let length = usize::from(self.length);
+        for place in places(self.mask, length) {
+            self.bytes[place] = reader.byte()?;
+        }
+        Ok(&self.bytes[..length])
     }
 }

@@ -1,11 +1,12 @@
 //! Compressing a node's frames, by sending each operation as its difference from an earlier one.
 //!
-//! Both ends of a connection keep the same few hundred *slots*, each with a recent operation. A game changes the same
-//! columns of the same rows again and again, and by little. So an operation is mostly a slot's number, a mask, and
-//! the two or three bytes that differ from what the slot held. That needs no schema, and no search of a window.
+//! Both ends of a connection keep the same few hundred *slots*, each with a recent operation, and a mask of the
+//! bytes in which that differed from the one before. One query's operations mostly differ in the same few bytes:
+//! the low ones of a key, and of the columns that change. So an operation is mostly a slot's number and those
+//! bytes. That needs no schema, and no search of a window.
 //!
 //! Only operations enter the slots, so no token ever does. An operation is compared only with those of its own query.
-//! `docs/reference/protocol.md` has the format, and `journal/decisions/compression.md` what it was measured against.
+//! `README.md` has the format, and `journal/decisions/compression.md` what it was measured against.
 
 mod compressor;
 mod decompressor;
@@ -18,14 +19,16 @@ pub use self::decompressor::Decompressor;
 /// A client refuses a frame that would come to more than this.
 pub const MAX_DECOMPRESSED_BYTES: usize = 2 << 20;
 
-/// How many slots there are. An item that starts with a lower byte changes the slot with that number.
-const SLOTS: usize = 250;
+/// How many slots there are. An item that starts with a lower byte changes that slot, under the mask that it has.
+const SLOTS: usize = 249;
 /// The most that a slot holds.
-const SLOT_BYTES: usize = 56;
+const SLOT_BYTES: usize = 48;
 
-/// The next slot is given some bytes.
+/// A slot is given a new mask, and changed.
+const REMASK: u8 = 249;
+/// The same for the next slot, which is first filled with some zeros.
 const FILL: u8 = 250;
-/// The next slot is given another's bytes, which are then changed.
+/// The same for the next slot, which is first given another's bytes.
 const COPY: u8 = 251;
 /// Some bytes of a delta, which no slot keeps.
 const LITERAL: u8 = 252;
@@ -36,12 +39,18 @@ const MESSAGES: u8 = 254;
 /// Begins an `Update`, and its delta.
 const UPDATE: u8 = 255;
 
-/// A byte of a mask covers this many bytes of a slot...
-const MASK_BITS: usize = 7;
-/// ...and has this bit if another follows.
-const MASK_GOES_ON: u8 = 1 << MASK_BITS;
-
 /// Whether a frame must go through a [`Decompressor`]. No message has either number.
 pub fn is_compressed(frame: &[u8]) -> bool {
     matches!(frame, [MESSAGES | UPDATE, ..])
+}
+
+/// The bytes that a mask names in a slot of some length, in the order in which they are sent. A key comes first
+/// and what changes comes last, so masks are shorter if they begin at the end.
+#[inline]
+fn places(mut mask: u64, length: usize) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (mask != 0).then(|| mask.trailing_zeros())?;
+        mask &= mask - 1;
+        Some(length - 1 - bit as usize)
+    })
 }

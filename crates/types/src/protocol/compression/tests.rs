@@ -147,17 +147,36 @@ proptest! {
 }
 
 #[test]
-fn a_step_of_a_known_row_takes_four_bytes() {
+fn a_patch_comes_to_a_slots_number_and_the_bytes_that_tend_to_change() {
     let mut connection = Connection::default();
     connection.send(&update(
         1000,
         3,
-        &[moved(7, 500, 600), moved(8, 1, 2)].concat(),
+        &[moved(7, 500, 600), moved(8, 505, 605)].concat(),
     ));
 
-    let sent = connection.send(&update(1002, 3, &moved(7, 501, 599)));
+    let sent = connection.send(&update(1002, 3, &moved(7, 501, 605)));
 
-    assert_eq!(sent, [UPDATE, 2, 0, 0b1_0001, 0x57, 0xf5]);
+    assert_eq!(sent, [UPDATE, 2, 0, 0x5d, 0xf5, 7]);
+}
+
+#[test]
+fn a_long_key_is_sent_once() {
+    let patch = |row: u8, value: u8| {
+        let (key, values) = (&[row; 16], &[0, value]);
+        update(
+            1,
+            0,
+            &written(Operation::Patch {
+                key,
+                mask: 2,
+                values,
+            }),
+        )
+    };
+    let mut connection = Connection::default();
+    let sizes = [1, 2, 3].map(|value| [1, 2].map(|row| connection.send(&patch(row, value)).len()));
+    assert_eq!(sizes[2], [4, 4]);
 }
 
 #[test]
@@ -190,7 +209,7 @@ fn the_frame_that_grows_most_is_within_a_clients_bound() {
 
 #[test]
 fn a_frame_that_would_come_to_too_much_is_refused_before_it_does() {
-    let filled = [&[UPDATE, 0, FILL, SLOT_BYTES as u8][..], &[1; SLOT_BYTES]].concat();
+    let filled = vec![UPDATE, 0, FILL, SLOT_BYTES as u8, 0];
     let (frame, mut out) = ([filled, vec![0; 1 << 20]].concat(), Vec::new());
 
     let result = Decompressor::default().decompress(&frame, &mut out);
@@ -204,9 +223,9 @@ fn a_frame_that_breaks_the_format_is_refused() {
     for frame in [
         &[UPDATE, 0, 0, 0][..],
         &[UPDATE, 0, COPY, 255, 0],
-        &[UPDATE, 0, FILL, 1, 9, 0, 0b10, 9],
-        &[UPDATE, 0, FILL, 1, 9, 0, 0x80, 0],
-        &[&[UPDATE, 0, FILL, 57][..], &[0; 57]].concat(),
+        &[UPDATE, 0, FILL, 1, 0b10, 9],
+        &[UPDATE, 0, FILL, 1, 1, 9, 0],
+        &[UPDATE, 0, FILL, 49, 0],
         &[MESSAGES, 1, 5, 0, 0],
         &[MESSAGES, 2, 5],
     ] {
