@@ -10,19 +10,21 @@ use crate::{Malformed, QueryId, Reader, wire, write_length};
 const MAX_OPERATION_BYTES: usize = 8 * SLOT_BYTES;
 /// A key with more bytes than this that are not zero is worth a slot for its row.
 const SHORT_KEY_BYTES: usize = 3;
-/// How many tags are compared at once.
-const LANES: usize = 32;
+/// How many hints there are to the slots that have some tags.
+const HINTS: usize = 1024;
+/// How many slots are fetched from memory together.
+const BATCH_SLOTS: usize = 16;
 
-/// One connection's. It takes 1 KiB at first, and at most 17.
-#[repr(C)]
+/// One connection's. It takes 2 KiB at first, and at most 18.
 pub struct Compressor {
     slots: Vec<Slot>,
     next_slot: usize,
     position: u64,
-    /// For each slot, a hash of what makes a later operation its successor: its shape, and any long key.
-    successors: Tags,
-    /// For each slot, a hash of its query, its length, its kind and its columns.
-    shapes: Tags,
+    /// By the low bits of a successor's tag, the slot that last had it. This nearly always spares a search.
+    hints: [u8; HINTS],
+    /// Each slot's own, where they can be searched. An unused slot's are zero.
+    successors: [u16; SLOTS],
+    shapes: [u16; SLOTS],
 }
 
 #[derive(Clone, Copy)]
@@ -32,18 +34,29 @@ struct Slot {
     bytes: [u8; SLOT_BYTES],
     mask: u64,
     query: QueryId,
+    /// A hash of what makes a later operation its successor: its shape, and any long key.
+    successor: u16,
     length: u8,
 }
 
-/// An unused slot's is zero.
-struct Tags([u16; SLOTS.next_multiple_of(LANES)]);
+/// Writes the items of one delta. A node has too many connections for its caches, so slots wait until several can be
+/// fetched together.
+struct DeltaWriter<'a> {
+    compressor: &'a mut Compressor,
+    out: &'a mut Vec<u8>,
+    waiting: [Slot; BATCH_SLOTS],
+    /// For each, a hash of its query, its length, its kind and its columns.
+    shapes: [u16; BATCH_SLOTS],
+    count: usize,
+}
 
 impl Default for Compressor {
     fn default() -> Self {
         Self {
             slots: Vec::new(),
-            successors: Tags([0; _]),
-            shapes: Tags([0; _]),
+            hints: [0; _],
+            successors: [0; _],
+            shapes: [0; _],
             next_slot: 0,
             position: 0,
         }
@@ -56,8 +69,8 @@ impl Compressor {
     pub const MAX_FRAME_BYTES: usize = super::MAX_DECOMPRESSED_BYTES / 16;
 
     /// The memory that the next frame is sure to need, for a caller to prefetch.
-    pub fn hottest(&self) -> &[u16] {
-        &self.successors.0
+    pub fn hottest(&self) -> &[u8] {
+        &self.hints
     }
 
     /// There is no answer for a frame that is too large or has no delta. It is then sent as it is, and otherwise
@@ -79,7 +92,7 @@ impl Compressor {
                 write_messages(&mut out, &rest[..found.length_start]);
                 out.push(DELTA);
             }
-            self.write_delta(&mut out, &rest[found.end - found.delta_bytes..found.end]);
+            DeltaWriter::new(self, &mut out).write(&rest[found.end - found.delta_bytes..found.end]);
             rest = &rest[found.end..];
         }
         (!out.is_empty()).then(|| {
@@ -88,66 +101,27 @@ impl Compressor {
         })
     }
 
-    /// What cannot be read is passed on as it is, for the client to judge.
-    fn write_delta(&mut self, out: &mut Vec<u8>, delta: &[u8]) {
-        let mut reader = Reader::new(delta);
-        while let rest @ [_, ..] = reader.rest() {
-            let Ok((query, operations)) = delta::read_section(&mut reader) else {
-                return write_literal(out, rest);
-            };
-            self.write_section(out, query, operations);
-        }
+    fn hint(&self, new: &Slot) -> usize {
+        self.hints[usize::from(new.successor) % HINTS].into()
     }
 
-    fn write_section(&mut self, out: &mut Vec<u8>, query: QueryId, operations: &[u8]) {
-        let mut reader = Reader::new(operations);
-        while let rest @ [_, ..] = reader.rest() {
-            let operation = Operation::read(&mut reader).inspect_err(|_| reader = Reader::new(&[]));
-            let bytes = &rest[..rest.len() - reader.rest().len()];
-            match operation {
-                Ok(operation) if bytes.len() <= MAX_OPERATION_BYTES => {
-                    self.write_operation(out, query, operation, bytes);
-                }
-                _ => {
-                    let mut section = Vec::new();
-                    delta::write_section(&mut section, query, bytes);
-                    write_literal(out, &section);
-                }
-            }
+    fn predecessor(&mut self, new: &Slot) -> Option<usize> {
+        let hint = self.hint(new);
+        if self.slots.get(hint)?.successor == new.successor {
+            return Some(hint);
         }
+        let number = find(&self.successors, new.successor)?;
+        self.hints[usize::from(new.successor) % HINTS] = number as u8;
+        Some(number)
     }
 
-    /// Writes it as a section of its own, in as many slots as that takes.
-    fn write_operation(
-        &mut self,
-        out: &mut Vec<u8>,
-        query: QueryId,
-        operation: Operation<'_>,
-        mut bytes: &[u8],
-    ) {
-        let (kind, row) = match operation {
-            Operation::Put(_) => (0, 0),
-            Operation::Remove(_) => (1, 0),
-            Operation::Event(_) => (2, 0),
-            Operation::Patch { key, mask, .. } => (mask << 2 | 3, hash_if_long(key)),
-        };
-        let mut shape = mix(mix(query.0.into(), (bytes.len() as u64) << 32), kind);
-        let mut new = Slot::empty(query);
-        new.push_number(query.0);
-        new.push_number(bytes.len() as u32);
-        while !bytes.is_empty() {
-            bytes = new.push(bytes);
-            self.write_slot(out, &new, tag(shape ^ row), tag(shape));
-            (shape, new) = (mix(shape, 1), Slot::empty(query));
-        }
-    }
-
-    fn write_slot(&mut self, out: &mut Vec<u8>, new: &Slot, successor: u16, shape: u16) {
+    fn write_slot(&mut self, out: &mut Vec<u8>, new: &Slot, shape: u16) {
+        let predecessor = self.predecessor(new);
         let fits = |&number: &usize| {
             let old = &self.slots[number];
             (old.query, old.length) == (new.query, new.length)
         };
-        if let Some(number) = self.successors.find(successor).filter(fits) {
+        if let Some(number) = predecessor.filter(fits) {
             let slot = &mut self.slots[number];
             let changed = slot.differences(new);
             // A new mask takes at least two bytes, so the old one may name that many too many.
@@ -163,7 +137,7 @@ impl Compressor {
             return slot.write_masked(out);
         }
 
-        let mask = if let Some(number) = self.shapes.find(shape).filter(fits) {
+        let mask = if let Some(number) = find(&self.shapes, shape).filter(fits) {
             out.extend_from_slice(&[COPY, number as u8]);
             self.slots[number].differences(new)
         } else {
@@ -175,10 +149,100 @@ impl Compressor {
         slot.write_masked(out);
 
         self.next_slot = (number + 1) % SLOTS;
-        (self.successors.0[number], self.shapes.0[number]) = (successor, shape);
+        (self.successors[number], self.shapes[number]) = (new.successor, shape);
         match self.slots.get_mut(number) {
             Some(old) => *old = slot,
             None => self.slots.push(slot),
+        }
+    }
+}
+
+impl<'a> DeltaWriter<'a> {
+    fn new(compressor: &'a mut Compressor, out: &'a mut Vec<u8>) -> Self {
+        Self {
+            compressor,
+            out,
+            waiting: [Slot::empty(QueryId(0)); _],
+            shapes: [0; _],
+            count: 0,
+        }
+    }
+
+    /// What cannot be read is passed on as it is, for the client to judge.
+    fn write(&mut self, delta: &[u8]) {
+        let mut reader = Reader::new(delta);
+        while let rest @ [_, ..] = reader.rest() {
+            let Ok((query, operations)) = delta::read_section(&mut reader) else {
+                return self.write_literal(rest);
+            };
+            self.write_section(query, operations);
+        }
+        self.flush();
+    }
+
+    fn write_section(&mut self, query: QueryId, operations: &[u8]) {
+        let mut reader = Reader::new(operations);
+        while let rest @ [_, ..] = reader.rest() {
+            let operation = Operation::read(&mut reader).inspect_err(|_| reader = Reader::new(&[]));
+            let bytes = &rest[..rest.len() - reader.rest().len()];
+            match operation {
+                Ok(operation) if bytes.len() <= MAX_OPERATION_BYTES => {
+                    self.write_operation(query, operation, bytes);
+                }
+                _ => {
+                    let mut section = Vec::new();
+                    delta::write_section(&mut section, query, bytes);
+                    self.write_literal(&section);
+                }
+            }
+        }
+    }
+
+    /// Writes it as a section of its own, in as many slots as that takes.
+    fn write_operation(&mut self, query: QueryId, operation: Operation<'_>, mut bytes: &[u8]) {
+        let (kind, row) = match operation {
+            Operation::Put(_) => (0, 0),
+            Operation::Remove(_) => (1, 0),
+            Operation::Event(_) => (2, 0),
+            Operation::Patch { key, mask, .. } => (mask << 2 | 3, hash_if_long(key)),
+        };
+        let length = bytes.len();
+        let mut shape = mix(mix(query.0.into(), (length as u64) << 32), kind);
+        while !bytes.is_empty() {
+            let new = &mut self.waiting[self.count];
+            *new = Slot::empty(query);
+            if bytes.len() == length {
+                new.push_number(query.0);
+                new.push_number(length as u32);
+            }
+            bytes = new.push(bytes);
+            (new.successor, self.shapes[self.count]) = (tag(shape ^ row), tag(shape));
+            shape = mix(shape, 1);
+
+            self.count += 1;
+            if self.count == BATCH_SLOTS {
+                self.flush();
+            }
+        }
+    }
+
+    fn write_literal(&mut self, bytes: &[u8]) {
+        self.flush();
+        self.out.push(LITERAL);
+        pack_bytes(self.out, bytes);
+    }
+
+    fn flush(&mut self) {
+        let waiting = &self.waiting[..std::mem::take(&mut self.count)];
+        let hinted = |new| self.compressor.slots.get(self.compressor.hint(new));
+        std::hint::black_box(
+            waiting
+                .iter()
+                .filter_map(hinted)
+                .fold(0, |all, it| all | it.length),
+        );
+        for (new, shape) in waiting.iter().zip(self.shapes) {
+            self.compressor.write_slot(self.out, new, shape);
         }
     }
 }
@@ -189,6 +253,7 @@ impl Slot {
             bytes: [0; SLOT_BYTES],
             mask: 0,
             query,
+            successor: 0,
             length: 0,
         }
     }
@@ -232,18 +297,8 @@ impl Slot {
     }
 }
 
-impl Tags {
-    /// The loops have no exit within a run of lanes, so that they compile to vector instructions.
-    fn find(&self, tag: u16) -> Option<usize> {
-        let (runs, _) = self.0.as_chunks::<LANES>();
-        let has_it = |run: &[u16; LANES]| run.iter().fold(false, |found, &it| found | (it == tag));
-        let run = runs.iter().position(has_it)?;
-        let lanes = runs[run].iter().zip(0..LANES as u16);
-        let lane = lanes
-            .map(|(&it, lane)| if it == tag { lane } else { 0 })
-            .max()?;
-        Some(run * LANES + usize::from(lane))
-    }
+fn find(tags: &[u16; SLOTS], tag: u16) -> Option<usize> {
+    tags.iter().position(|&it| it == tag)
 }
 
 /// Where the next delta is among some messages.
@@ -294,11 +349,6 @@ fn write_messages(out: &mut Vec<u8>, bytes: &[u8]) {
         out.push(MESSAGES);
         pack_bytes(out, bytes);
     }
-}
-
-fn write_literal(out: &mut Vec<u8>, bytes: &[u8]) {
-    out.push(LITERAL);
-    pack_bytes(out, bytes);
 }
 
 fn has_more_bits(mask: u64, count: usize) -> bool {
