@@ -1,0 +1,67 @@
+# Updates are compressed against slots
+
+## The problem
+
+A player of `busy-world` was sent 10,100 bytes a second with TLS. For 250,000 of them that is $455 an hour at $0.05 a GB, against $10 for their cores.
+The aim was 5,000. Headers take 76 bytes a packet, or 2,100 a second, so the payload had to fall to about a third.
+
+By those prices a microsecond is worth a quarter of a byte, so nearly any compression pays. But a fleet has about 500 µs a second for each player, and deflate would take most of that.
+
+## What was compared
+
+[The trial](compression-trials.rs) plays 329 captured connections of a busy world, six times over and interleaved, so that each context is cold at its next frame.
+They had 28 frames and about 400 operations a second. Times are from one run, with seven trials side by side on eight cores of a busy machine.
+The hour is of 250,000 players, with headers, cores at $0.044 and memory at $0.005 a GB.
+
+| Encoding | Bytes a second | µs a frame | KiB a connection | An hour |
+|---|---|---|---|---|
+| Plain | 8,058 | | | $459 |
+| Varints for integers and keys | 4,210 | Not timed. It is once for each row | | $286 |
+| Deflate, level 1, a window of 4 KiB | 3,494 | 13 | 201 | $258 |
+| zstd, level 3, a window of 32 KiB | 3,301 | 20 | 348 | $252 |
+@DEFLATE@
+| Varints, and then that | 2,360 | 43 | 313 | $216 |
+| Varints, and then slots | 1,980 | 2.8 | 19 | $187 |
+| **Slots** | **1,931** | **2.2** | **19** | **$184** |
+| Slots, and then deflate | 1,890 | 27 | 332 | $191 |
+
+Slots cost least, so all three clients ask for them, and nothing else is shipped. Varints exist only in the trial. They add nothing to slots, which skip the bytes that do not change
+where varints skip those that are zero. They would also need a second form of every value in each client.
+
+No library does this, so it is our own code: about 90 lines in each client. Deflate would have needed a library in two of them, since a browser's `DecompressionStream` is
+asynchronous and shows no frame's end.
+
+## The design
+
+[The format](../../crates/types/src/protocol/compression/README.md) has 249 slots, each with an operation and the mask of the bytes in which it last changed. A slot is found by an operation's
+*shape*: its query, length, kind and columns. Most operations are then a slot's number and three or four bytes. Nothing is trained, and no schema is used.
+
+It was found in steps, on 30 of those connections. Deflate left 2,533 bytes a second of their 7,977.
+
+| Step | Bytes a second | |
+|---|---|---|
+| A slot for each patched row, and a mask in each operation | 2,767 | **Our first guess, and worse than deflate.** A player sees more rows than there are slots, and they pushed out the shapes |
+| New slots start as zeros | 2,560 | |
+| A second chance before a slot is used again | 2,485 | Dropped |
+| 500 slots | 2,281 | Dropped |
+| A slot for each shape, with the key's low bytes sent every time | 2,425 | |
+| And a slot keeps its mask; 124 slots, so that one byte has both a slot and a flag | 2,266 | |
+| The same with 249 slots, and an extra byte for a new mask | **1,883** | Chosen |
+| A new mask also keeps the old one's bits | 1,881 | Dropped |
+| A new slot starts from another query's | 1,865 | Dropped, so that no query's rows affect the size of another's |
+
+Lanternfall's keys are small numbers. A game that keys its rows by identity would send 16 bytes each time, so a key with more than three bytes that are not zero still gets a slot of its own.
+
+**Time.** At first two fifths of it was waiting for one slot after another, and a fifth was searching the tags. Slots are now fetched sixteen at a time, by a table of hints, which halved it.
+
+**Asking.** The plan was a parameter in the URL. A node of f116f0ee refuses that with 400, which a browser cannot tell from a dead node. So `Speaks` offers, and the client sends one byte behind its hello.
+
+@RESULTS@
+
+## What is left
+
+- **Headers are now half of the bytes.** Only a lower `updates_per_s` cuts those.
+- **The design was chosen on one game.** Floats keep two or three changing bytes of four, and text gains nothing unless it repeats: the benchmark's chat always does, which flatters slots and deflate alike.
+  Rows of random bytes grow by a few percent, and by a sixth when their shape is new.
+- **A view with over 249 busy shapes, or long keys, thrashes.** It then saves only the zeros. Lanternfall's 49 queries use about 200.
+- Frames of over 128 KiB go plain, and so do those with a large change that is shared. So a crowd's large rounds and a large first view gain nothing.
