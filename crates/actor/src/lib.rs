@@ -13,8 +13,10 @@ mod crash_record;
 mod directory_snapshot;
 mod divergence;
 mod effect;
+mod entrance;
 mod frozen_views;
 mod idempotency_key;
+mod lag;
 mod lane;
 pub mod limits;
 pub mod metrics;
@@ -31,6 +33,7 @@ mod refusals;
 mod report;
 mod request;
 mod rope;
+mod sampling;
 mod status;
 pub mod survey;
 mod tally;
@@ -53,8 +56,10 @@ pub use directory_snapshot::{
 };
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
+pub use entrance::Entrance;
 pub use frozen_views::{FrozenViews, ReadJobs};
 pub use idempotency_key::{date_of_key, dated_key, hash_of_key};
+pub use lag::Response;
 pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
@@ -74,6 +79,7 @@ pub use request::{
     RestoreRequest, TokenRequest, Until,
 };
 pub use rope::Rope;
+pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples};
 pub use status::{
     ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Remains, Role, Status,
 };

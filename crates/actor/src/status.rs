@@ -47,12 +47,16 @@ pub struct Status {
     pub refusal: Option<Error>,
     /// How long those who are connected may take to go. The copy serves them until they have.
     pub notice: Duration,
+    /// Whether they may stay in place of that, since the copy has lost touch with its peers only a moment ago.
+    pub holds_players: bool,
     /// Whether the refusal is one that waiting here is unlikely to end.
     pub is_cut_off: bool,
     /// Whether it answers local reads despite that refusal, since no other copy could do more.
     pub serves_local_reads: bool,
     /// Whether a peer has said that the world is closed. The refusal may be for some other trouble.
     pub is_closed_elsewhere: bool,
+    /// Whether the copy was lost, and has yet to be made again. The world's other copies would serve sooner.
+    pub is_being_rebuilt: bool,
     /// Whether it is asleep, or is still waking. An input or a sync wakes it, and waits for that.
     pub is_asleep: bool,
     /// Whether its executor has a world to read.

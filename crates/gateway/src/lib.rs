@@ -9,12 +9,14 @@ mod calls;
 mod client_drain;
 mod closed_worlds;
 mod connection;
+mod cut_off;
 mod events;
 mod fan_out;
 mod flow_control;
 mod forgetting;
 mod greeting;
 mod heartbeat;
+mod lag;
 mod leases;
 mod limits;
 mod outbox;
@@ -25,11 +27,11 @@ mod progress;
 mod queries;
 mod retraction;
 mod retry;
+mod samples;
 mod schedule;
 mod shedding;
 mod signatures;
 mod spares;
-mod standing_wait;
 mod switch;
 mod unsent;
 mod view;
@@ -57,6 +59,7 @@ use self::leases::Leases;
 use self::pacing::Rounds;
 use self::planning::Planning;
 use self::retraction::Trust;
+use self::samples::Sampling;
 use self::schedule::Schedule;
 use self::spares::Spares;
 use self::unsent::InSockets;
@@ -86,6 +89,7 @@ pub struct Gateway {
     tickets_issued: u64,
     schedule: Schedule,
     rounds: Rounds,
+    sampling: Sampling,
     heartbeats: Heartbeats,
     leases: Leases,
     planning: Planning,
@@ -93,6 +97,7 @@ pub struct Gateway {
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     client_drain: ClientDrain,
+    late_worlds: lag::LateWorlds,
     unready: UnreadyCopies,
     spares: Spares,
 }
@@ -164,6 +169,7 @@ impl Actor for Gateway {
         self.check_heartbeats();
         self.resume_reading();
         self.resume_planning();
+        self.begin_sample_rounds();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -191,6 +197,7 @@ impl Actor for Gateway {
             .chain(self.client_drain.deadline())
             .chain(self.heartbeats.deadline())
             .chain(self.leases.deadline())
+            .chain(self.sampling.deadline())
             .chain(self.rounds.deadline(self.now))
             .chain(self.planning.has_waiting().then_some(self.now))
             .min()
@@ -219,10 +226,12 @@ impl Gateway {
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             rounds: Rounds::default(),
+            sampling: Sampling::default(),
             planning: Planning::default(),
             in_sockets: InSockets::default(),
             sweep_at: None,
             client_drain: ClientDrain::default(),
+            late_worlds: Default::default(),
             unready: UnreadyCopies::default(),
             spares: Spares::default(),
         }
@@ -235,11 +244,13 @@ impl Gateway {
             ToGateway::InvalidateViews => self.on_invalidate_views(world),
             ToGateway::Displaced(lane, feeds) => self.drop_displaced_watchers(world, lane, &feeds),
             ToGateway::Round(round) => self.on_round(world, &round),
+            ToGateway::Sampled(samples) => self.on_samples(world, *samples),
             ToGateway::LeftLane(ticket) => self.on_left_lane(world, ticket),
             ToGateway::JoinedLane(change) => self.on_joined_lane(world, *change),
             ToGateway::WakeViewsAt(at) => self.rounds.wake_views_at(world, at),
             ToGateway::Link(peer, is_up) => self.on_link(peer, is_up),
             ToGateway::Listed(directory) => self.on_listed(directory),
+            ToGateway::Traced(asked_at) => self.routes.get(world).traced_before = asked_at,
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(catalog_version, _)
                 if catalog_version < self.routes.get(world).catalog_version => {}
@@ -250,6 +261,7 @@ impl Gateway {
                 let route = self.routes.get(world);
                 route.changed = Default::default();
                 route.adopt(catalog_version, catalog);
+                self.sampling.forget(world);
             }
             ToGateway::Switched(switch)
                 if switch.catalog_version < self.routes.get(world).catalog_version => {}
@@ -284,9 +296,18 @@ impl Gateway {
         let old = self.routes.get(world).status.replace(status.clone());
         self.tell_spares(world);
 
+        let held_players = old.as_ref().is_some_and(|it| it.holds_players);
+        let is_back = held_players && status.refusal.is_none();
+        if is_back {
+            self.release_players(world);
+        }
         if let Some(refusal) = &status.refusal {
             let notice = |status: &Status| status.refusal.as_ref().map(|_| status.notice);
-            if old.as_ref().and_then(notice) != notice(&status) {
+            if status.holds_players {
+                if !held_players {
+                    self.hold_players(world, refusal);
+                }
+            } else if held_players || old.as_ref().and_then(notice) != notice(&status) {
                 self.give_notice(world, status.notice, refusal);
             }
             if !status.has_state {
@@ -298,6 +319,8 @@ impl Gateway {
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);
+        } else if held_players && !status.holds_players {
+            self.propose_kept_calls(world);
         }
     }
 
@@ -309,9 +332,13 @@ impl Gateway {
                 .get_mut(&world)
                 .expect("it was visited");
             let inputs = std::mem::take(&mut route.proposals);
+            let needs_trace = std::mem::take(&mut route.needs_trace);
             if !inputs.is_empty() {
                 self.tell_replicator(world, ToReplicator::Propose(inputs));
                 self.keep_sweeping();
+            }
+            if needs_trace {
+                self.tell_replicator(world, ToReplicator::Trace(self.id, self.now));
             }
         }
     }

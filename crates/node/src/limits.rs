@@ -201,8 +201,14 @@ pub(crate) const STEADY_ROUNDS: u32 = 10;
 pub(crate) const MAX_COPIES_BEHIND: usize = 8;
 /// How many plans it may draw in one, while the directory keeps changing.
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
-/// It draws those early plans only in a fleet of up to this many worlds, or while copies are moving.
+/// It draws those early plans only in a fleet of up to this many worlds, or while moves are waiting.
 pub(crate) const PROMPTLY_PLANNED_WORLDS: usize = 1000;
+/// For how many rounds it waits for the directory to show a plan's orders, before it draws the next all the same.
+pub(crate) const UNLISTED_ORDER_ROUNDS: u32 = 4;
+/// A played world that is no match is left where it was made for only one part in this many of `Tuning::settling_time`.
+pub(crate) const SETTLING_DIVISOR: u32 = 4;
+/// A played world's primary asks for a missing copy once in this many of `Tuning::peer_timeout`.
+pub(crate) const HURRY_TIMEOUTS: u32 = 3;
 /// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
 pub(crate) const SHUNNED_GRACES: u32 = 20;
 /// One step of a rebuild is given the time to go through the whole world at this rate.
@@ -343,3 +349,22 @@ pub(crate) const MATCHES_PER_LIST: usize = 4096;
 /// How many jobs remove their archives at once, and how many each removes.
 pub(crate) const ERASING_JOBS: usize = 6;
 pub(crate) const MATCHES_PER_ERASING_JOB: usize = 4;
+
+/// A link's round trip is the least of so many pings in a row.
+pub(crate) const PINGS_PER_PERIOD: u32 = 5;
+/// A queue that is long drops packets, and TCP waits ever longer to send one again. So a link may be silent for this
+/// many times as long as its pings queue, beside `Tuning::peer_timeout`.
+pub(crate) const QUEUES_PER_TIMEOUT: u32 = 6;
+/// How soon a long round trip stops counting towards that.
+pub(crate) const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(100);
+/// And a wait for every link at once, after which they come back one by one.
+pub(crate) const COMMON_WAIT_HALF_LIFE: Duration = Duration::from_millis(150);
+/// A queue that never empties is taken for a longer path, by one part in this many of the time that it has stood.
+pub(crate) const PATH_DRIFT_DIVISOR: u32 = 1000;
+/// The bounds on the time between two writes to a watcher, while the network is full.
+pub(crate) const LEAST_WRITE_SPACING: Duration = Duration::from_millis(50);
+pub(crate) const MAX_WRITE_SPACING: Duration = Duration::from_millis(500);
+/// It shrinks by one part in this many in each period that has no queue, and so by half in 2 s.
+pub(crate) const SPACING_DECAY_DIVISOR: u32 = 30;
+/// Writes to a peer are spaced by one part in this many of that. A call waits for up to four of them.
+pub(crate) const PEER_SPACING_DIVISOR: u32 = 40;

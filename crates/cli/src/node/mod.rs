@@ -128,7 +128,8 @@ struct Node {
     /// node the same [default: 1000]
     #[arg(long, value_name = "MS", env = "REPRISE_SURVEY_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(10..))]
     survey_interval_ms: Option<u64>,
-    /// How many copies a node may be fetching at once, to repair, drain or balance [default: 4]
+    /// How many copies of 64 MiB or more a node may be fetching at once, to repair, drain or balance. Up to eight
+    /// smaller ones count as one [default: 4]
     #[arg(long, value_name = "N", env = "REPRISE_MOVES_PER_NODE", value_parser = clap::value_parser!(u8).range(1..))]
     moves_per_node: Option<u8>,
     /// Where to accept clients [default: loopback, on the port of this node's URL]
@@ -145,6 +146,9 @@ struct Node {
     /// at most this many. Give every node the same [default: 300]
     #[arg(long, value_name = "PLAYERS", env = "REPRISE_GATHERED_PLAYERS")]
     gathered_players: Option<u16>,
+    /// Replicate every entry by Raft's own messages, which takes more processor time. Nodes may differ in this
+    #[arg(long, env = "REPRISE_NO_EXPRESS_PATH")]
+    no_express_path: bool,
     /// The most threads that serve clients [default: one for every two to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
@@ -392,6 +396,8 @@ impl Node {
         let peer_timeout = (self.peer_timeout_ms).map_or(usual.peer_timeout, Duration::from_millis);
         Tuning {
             peer_timeout,
+            // A longer time-out is for machines that stall, whose executors stall too.
+            executor_lag: usual.executor_lag.max(peer_timeout),
             disk_stall: usual.disk_stall + (peer_timeout - usual.peer_timeout),
             awake_copies: reprise_os::process::address_limit()
                 .map_or(usual.awake_copies, Tuning::awake_copies_within),
@@ -434,6 +440,7 @@ impl Node {
                 .gathered_players
                 .map_or(usual.gathered_players, usize::from),
             batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
+            uses_express_path: !self.no_express_path,
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual

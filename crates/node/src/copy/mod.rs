@@ -4,6 +4,7 @@ mod comeback;
 mod creation;
 mod deletion;
 pub(crate) mod ending;
+pub(crate) mod express;
 mod extent;
 mod handover;
 pub(crate) mod holding;
@@ -15,6 +16,7 @@ mod messages;
 pub(crate) mod moves;
 mod pacing;
 mod phase;
+mod rebuild;
 pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
@@ -90,6 +92,8 @@ pub(crate) struct WorldCopy {
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
     moves: Moves,
+    rebuild: rebuild::Rebuild,
+    audience: pacing::Audience,
     matches: Matches,
     removed_copies: RemovedCopies,
     scale: Scale,
@@ -146,6 +150,8 @@ impl WorldCopy {
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
+            rebuild: Default::default(),
+            audience: Default::default(),
             matches: Matches::default(),
             removed_copies: RemovedCopies::default(),
             scale: Scale::default(),
@@ -177,7 +183,8 @@ impl WorldCopy {
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
         self.turns.want_inputs_moved(context.now());
-        if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
+        if let ToReplicator::Sync(_) | ToReplicator::Propose(_) | ToReplicator::Trace(..) = message
+        {
             match message {
                 // It may be for a status. A request that uses a match says so itself.
                 ToReplicator::Sync(_) => self.stay_awake(context),
@@ -193,6 +200,7 @@ impl WorldCopy {
             _ if !self.is_held() || self.has_abandoned() => {}
             ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
+            ToReplicator::Trace(gateway, at) => self.intake.in_flight.trace(gateway, at),
             ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
             ToReplicator::Use => self.matches.on_request(),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
@@ -270,6 +278,7 @@ impl WorldCopy {
                 self.fence.review(&self.group);
                 self.keep_state(context);
             }
+            self.review_rebuild(context);
             return self.review_service(context);
         }
         // A leaver that has won a forced election must first hand its log to the voters, and any must
@@ -277,7 +286,7 @@ impl WorldCopy {
         if self.group.is_forced() && self.group.is_primary() || self.archiver.is_on_duty() {
             self.lifecycle.linger(context);
         }
-        let transition = match self.may_let_go(context) {
+        let transition = match self.may_let_go(context) && !self.awaits_its_turn(context) {
             true => self.lifecycle.advance(&self.group, self.nonce, context),
             false => None,
         };
@@ -304,6 +313,9 @@ impl WorldCopy {
         }
         self.keep_matches(context);
         self.offer_services(context);
+        self.review_audience();
+        self.review_rebuild(context);
+        self.hurry_absent_copies(context);
     }
 
     fn review_service(&mut self, context: &mut Context<'_>) {
@@ -316,6 +328,7 @@ impl WorldCopy {
             lifecycle: &self.lifecycle,
             archiver: &self.archiver,
             sleep: &self.sleep,
+            is_being_rebuilt: self.rebuild.is_under_way(),
         };
         self.service.review(parts, &mut self.reads, context);
         let memory = self.memory_use();
@@ -329,7 +342,9 @@ impl WorldCopy {
     }
 
     fn take_part(&mut self, context: &mut Context<'_>) {
+        self.keep_a_primary(context);
         self.move_inputs(context);
+        self.lead_moves(context);
         self.keep_pace(context);
         self.put_back_entries(context);
         self.fence.review(&self.group);
@@ -518,7 +533,7 @@ impl WorldCopy {
         }
     }
 
-    fn replicate(&mut self, context: &mut Context<'_>) {
+    fn keep_a_primary(&mut self, context: &mut Context<'_>) {
         let is_straggling = self.apply_lag.is_straggling(&self.delivery, context);
         if context.world == WorldId::DIRECTORY {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
@@ -536,6 +551,10 @@ impl WorldCopy {
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         self.begin_era(context);
+    }
+
+    /// Logs or forwards the inputs that are waiting, and has the group do what follows.
+    fn replicate(&mut self, context: &mut Context<'_>) {
         let (is_stateless, holds_inputs) = (self.is_stateless(), self.holds_inputs());
         let is_loading = self.state_manager.is_loading();
         let group = &mut self.group;
@@ -574,12 +593,16 @@ impl WorldCopy {
         }
         self.reads.ask(group, context);
         group.advance(context);
-        let is_disputed = self.delivery.progress().checks.is_disputed;
-        if self.moves.lead(group, is_disputed, context) {
-            group.advance(context);
-        }
         context.configuration = *group.configuration();
         self.reads.on_answers(group, context);
+    }
+
+    fn lead_moves(&mut self, context: &mut Context<'_>) {
+        let is_disputed = self.delivery.progress().checks.is_disputed;
+        if self.moves.lead(&mut self.group, is_disputed, context) {
+            self.group.advance(context);
+            context.configuration = *self.group.configuration();
+        }
     }
 
     /// Such a copy skips to no snapshot, which would take the place of the entries that it owes.

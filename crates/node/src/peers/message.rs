@@ -61,6 +61,8 @@ pub(crate) enum Body {
     Deleting,
     /// The answer to `AwaitStart` for a match that has no room for its template's rows. From revision 7.
     Unfillable(WorldId),
+    /// Many worlds' appends and acknowledgements. From revision 8.
+    Frame(super::frame::Frame),
 }
 
 /// A world that is closed to players.
@@ -250,6 +252,8 @@ pub(crate) enum Message {
     ForceEnd,
     /// A restore waits for the primary to complete its archive. The answer is an `Ending`. From revision 8.
     AwaitArchive,
+    /// The world is played, so a receiver that has yet to make its copy should do so first. From revision 8.
+    Played,
 }
 
 /// The revisions brought these requests one at a time, so each has a message of its own.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Done, Effect, Now, Report, ToGateway};
+use reprise_actor::{Effect, Now, Report, Response, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
@@ -10,7 +10,7 @@ use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 use crate::fleet::FleetEvent;
 use crate::fleet::rivals::was_never_alone;
 use crate::host::Host;
-use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL};
+use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL, PEER_SPACING_DIVISOR};
 use crate::outside::relay;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
@@ -256,7 +256,7 @@ impl Replicator {
             self.wake_for_peer(from);
         }
         if arrival.follows_gap {
-            for (&world, copy) in &mut self.copies {
+            for (&world, copy) in self.copies.iter_mut() {
                 self.woken
                     .extend(copy.on_messages_lost(from, now.steady).then_some(world));
             }
@@ -278,8 +278,8 @@ impl Replicator {
             Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
             Body::Closed(closure) => self.on_closure(closure),
             Body::Deleting => self.tell_fleet(FleetEvent::DeletionHeard, now, effects),
-            Body::Started(world) => self.end_wait_for(world, || Done::Started, effects),
-            Body::Unfillable(world) => self.end_wait_for(world, || Done::Unfillable, effects),
+            Body::Started(world) => self.on_start_told(world, false, effects),
+            Body::Unfillable(world) => self.on_start_told(world, true, effects),
             Body::NodeReport(node_report) => self.tell_fleet(
                 FleetEvent::PeerReport(from, Box::new(node_report)),
                 now,
@@ -298,6 +298,7 @@ impl Replicator {
                 }
             }
             Body::Note(note) => self.on_note(from, note, effects),
+            Body::Frame(frame) => self.on_frame(from, frame, now, effects),
             Body::Part(_) => {}
         }
     }
@@ -336,6 +337,10 @@ impl Replicator {
             self.host.deletions.answer(world, ending, *reach, effects);
         } else if let Message::Abandoning(answer) = message {
             self.host.abandonments.hear(world, from, answer);
+        } else if let Message::Played = message {
+            let copy = self.copies.get_mut(&world);
+            let is_news = copy.is_some_and(|it| it.on_played_elsewhere());
+            self.woken.extend(is_news.then_some(world));
         } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
             self.wake(world, message.is_routine());
             self.lend_turn(world, now, effects, |copy, context| {
@@ -377,13 +382,38 @@ impl Replicator {
         }));
     }
 
+    /// Once in each round of pings, tells the gateways and the shell how few packets they must make do with.
+    pub(super) fn review_congestion(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if self.host.peers.deadline().is_some_and(|due| now < due) {
+            return;
+        }
+        let Host { peers, process, .. } = &mut self.host;
+        if let Some(spacing) = peers.review_congestion(now) {
+            process.waiting_writes.set_write_spacing(spacing);
+            effects.push(Effect::SpacePeerWrites(spacing / PEER_SPACING_DIVISOR));
+        }
+        let tuning = &process.config.tuning;
+        if peers.write_spacing() > tuning.lag_for(Response::RefuseNewcomersForSpacing) {
+            process.entrance.on_full(tuning, now);
+        }
+    }
+
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let missed_every_peer = self.host.peers.misses_every_peer();
         for (peer, up) in self.host.peers.review(now.steady) {
+            if planted("vote-before-the-fold") {
+                self.copies.skip_folds();
+            }
             self.report_link(peer, up, effects);
             let news = || ToGateway::Link(peer, up);
             (self.host.process).tell_gateways(WorldId::DIRECTORY, effects, news);
             self.tell_fleet(FleetEvent::LinkChanged, now, effects);
             self.wake_for_peer(peer);
+        }
+        if self.host.peers.misses_every_peer() != missed_every_peer {
+            for peer in Vec::from_iter(self.host.peers.linked()) {
+                self.wake_for_peer(peer);
+            }
         }
     }
 }

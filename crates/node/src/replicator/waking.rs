@@ -53,7 +53,7 @@ impl Replicator {
         }
         let mut wanted = share.beginnings();
         for _ in 0..wanted * LOOKS_PER_BEGINNING {
-            let Some(world) = self.sweep.step(&self.copies) else {
+            let Some(world) = self.sweep.step(self.copies.worlds()) else {
                 return;
             };
             let copy = &self.copies[&world];
@@ -134,6 +134,10 @@ impl Replicator {
             while let Some((world, message)) = self.shard.take_local_message() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
+            let budget =
+                reprise_directory::move_budget(self.host.process.config.tuning.moves_per_node);
+            self.woken
+                .extend(std::iter::from_fn(|| self.shard.rebuilds.admit(budget)));
             self.routine.dedup();
             while let Some(world) = self.routine.pop() {
                 self.enqueue(world, Lane::Continuing, true);
@@ -191,6 +195,7 @@ impl Replicator {
         if awaits_flush {
             self.writing.insert(world);
         }
+        self.copies.renew_rows();
         self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
         is_review

@@ -1,11 +1,12 @@
 //! The open feeds by id, and testing rows for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::audit::{check, seal_of};
 use super::query::PARTNER;
+use super::sorted::FeedSet;
 use super::usage::Usage;
 use super::watchers::{Lease, Watchers};
 use super::work_budget::WorkBudget;
@@ -18,7 +19,7 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
-/// What each update reads comes first, so that it lies in two cache lines.
+/// What each update reads comes first, so that it lies in few cache lines.
 #[repr(C, align(64))]
 pub(super) struct Feed {
     /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
@@ -28,15 +29,17 @@ pub(super) struct Feed {
     patterns: usize,
     /// How many of its holds are those of watchers.
     pub(super) watcher_holds: usize,
-    /// How many of its followers only count its rows.
-    pub(super) counters: u32,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     /// Whether it has missed changes, so that it too only waits to be closed...
     pub(super) is_given_up: bool,
     /// ...and has been taken out of everything by which a row or an equal query would find it.
     pub(super) is_silent: bool,
+    /// Whether its operations have to be cut down to some columns.
+    pub(super) names_columns: bool,
     pub(super) holders: usize,
+    /// The derived feeds that come to this one. Each is one of its holders.
+    pub(super) followers: FeedSet,
     pub(super) query: LiveQuery,
     /// How many holds each connection has.
     pub(super) watchers: BTreeMap<u64, u32>,
@@ -44,8 +47,6 @@ pub(super) struct Feed {
     pub(super) anchors: Option<Anchors>,
     /// It stays in the name of whoever first needed the feed.
     pub(super) lease: Option<Lease>,
-    /// The derived feeds that come to this one. Each is one of its holders.
-    pub(super) followers: BTreeSet<FeedId>,
     /// Of the shortcuts and the anchors.
     seal: u64,
 }
@@ -117,13 +118,13 @@ impl Feed {
             seal: seal_of((&shortcuts, &anchors)),
             unindexed_comparisons,
             patterns: query.sides().map(|side| side.filter.patterns()).sum(),
+            names_columns: query.named_columns().is_some(),
             shortcuts,
             query,
             anchors,
             holders: 1,
             watcher_holds: 0,
-            counters: 0,
-            followers: BTreeSet::new(),
+            followers: FeedSet::default(),
             watchers: BTreeMap::new(),
             lease: None,
             has_ended: false,
@@ -140,16 +141,22 @@ impl Feed {
         (self.query, self.anchors) = (query, anchors);
     }
 
+    /// Takes another query, and keeps all who hold it. Returns what it was.
+    pub(super) fn shift(&mut self, new: Self) -> Self {
+        let mut old = std::mem::replace(self, new);
+        (self.holders, self.followers) = (old.holders, std::mem::take(&mut old.followers));
+        self.lease = self.lease.take().or(old.lease.take());
+        old
+    }
+
     pub(super) fn check_seals(&self) {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         check(seal == self.seal, "anchors");
-    }
-
-    /// Whether no one needs to hear of a change to a row that stays in it.
-    #[inline]
-    pub(super) fn is_only_counted(&self) -> bool {
-        self.watcher_holds == 0 && self.holders == self.counters as usize
+        check(
+            self.names_columns == self.query.named_columns().is_some(),
+            "plan",
+        );
     }
 
     /// About the memory that it takes.
@@ -240,7 +247,7 @@ impl OpenFeeds {
     /// Starts to fetch what a [test](Self::test) reads and writes.
     #[inline]
     pub(super) fn prefetch(&self, id: FeedId) {
-        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 2);
+        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 3);
         reprise_store::prefetch(&self.usage.matching[id.place()]);
     }
 

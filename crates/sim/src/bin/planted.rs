@@ -68,6 +68,14 @@ const DIRECTED: &[(&str, &str)] = &[
         "turns-escape-the-share",
         "machine_dies_beside_many_sleepers",
     ),
+    (
+        "leave-voters-in-one-zone",
+        "zone_returns_and_another_is_lost",
+    ),
+    (
+        "rebuild-all-at-once",
+        "node_returns_empty_beside_many_sleepers",
+    ),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),
@@ -148,6 +156,11 @@ const DIRECTED: &[(&str, &str)] = &[
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),
     ("trust-old-acknowledgements", "acknowledger_is_wiped"),
+    ("row-trusts-an-earlier-life", "acknowledger_is_wiped"),
+    (
+        "vote-before-the-fold",
+        "primary_dies_while_rows_hold_entries",
+    ),
     ("log-a-revoked-tokens-call", "call_outwaits_its_token"),
     ("lease-never-ends", "revoked_far_from_the_directory"),
     (

@@ -63,7 +63,7 @@ namespace Reprise
     internal enum NodeMessage
     {
         Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept,
-        Speaks, Probed, CutOff, Standing,
+        Speaks, Probed, CutOff, Standing, Sampled = 16
     }
 
     /// <summary>What a node can do for a connection.</summary>
