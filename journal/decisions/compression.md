@@ -10,7 +10,8 @@ By those prices a microsecond is worth a quarter of a byte, so nearly any compre
 ## What was compared
 
 [The trial](compression-trials.rs) plays 329 captured connections of a busy world, six times over and interleaved, so that each context is cold at its next frame.
-They had 28 frames and about 400 operations a second. Times are from one run, with seven trials side by side on eight cores of a busy machine.
+They had 28 frames and about 400 operations a second. Times are from one run, with seven trials side by side on eight cores of a busy machine,
+where a repeat could take three times as long. Deflate is `zlib-rs`; the study of the network had 16 µs for level 6, with warm caches.
 The hour is of 250,000 players, with headers, cores at $0.044 and memory at $0.005 a GB.
 
 | Encoding | Bytes a second | µs a frame | KiB a connection | An hour |
@@ -19,7 +20,7 @@ The hour is of 250,000 players, with headers, cores at $0.044 and memory at $0.0
 | Varints for integers and keys | 4,210 | Not timed. It is once for each row | | $286 |
 | Deflate, level 1, a window of 4 KiB | 3,494 | 13 | 201 | $258 |
 | zstd, level 3, a window of 32 KiB | 3,301 | 20 | 348 | $252 |
-@DEFLATE@
+| Deflate, level 6, a window of 32 KiB | 2,626 | 78 | 313 | $239 |
 | Varints, and then that | 2,360 | 43 | 313 | $216 |
 | Varints, and then slots | 1,980 | 2.8 | 19 | $187 |
 | **Slots** | **1,931** | **2.2** | **19** | **$184** |
@@ -52,11 +53,26 @@ It was found in steps, on 30 of those connections. Deflate left 2,533 bytes a se
 
 Lanternfall's keys are small numbers. A game that keys its rows by identity would send 16 bytes each time, so a key with more than three bytes that are not zero still gets a slot of its own.
 
-**Time.** At first two fifths of it was waiting for one slot after another, and a fifth was searching the tags. Slots are now fetched sixteen at a time, by a table of hints, which halved it.
+**Time.** At first two fifths of it was waiting for one slot after another, and a fifth was searching the tags. Slots are now fetched sixteen at a time, by a table of hints, which halved it in two runs side by side.
 
 **Asking.** The plan was a parameter in the URL. A node of f116f0ee refuses that with 400, which a browser cannot tell from a dead node. So `Speaks` offers, and the client sends one byte behind its hello.
 
-@RESULTS@
+## What it gains and costs
+
+On 32 cores, with TLS and 0.02 GB, without LTO or a profile. The old build is 87592ab2c, and the two alternated. The busy world ran for 8 s and the small one for 5. No answer was wrong or missed.
+The host stole 3 to 12% of the runs marked †, so their latencies count neither way.
+
+| `busy-world` | Before | With [the rate](write-rate.md) and slots |
+|---|---|---|
+| Bytes to a player in a second | 10,197; 10,314; 10,311 | **4,052; 4,118; 4,098** |
+| Packets | 28.4; 28.4; 28.5 | 28.5; 28.7; 28.4 |
+| Gateways' cores | 3.54; 3.78; 3.80† | 4.08; 3.90†; 4.57† |
+| Memory, GB | 1.59; 1.66; 1.62 | 1.73; 1.76; 1.79 |
+| Reply p99, ms | 7.3; 7.3; 8.8† | 7.5; 24†; 12† |
+| Watcher p99, ms | 43; 44; 44† | 44; 52†; 48† |
+
+The rate changes nothing there, so this is what slots do by themselves: 60% fewer bytes, for about a tenth more of the gateways' time. In `small-world` they take the rate's
+10,500 bytes, which is without TLS, to 4,600 with it. Their cost in `fleet-capacity` and `capacity` was not measured.
 
 ## What is left
 

@@ -30,7 +30,8 @@ All but the indexes is done again for each player, though neighbours share 45 of
 A round is sorted by position, and its jobs share a table of answers. A query that no change could matter to opens no feed. A query with a subquery, a limit or totals
 is shared only at the very same position.
 
-@RESULTS@
+**The gain has not been timed.** A story shows that a shared answer reads no row. By the table, a view whose feeds are all shared keeps only its own four queries
+and its part of the indexes, which is under 0.2 ms. One that resumes alone saves at most the 130 µs of opening feeds.
 
 ## What is left
 

@@ -30,15 +30,16 @@ A gap is measured between changes, and leaves out those that went with a reply. 
 
 ## What it gains by itself
 
-One run each, on eight cores of a busy machine, without TLS or compression.
+The first two rows are three alternating runs on 32 cores, with TLS. The host stole 12% of the first. The last row is one run on eight cores of a busy machine, without TLS.
 
-| `small-world` | Packets to a player in a second | Bytes | Watcher p50, p99, ms |
-|---|---|---|---|
-| f116f0ee, with TLS | 236 | 27,700 | About 5, 7 |
-| With the rate | 33.5 | 10,500 | 21, 39 |
+| `small-world` | Packets to a player in a second | Bytes | Gateways' cores | Watcher p50, p99, ms |
+|---|---|---|---|---|
+| Before | 208; 260; 262 | 25,600; 29,500; 29,800 | 1.96; 2.01; 1.89 | 5.5, 7.5 |
+| With the rate and [compression](compression.md) | 33.5; 33.6; 33.5 | 4,570; 4,600; 4,600 | 0.90; 0.85; 0.77 | 21, 38 |
+| With the rate alone | 33.5 | 10,500 | 0.74 | 21, 39 |
 
-So watchers pay 16 ms at the median, which is one frame. A game that wants it back declares 1,000.
-A busy world was already near this rate, and its watchers now wait up to 33 ms where they waited about 20.
+So watchers pay 15 ms at the median, which is one frame. A game that wants it back declares 1,000.
+`busy-world` already waited longer than this for its load, and is unchanged at 28 packets.
 
 ## What is left
 
