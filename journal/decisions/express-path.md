@@ -50,17 +50,41 @@ Short turns stay. A primary still needs one to log its inputs and one to execute
 ## What it gains
 
 `fleet-capacity --players 4200 --seconds 12 --gb 0.3`: 154 worlds and 8,400 actions a second, on three nodes of two cores each. The build had no LTO or profile, and the cores shared their caches and disk with a machine full of compilers.
-The times are from `perf` at 299 Hz for 9 s, of all three nodes together, and each is one run.
+It is one binary with the switch off and on, before entries were made fewer. The parts are from `perf` at 299 Hz for 9 s, of all three nodes together, in the first of two pairs of runs.
 
-| µs for each action, in the first build | Switched off | On |
+| µs for each action | Off | On |
 |---|---|---|
-| The replicator's own code | 130 | 105 |
-| Of that, `Group::advance` | 32 | 14 |
-| Peers' messages, once decoded | 19 | 8 |
-| Folding rows, and making them | 0 | 10 |
-| Reply p99, and misses | It collapsed, with 10,074 | 49 ms, none |
+| **The replicator's own code** | **141** | **109** |
+| Of that, `Group::advance` | 36 | 13 |
+| Peers' messages, once decoded | 20 | 9 |
+| Folds | 0 | 6 |
+| `Intake::submit` and `SystemInputs::propose` | 22 | 22 |
+| Reviews | 14 | 16 |
+| Its whole thread, with the peers' sockets and the mail | 167 | 135 |
+| The log's thread | 42 | 42 |
+| Everything, in each pair | 652; 677 | 636; 636 |
+| Reply p50, ms | 24; 33 | 21; 22 |
+| Reply p99, ms | 69; 76 | 58; 54 |
 
-The run without the path was overloaded, and so batched more, and answered fewer actions than the 8,400 that its times are divided by. So the table understates the gain.
+The cores were nine tenths full, so what is saved goes partly into shorter passes, and the total understates it. No answer was wrong or missed. No search for players per core was run.
+In the first build the replicator took 130 and 105, and the run without the path collapsed, with 10,074 misses against none.
+The later savings were each 2 to 4 µs in that build's profile: the log's end, the `Ready` of a review, elections and moves, and the calendars. None was measured by itself, and together they are within the noise between these runs.
+
+## What stands in the way
+
+**The target is missed.** At 135 µs the thread carries 7,400 actions a second on this machine, against 6,000, and needs 20,800. The prototype's halving also had fewer entries in it, which this has not.
+
+| What is left | µs | What would remove it |
+|---|---|---|
+| Moving inputs: the scheduler, caps, ticks, and the primary's own append | 33 | Fewer entries. An executor's news that changes nothing should not run them all again |
+| The sockets and the mail: a write for each peer in a pass, and waking other threads | 26 | Longer passes under load |
+| Reviews | 16 | Rarer ones |
+| Folding rows and making them | 11 | The node reads every active copy to measure its memory, as often as every 40 ms, and so folds each. Copies could report their own |
+| Handing entries over, and searching them for fences and urgent checks | 8 | One search as an entry is logged |
+| All else, none of it over 4 | 41 | |
+
+The profile is flat, and most of it is the first touch of each of a copy's many parts. So no further step of this kind will give a factor of three, and [a replicator for each shard](replicator-for-each-shard.md) is needed.
+The log's thread is not the bound yet. It takes 17 µs an action to make its frames, and the rest is for each flush.
 
 ## How it was tested
 
@@ -74,7 +98,10 @@ The run without the path was overloaded, and so batched more, and answered fewer
 | `row-skips-a-gap` | Promise 2 | 3 |
 | `row-outlives-its-cruise` | The assertion in the fold | 3 |
 
-All of replication's scenarios that play whole clusters passed with the path on. `tests/cruising` keeps four files of them, and has nine of its own.
+Eight seeds in nine have it on. Of 1,880 fresh seeds after the fix below, one failed, in the spreading of players: 20 s after the storm a world's voters had 2, 1 and 0. Its cause was not found, and it has not been shown to be apart from this path.
+The fault test broke no promise in one run of 75 s. A cluster that has the switch off on only some nodes has not been tried, and nor has one with real nodes of the last release.
+
+All of replication's scenarios that play whole clusters passed with the path on. `tests/cruising` keeps five files of them, and has nine of its own.
 
 ## What failed, and wrong guesses
 
@@ -82,5 +109,5 @@ All of replication's scenarios that play whole clusters passed with the path on.
   The check for a stalled disk read another. Both were harmless, as a read must be, but they left nothing to go wrong. Neither reads a copy now unless it must. A new read at each poll would show as that bug's escape.
 - **Three planted bugs could not be caught, and were taken out.** A row that takes any epoch also checks the sender's life and each entry's epoch. A message that overtakes an item is made up for by a heartbeat.
   A row beside an unapplied configuration does harm only with damage to the log as well, so a scenario checks that condition directly.
-- **A step that looks free is not.** The first build was expected to take 15 µs an entry, by counting instructions. Finding the log's last entry alone took 4 µs an action, since it is three pointers away and a pass begins with a cold cache.
+- **A step that looks free is not.** Finding the log's last entry alone took 4 µs an action, since it is three pointers away and a pass begins with a cold cache.
   So the log keeps its end beside its base. And each review had the crate copy every newly committed entry into a `Ready`, only to look for configurations. The log now knows where its last one is.
