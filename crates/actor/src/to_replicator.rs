@@ -147,7 +147,9 @@ pub struct Progress {
     pub era: u64,
     pub time: Guarded<Timestamp>,
     pub next_timer: Option<Timestamp>,
-    /// The same for background timers, which that leaves out.
+    /// How long after that it may fire, on a node that is batching.
+    pub timer_slack: std::time::Duration,
+    /// The next of the background timers, which `next_timer` leaves out.
     pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
     pub service_marks: u64,

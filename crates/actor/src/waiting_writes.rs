@@ -2,13 +2,15 @@
 
 use reprise_metrics::Count;
 
-use crate::GatewayId;
+use crate::{GatewayId, Pressure};
 
 /// A count for each gateway, which only that gateway sets. The others may read it a moment late.
 pub struct WaitingWrites {
     counts: Vec<Count>,
     /// Only the replicator sets this.
     is_batching: Count,
+    /// In percent. Only the shell sets this.
+    pressure: Count,
 }
 
 impl WaitingWrites {
@@ -17,6 +19,7 @@ impl WaitingWrites {
         Self {
             counts: (0..gateways).map(|_| Count::default()).collect(),
             is_batching: Count::default(),
+            pressure: Count::default(),
         }
     }
 
@@ -28,6 +31,16 @@ impl WaitingWrites {
     /// Replaces that.
     pub fn set_batching(&self, is_batching: bool) {
         self.is_batching.set(is_batching.into());
+    }
+
+    /// How short of processor time the node is. One that is not batching has too few worlds to gain by waiting.
+    pub fn pressure(&self) -> Pressure {
+        Pressure::from_percent(self.pressure.get() * self.is_batching.get())
+    }
+
+    /// Replaces that.
+    pub fn set_pressure(&self, pressure: Pressure) {
+        self.pressure.set(pressure.percent());
     }
 
     /// Replaces one gateway's count.

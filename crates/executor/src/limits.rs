@@ -17,6 +17,10 @@ pub(crate) const HANDOVER_BYTES: usize = 128;
 /// The events that an executor takes at a time from those that it has held back.
 pub(crate) const HELD_EVENTS_AT_ONCE: usize = 8;
 
+/// On a node that is batching, a timer may fire late by one part in this many of its delay, up to a bound.
+pub(crate) const TIMER_SLACK_DIVISOR: u32 = 16;
+pub(crate) const MAX_TIMER_SLACK: Duration = Duration::from_millis(40);
+
 /// What replaying one transaction is taken to cost, unless it was a costly one.
 pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
 /// The rounds of hash checks that a late attestation can still count in.

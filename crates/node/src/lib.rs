@@ -43,6 +43,7 @@ use reprise_types::BootId;
 use reprise_wal::{Folder, Recovered};
 
 pub use outside::parcel_posted;
+pub use reprise_actor::Pressure;
 pub use pass::{PASS_INTERVAL, Pass};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{

@@ -117,6 +117,8 @@ pub(crate) const LEAST_BACKGROUND_HEADROOM: f64 = 0.01;
 /// Otherwise its share grows by this factor in each period. It starts again after a rest of this long.
 pub(crate) const HEADROOM_GROWTH: f64 = 1.06;
 pub(crate) const HEADROOM_MEMORY: Duration = Duration::from_secs(5);
+/// Under full pressure, a world of a node that is batching logs its calls at most this often.
+pub(crate) const LONGEST_ENTRY_GAP: Duration = Duration::from_millis(8);
 /// Timers that keep up are fired together, at most this often, since each tick is an entry of the log.
 pub(crate) const TICK_GAP: Duration = Duration::from_millis(1);
 /// The time that one kind of timer may save up, and that it may owe.
@@ -186,6 +188,8 @@ pub(crate) const SPOOL_SENDING_JOBS: usize = 4;
 pub(crate) const SPOOL_DIRECTORY_WAIT: Duration = Duration::from_secs(10);
 /// A larger world than this is audited less often, so that its audits take no larger a share of a core.
 pub(crate) const PROMPTLY_AUDITED_BYTES: u64 = 1 << 30;
+/// A pass over this much takes well under a second.
+pub(crate) const QUICKLY_AUDITED_BYTES: u64 = 64 << 20;
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The files of evidence that a copy keeps.

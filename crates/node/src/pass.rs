@@ -2,6 +2,7 @@
 //!
 //! A *pass* gives a turn to the replicator, the gateways and the small worlds that share a thread. While the node is
 //! [batching](crate::host::activity), the shard then rests, so that whatever comes meanwhile shares the next pass.
+//! A pass has a cost of its own, and begins with cold caches. So the fuller the node is, the fewer it makes.
 
 use std::time::Duration;
 
@@ -10,9 +11,11 @@ use reprise_types::Moment;
 
 /// While a node is batching, each shard begins a pass at most this often.
 pub const PASS_INTERVAL: Duration = Duration::from_micros(1500);
-/// The time that a pass gives to its worlds' turns.
+/// That grows to this with the node's [`Pressure`](reprise_actor::Pressure). A reply waits for about three passes.
+const LONGEST_PASS_INTERVAL: Duration = Duration::from_micros(4500);
+/// The time that the shortest pass gives to its worlds' turns.
 const TURNS_PER_PASS: Duration = Duration::from_micros(2500);
-/// While a node is batching, the least time that a pass may give to writes before it looks for calls again.
+/// While a node is batching, the least time that it may give to writes before it looks for calls again.
 const WRITES_PER_PASS: Duration = Duration::from_micros(1200);
 
 /// One pass of one shard.
@@ -20,6 +23,8 @@ const WRITES_PER_PASS: Duration = Duration::from_micros(1200);
 pub struct Pass {
     began_at: Moment,
     is_paced: bool,
+    /// How much longer it is than the shortest.
+    extension: Duration,
 }
 
 impl Pass {
@@ -28,24 +33,35 @@ impl Pass {
         Self {
             began_at: now,
             is_paced: node.is_batching() && !has_core,
+            extension: Self::extension_on(node) * u32::from(!has_core),
         }
+    }
+
+    /// How much longer than the shortest a node's passes are.
+    pub fn extension_on(node: &WaitingWrites) -> Duration {
+        node.pressure().between(PASS_INTERVAL, LONGEST_PASS_INTERVAL) - PASS_INTERVAL
+    }
+
+    /// What an allowance for the shortest pass comes to in this one, which has more to do.
+    pub fn scale(self, allowance: Duration) -> Duration {
+        allowance + allowance.mul_f64(self.extension.div_duration_f64(PASS_INTERVAL))
     }
 
     /// For worlds' turns that begin now: when those that are left go to other threads.
     pub fn turns_end_at(self, now: Moment) -> Moment {
-        now + TURNS_PER_PASS
+        now + self.scale(TURNS_PER_PASS)
     }
 
     /// For writes to clients that begin now: when those that are left wait for the next pass. More fall due in a
     /// longer pass, so they may take as long as the rest of it has.
     pub fn writes_end_at(self, now: Moment) -> Moment {
-        let allowed = now.since(self.began_at).max(WRITES_PER_PASS);
+        let allowed = now.since(self.began_at).max(self.scale(WRITES_PER_PASS));
         now + allowed * u32::from(self.is_paced)
     }
 
     /// The earliest that the next begins, if this one leaves nothing undone.
     pub fn next_at(self) -> Moment {
-        self.began_at + PASS_INTERVAL * u32::from(self.is_paced)
+        self.began_at + (PASS_INTERVAL + self.extension) * u32::from(self.is_paced)
     }
 }
 
@@ -66,6 +82,19 @@ mod tests {
         assert!(pass(true, false).next_at() > START);
         assert_eq!(pass(true, true).next_at(), START);
         assert_eq!(pass(false, false).next_at(), START);
+    }
+
+    #[test]
+    fn pressure_lengthens_the_passes_of_a_node_that_batches_and_no_other() {
+        let node = WaitingWrites::new(1);
+        node.set_pressure(reprise_actor::Pressure::from_percent(100));
+        assert_eq!(Pass::begin(START, &node, false).next_at(), START);
+
+        node.set_batching(true);
+        let long = Pass::begin(START, &node, false);
+        assert_eq!(long.next_at(), START + LONGEST_PASS_INTERVAL);
+        assert!(long.turns_end_at(START) > long.next_at());
+        assert_eq!(Pass::begin(START, &node, true).next_at(), START);
     }
 
     #[test]

@@ -246,6 +246,9 @@ pub(crate) const GATEWAY_LOTS: usize = 12;
 pub(crate) const WORLD_HOMES: usize = 4096;
 /// How often a shard considers whether to split, or to join another.
 pub(crate) const SHARD_REVIEW: Duration = Duration::from_millis(100);
+/// About how far back a shard's load counts towards its node's pressure. Longer passes lower that load, so it must
+/// change slowly, or it would swing.
+pub(crate) const PRESSURE_MEMORY: Duration = Duration::from_millis(500);
 /// The share of a core that a shard is filled to, and at which it splits, while its node is batching...
 pub(crate) const BATCHING_SHARD_LOAD: (f64, f64) = (0.6, 0.8);
 /// ...and while it is not.

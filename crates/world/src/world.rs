@@ -292,6 +292,11 @@ impl World {
             .min()
     }
 
+    /// The least time from now until one of the ordinary timers that these changes have written is due.
+    pub fn shortest_timer_delay(&self, changes: &[reprise_store::Change]) -> Option<std::time::Duration> {
+        Some(self.game.first_due_among(changes)?.since(self.time()))
+    }
+
     /// Whether some player without a connection has yet to be seen to leave.
     pub fn has_departures(&self) -> bool {
         self.sessions.next_departure().is_some()

@@ -40,6 +40,8 @@ use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 2;
+/// Up to this many, there is one for each core. Small worlds run beside their gateways, and are most of a fleet's work.
+const FEW_GATEWAYS: usize = 4;
 /// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
 const MANY_GATEWAYS: usize = 8;
 
@@ -145,7 +147,7 @@ struct Node {
     /// at most this many. Give every node the same [default: 300]
     #[arg(long, value_name = "PLAYERS", env = "REPRISE_GATHERED_PLAYERS")]
     gathered_players: Option<u16>,
-    /// The most threads that serve clients [default: one for every two to four cores]
+    /// The most threads that serve clients [default: one for every one to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
     /// The threads that a busy world may use to keep views up to date, at most one for each gateway
@@ -355,7 +357,7 @@ impl Node {
 
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: NodeSecrets) -> Result<Config> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let gateways = cores.div_ceil(CORES_PER_GATEWAY);
+        let gateways = (cores.div_ceil(CORES_PER_GATEWAY)).max(cores.min(FEW_GATEWAYS));
         let gateways =
             u8::try_from(gateways.min(MANY_GATEWAYS).max(gateways / 2)).unwrap_or(u8::MAX);
         let gateways = self.gateways.unwrap_or(gateways);

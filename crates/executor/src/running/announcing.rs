@@ -69,6 +69,7 @@ impl Running {
             era: self.world.era(),
             time: Guarded::new(self.world.time()),
             next_timer: self.world.next_ordinary_timer(),
+            timer_slack: self.timer_slack.get(),
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),
             service_marks: self.world.service_marks(),

@@ -8,6 +8,7 @@ mod handover;
 mod revisions;
 mod serving;
 mod snapshots;
+mod timer_slack;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -30,6 +31,7 @@ use reprise_world::{Frozen, GuestBytes, Output, World};
 
 use self::catalog_versions::is_step_of_upgrade;
 use self::handover::Handover;
+use self::timer_slack::TimerSlack;
 use super::candidates::Candidates;
 use super::checks::{Checks, HashQuorum};
 use super::timings::{Summing, apply_timed};
@@ -58,6 +60,7 @@ pub(super) struct Running {
     /// When the last turn ended. Entries that were handed over before that have found it behind.
     rested_at: Option<Moment>,
     effort: Effort,
+    timer_slack: TimerSlack,
     checks: Checks,
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
@@ -113,6 +116,7 @@ impl Running {
         let meter = process.metrics.meter(id);
         Self {
             logs_since: world.position(),
+            timer_slack: TimerSlack::new(world.time()),
             world: *world,
             applied: Label {
                 world: id,
@@ -297,8 +301,15 @@ impl Running {
                 .plan
                 .take()
                 .filter(|_| is_step_of_upgrade(&batch));
+            self.timer_slack = TimerSlack::new(self.world.time());
             self.replan(plan, effects)?;
         } else {
+            // A world that has a node to itself would pay for looking, and gain nothing.
+            let delay = match self.process.waiting_writes.is_batching() {
+                true => self.world.shortest_timer_delay(&self.output.changes[changes..]),
+                false => Some(std::time::Duration::ZERO),
+            };
+            self.timer_slack.on_entry(self.world.time(), delay);
             let events = self.output.events[events..].iter().map(|event| Event {
                 table: event.table,
                 row: &event.row,

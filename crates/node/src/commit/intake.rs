@@ -13,19 +13,19 @@ use reprise_actor::{Progress, Proposal, Tuning};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, WorldId, wire};
+use reprise_types::{LogIndex, Moment, NodeId, WorldId, wire};
 
+use super::company::Company;
 use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
 use super::in_flight_inputs::InFlightInputs;
 use super::issued_tokens::UncheckedInputs;
 use super::pace::Pace;
 use super::scheduling::{Ready, Scheduling};
-use super::standby::Company;
 use crate::commit::scheduler::Grant;
 use crate::host::context::Context;
 use crate::limits::{
-    CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES, MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
+    CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES, FULL_BATCH_INPUTS, MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
 };
 use crate::peers::message::Message;
 use crate::peers::reports::Mark;
@@ -42,7 +42,7 @@ pub(crate) struct Intake {
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
     pace: Pace,
-    company: Company,
+    pub(super) company: Company,
 }
 
 impl Intake {
@@ -97,11 +97,43 @@ impl Intake {
         delivery: &Delivery,
         context: &mut Context<'_>,
     ) {
+        self.submit_behind(None, group, delivery, context);
+    }
+
+    /// Whether the primary would log some inputs now, so that a tick could ride with them.
+    pub(super) fn has_due_inputs(&self, context: &Context<'_>) -> bool {
+        self.has_inputs() && self.gap_ends_at(context) <= context.now()
+    }
+
+    fn gap_ends_at(&self, context: &Context<'_>) -> Moment {
+        match self.inputs.len() < FULL_BATCH_INPUTS {
+            true => self.company.gap_ends_at(context),
+            false => Moment(0),
+        }
+    }
+
+    /// With a tick, all that is waiting is logged at once, behind it. Returns the entry that begins with the tick.
+    pub(super) fn submit_behind(
+        &mut self,
+        tick: Option<Input>,
+        group: &mut Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> Option<LogIndex> {
         (self.in_flight).review(group.epoch(), delivery.progress().index, context.now());
         let Some(primary) = group.primary() else {
-            return self.clear();
+            self.clear();
+            return None;
         };
-        self.pass_on(primary, group, delivery, context);
+        let mut entry = None;
+        if self.is_ready(tick.is_some(), group, delivery, context) {
+            self.company.on_batch(context.now());
+            self.in_flight.drop_repeats(&mut self.inputs);
+            match group.is_primary() {
+                true => entry = self.log(tick, group, delivery, context),
+                false => self.forward(primary, context),
+            }
+        }
         if self.has_batch && self.inputs.is_empty() {
             self.has_batch = false;
             (self.in_flight).on_batch(group.is_primary().then(|| group.last_index()));
@@ -113,15 +145,17 @@ impl Intake {
         } else if self.inputs.is_empty() {
             self.in_flight.answer(group.last_index(), context);
         }
+        entry
     }
 
-    fn pass_on(
+    /// Whether to make a batch now.
+    fn is_ready(
         &mut self,
-        primary: NodeId,
-        group: &mut Group,
+        has_tick: bool,
+        group: &Group,
         delivery: &Delivery,
         context: &mut Context<'_>,
-    ) {
+    ) -> bool {
         (self.scheduling).take_if(|it| !group.is_primary() || it.epoch != group.epoch());
         if self.scheduling.is_none() {
             self.unchecked.clear();
@@ -130,24 +164,34 @@ impl Intake {
         if !self.unchecked.is_empty() {
             self.unchecked.release(&mut self.inputs, context);
         }
-        let is_handing_over = group.is_primary() && !group.takes_entries();
-        let is_idle = self.inputs.is_empty()
-            && self.deferred.is_empty()
-            && self
-                .scheduling
-                .as_ref()
-                .is_none_or(|it| it.scheduler.is_idle())
-            && (self.checks.is_empty()
-                || (self.company).is_awaited(&self.checks, group, delivery, context));
-        if is_idle || is_handing_over || !self.is_due(context) {
-            return;
+        if group.is_primary() && !group.takes_entries() {
+            return false;
         }
-        self.company = Company::default();
+        if has_tick {
+            return true;
+        }
+        let has_work = self.has_inputs()
+            || !self.deferred.is_empty()
+            || (self.scheduling.as_ref()).is_some_and(|it| !it.scheduler.is_idle());
+        if !has_work && self.checks.is_empty() {
+            return false;
+        }
+        if self.company.is_sought(group, delivery.progress(), context) {
+            let do_checks_wait = self.checks.is_empty() || self.company.is_awaited_by(&self.checks, context);
+            if do_checks_wait && !has_work {
+                return false;
+            }
+            // The scheduler's own queue has waited already, and must keep the thread fed.
+            let is_only_inputs = self.scheduling.as_ref().is_none_or(|it| it.scheduler.is_idle());
+            if do_checks_wait && is_only_inputs && !context.has_come(self.gap_ends_at(context)) {
+                reached("node: calls wait for each other on a node under pressure");
+                return false;
+            }
+        }
+        self.is_due(context)
+    }
 
-        self.in_flight.drop_repeats(&mut self.inputs);
-        if group.is_primary() {
-            return self.log(group, delivery, context);
-        }
+    fn forward(&mut self, primary: NodeId, context: &mut Context<'_>) {
         let marks = self.inputs.iter().filter_map(Mark::of);
         marks.for_each(|mark| self.in_flight.on_forwarded(mark));
         while !self.is_empty() {
@@ -158,10 +202,18 @@ impl Intake {
         }
     }
 
-    fn log(&mut self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) {
+    /// Returns the first entry that it has made, unless there was no room for that.
+    fn log(
+        &mut self,
+        tick: Option<Input>,
+        group: &mut Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> Option<LogIndex> {
         let scheduling =
             (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), context));
-        let mut ready = VecDeque::<Ready>::with_capacity(self.inputs.len());
+        let mut ready = VecDeque::<Ready>::with_capacity(self.inputs.len() + 1);
+        ready.extend(tick.map(|it| (it.into(), None)));
         self.deferred.expire(context.tuning(), context.now());
         for input in self.inputs.drain(..) {
             let Some(input) = self.unchecked.check(input, context) else {
@@ -191,7 +243,7 @@ impl Intake {
         }
         scheduling.decide(&mut ready, delivery, context);
 
-        let mut has_room = true;
+        let (mut has_room, mut first) = (true, None);
         loop {
             if ready.is_empty() {
                 // The entry's head is allowed for, generously.
@@ -207,6 +259,7 @@ impl Intake {
             let checks = std::mem::take(&mut self.checks);
             let entry = stamp_encoded((grants.len(), &inputs), checks, context);
             has_room = has_room && group.propose(entry);
+            first = first.or(has_room.then(|| group.last_index()));
             scheduling.on_proposed(grants, has_room.then(|| group.last_index()), context.now());
             for mark in marks {
                 self.in_flight.on_proposed(mark, group.last_index());
@@ -216,6 +269,7 @@ impl Intake {
             reached("node: the primary has no room for inputs");
             context.wake_after(context.tuning().peer_retry);
         }
+        first
     }
 
     /// Whether the gap since the last batch has passed. If so, the next gap begins.

@@ -6,7 +6,8 @@
 pub(crate) mod apply_lag;
 pub(crate) mod beginning;
 pub(crate) mod cap;
-pub(crate) mod deferred_inputs;
+pub(crate) mod company;
+mod deferred_inputs;
 pub(crate) mod delivery;
 pub(crate) mod in_flight_inputs;
 pub(crate) mod intake;

@@ -2,8 +2,9 @@
 //!
 //! Such a replica is on *standby*. It flushes and acknowledges each entry at once, as ever. But its primary
 //! sends it no message only to tell of a commit, and it runs what is committed only when an urgent entry comes.
-//! A hash check is one, and a world that is changing logs one in each `Tuning::check_interval`. So a standby
-//! replica is at most about that far behind, and a copy that has gone wrong is found as soon as ever.
+//! A round of hash checks is one, and a change is followed by one within `Tuning::check_interval`. So is an attestation
+//! that differs from the replica's own. So a standby replica is at most about that far behind, and a copy that has gone
+//! wrong is found as soon as ever.
 //! An outbox waits only for a hash check, which its primary starts at once, so it is not held up either.
 //!
 //! No answer depends on this. Whoever asks a copy for anything ends its standby, and would otherwise only wait.
@@ -11,7 +12,7 @@
 use std::time::Duration;
 
 use reprise_replication::Group;
-use reprise_types::input::{Batch, Check};
+use reprise_types::input::{Attestation, Batch, Check};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId, WorldId};
 use reprise_wal::Entry;
@@ -56,7 +57,7 @@ impl Standby {
         context: &mut Context<'_>,
     ) -> bool {
         let is_calm = is_serving && self.is_calm(delivery, context);
-        self.search(group, is_calm);
+        self.search(group, is_calm, delivery.progress().checks.owed.as_ref());
         let own = context.config().node;
         let has_players = |is_counted: &dyn Fn(NodeId) -> bool| {
             let mut processes = delivery.progress().processes.iter();
@@ -71,7 +72,7 @@ impl Standby {
             // Rounds may overlap, so one may be committed though the last urgent entry is not.
             && delivery.delivered() >= self.urgent
             && !has_players(&|it| it == own);
-        let due = (self.replay_at).unwrap_or(context.now() + context.tuning().check_interval);
+        let due = (self.replay_at).unwrap_or(context.now() + context.tuning().check_interval * 2);
         self.replay_at = (may_wait && !context.has_come(due)).then_some(due);
         if self.replay_at.is_some() {
             reached("node: a standby replica leaves entries for later");
@@ -98,13 +99,14 @@ impl Standby {
     }
 
     /// Entries that come while the world is not calm are all taken for urgent, unread.
-    fn search(&mut self, group: &Group, is_calm: bool) {
+    fn search(&mut self, group: &Group, is_calm: bool, own: Option<&Attestation>) {
+        let own = (!group.is_primary()).then_some(own);
         let (log, last) = (group.log(), group.log().last().index);
         let after = std::mem::replace(&mut self.searched, last).clamp(log.base().index, last);
         let entries = log.between(after, last, usize::MAX).zip(after.0 + 1..);
         let found = match is_calm {
             true => entries
-                .filter(|it| is_urgent(it.0))
+                .filter(|it| is_urgent(it.0, own))
                 .last()
                 .map(|it| LogIndex(it.1)),
             false => Some(last),
@@ -113,42 +115,15 @@ impl Standby {
     }
 }
 
-/// Has attestations wait a little for an entry that is needed anyway, while the node is batching.
-#[derive(Default)]
-pub(crate) struct Company {
-    awaited_until: Option<Moment>,
-}
-
-impl Company {
-    /// Whether these checks, which no input is waiting beside, should not be logged yet.
-    pub(crate) fn is_awaited(
-        &mut self,
-        checks: &[Check],
-        group: &Group,
-        delivery: &Delivery,
-        context: &mut Context<'_>,
-    ) -> bool {
-        let progress = delivery.progress();
-        let may_wait = context.shard.activity.is_batching()
-            && group.is_primary()
-            && context.world != WorldId::DIRECTORY
-            && progress.outside.news() == 0
-            && !progress.checks.is_disputed
-            && checks.iter().all(is_routine);
-        let latest = context.now() + context.tuning().peer_retry;
-        let waits = may_wait && !context.has_come(*self.awaited_until.get_or_insert(latest));
-        if waits {
-            reached("node: an attestation waits for company");
-        }
-        waits
-    }
-}
-
-fn is_routine(check: &Check) -> bool {
-    matches!(check, Check::Attest(_))
-}
-
-fn is_urgent(entry: &Entry) -> bool {
+/// A replica gives its `own` word on the latest round, if it has yet to see that in the log.
+fn is_urgent(entry: &Entry, own: Option<Option<&Attestation>>) -> bool {
+    let is_routine = |check: &Check| match (check, own) {
+        (Check::Attest(_), None) => true,
+        (Check::Attest(theirs), Some(own)) => own.is_some_and(|it| {
+            (it.round, it.state, it.receipts) == (theirs.round, theirs.state, theirs.receipts)
+        }),
+        _ => false,
+    };
     !(1..=MAX_DEFERRED_BYTES).contains(&entry.data.len())
         || !Batch::peek_checks(&entry.data).iter().all(is_routine)
 }

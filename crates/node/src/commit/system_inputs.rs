@@ -10,6 +10,7 @@ use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
+use super::company::Company;
 use super::delivery::Delivery;
 use super::intake::{Intake, stamp};
 use super::prompt_rounds::PromptRounds;
@@ -30,6 +31,8 @@ pub(crate) struct SystemInputs {
     rounds: Retry,
     /// Where the world was when this copy last asked for a round.
     round_at: Option<Position>,
+    /// When the primary first saw a change that no round covers, while rounds wait for company.
+    changed_at: Option<Moment>,
     prompt_rounds: PromptRounds,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
@@ -57,16 +60,16 @@ impl SystemInputs {
         let is_prompt =
             self.prompt_rounds
                 .is_due(group, progress, intake.has_inputs(), context.now());
-        let round =
-            (is_prompt || self.is_round_due(group, progress, context)).then_some(Check::Round);
+        let is_due = is_prompt || self.is_round_due(group, progress, &mut intake.company, context);
+        let round = is_due.then_some(Check::Round);
         let checks = round
             .into_iter()
-            .chain(self.attestation(progress, group.commit(), context));
+            .chain(self.attestation(progress, group, context));
         let checks = checks.chain(self.prompt_rounds.attestations(progress, group.commit()));
         intake.add(Vec::new(), checks.collect());
 
         if group.is_primary() && !progress.checks.is_disputed {
-            self.lead(group, progress, context);
+            self.lead(group, delivery, intake, context);
         }
         self.ticks.take_if(|_| !group.is_primary());
         Upgrade::advance(&mut self.upgrade, progress, (group, intake), context);
@@ -109,6 +112,7 @@ impl SystemInputs {
         &mut self,
         group: &Group,
         progress: &Progress,
+        company: &mut Company,
         context: &mut Context<'_>,
     ) -> bool {
         let is_wanted = match progress.checks.checked {
@@ -128,17 +132,42 @@ impl SystemInputs {
         if context.world == WorldId::DIRECTORY && is_wanted && is_settled {
             self.rounds.reset();
         }
-        let is_due = is_wanted && self.rounds.fire(interval, context);
+        let has_last_run = progress.checks.checked >= self.round_at.max(Some(Position(0)));
+        let changed_at = self.changed_at.take().unwrap_or(context.now());
+        let is_due = match is_wanted && has_last_run && company.is_sought(group, progress, context) {
+            true => self.is_round_ready_to_ride(changed_at, interval, company, context),
+            false => is_wanted && self.rounds.fire(interval, context),
+        };
         if is_due {
             self.round_at = Some(progress.position);
         }
         is_due
     }
 
+    /// A change is judged no later than if its round had an entry of its own: within the interval, and the wait of
+    /// an attestation. The round is due a little before the interval ends, to leave time for its commit.
+    fn is_round_ready_to_ride(
+        &mut self,
+        changed_at: Moment,
+        interval: Duration,
+        company: &mut Company,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let least = context.tuning().peer_retry;
+        let due = changed_at + (interval - least / 2);
+        let is_near = context.now() + company.lead_time(interval) >= due;
+        let is_ready = (is_near || context.has_come(due)) && self.rounds.fire(least, context);
+        match is_ready {
+            true => company.on_round(due, changed_at + interval + least),
+            false => self.changed_at = Some(changed_at),
+        }
+        is_ready
+    }
+
     fn attestation(
         &mut self,
         progress: &Progress,
-        commit: LogIndex,
+        group: &Group,
         context: &mut Context<'_>,
     ) -> Option<Check> {
         // Every node replays the directory, and its log must not grow with each of them.
@@ -146,21 +175,21 @@ impl SystemInputs {
         let owed = progress.checks.owed.as_ref().filter(|_| is_heard)?;
         // A copy that is replaying passes many rounds, and only its latest matters.
         let is_new = owed.round != self.attested.0;
-        let wait = if is_new {
-            context.tuning().peer_retry
-        } else {
-            context.tuning().input_retry
-        };
-        let is_awaited = is_new && context.world == WorldId::DIRECTORY && progress.index >= commit;
+        // The last one may be among the entries that a standby replica has left for later, or wait for company.
+        let may_be_logged = context.shard.activity.is_batching() && context.world != WorldId::DIRECTORY && !progress.checks.is_disputed;
+        let retry = context.tuning().input_retry * if may_be_logged { 3 } else { 1 };
+        let wait = if is_new { context.tuning().peer_retry } else { retry };
+        let is_awaited = is_new && context.world == WorldId::DIRECTORY && progress.index >= group.commit();
         if !is_awaited && !context.has_come(self.attested.1 + wait) {
             return None;
         }
         self.attested = (owed.round, context.now());
-        context.wake_after(context.tuning().input_retry);
+        context.wake_after(retry);
         Some(Check::Attest(owed.clone()))
     }
 
-    fn lead(&mut self, group: &mut Group, progress: &Progress, context: &mut Context<'_>) {
+    fn lead(&mut self, group: &mut Group, delivery: &Delivery, intake: &mut Intake, context: &mut Context<'_>) {
+        let progress = delivery.progress();
         if self.logged.0 != group.epoch() {
             self.logged = (group.epoch(), group.last_index());
             self.reign_began = context.now();
@@ -200,7 +229,7 @@ impl SystemInputs {
         }
 
         let ticks = self.ticks.get_or_insert_with(|| Ticks::new(context.now()));
-        ticks.propose(group, &self.ticker, progress, context);
+        ticks.propose(group, &self.ticker, delivery, intake, context);
     }
 }
 

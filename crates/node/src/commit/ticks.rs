@@ -10,7 +10,8 @@ use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, Timestamp};
 
-use super::intake::stamp;
+use super::delivery::Delivery;
+use super::intake::{Intake, stamp};
 use super::time::{Ticker, has_come};
 use crate::commit::scheduler::{Headroom, TimerShare, time_taken};
 use crate::host::context::Context;
@@ -29,7 +30,7 @@ struct Kind {
     share: TimerShare,
     headroom: Headroom,
     logged_at: Moment,
-    /// Each tick that has not yet run is alone in its entry, which has about this time.
+    /// Each tick that has not yet run is the first input of its entry, which has about this time.
     logged: VecDeque<(LogIndex, Timestamp)>,
 }
 
@@ -51,20 +52,32 @@ impl Ticks {
         &mut self,
         group: &mut Group,
         ticker: &Ticker,
-        progress: &Progress,
+        delivery: &Delivery,
+        intake: &mut Intake,
         context: &mut Context<'_>,
     ) {
+        let progress = delivery.progress();
         // Ordinary timers that keep up are part of the game, and are never put off for the watchers' sake.
         self.ordinary.share.ceiling = match self.ordinary.share.has_backlog() {
             true => self.ordinary.headroom.share(context.now()),
             false => 1.0,
         };
         self.background.share.ceiling = self.background.headroom.share(context.now());
-        if let Some(tick) = ticker.due(progress, context) {
-            self.ordinary.propose(&tick, group, context);
+        let rides = !self.ordinary.share.has_backlog()
+            && intake.company.is_sought(group, progress, context);
+        let slack = match rides && !intake.has_due_inputs(context) {
+            true => progress.timer_slack,
+            false => Duration::ZERO,
+        };
+        if let Some(tick) = ticker.due(progress, slack, context) {
+            self.ordinary.propose(context, |context| match rides {
+                true => intake.submit_behind(Some(tick.clone()), group, delivery, context),
+                false => log_alone(&tick, group, context),
+            });
         }
         if (progress.next_background).is_some_and(|due| has_come(due, context)) {
-            (self.background).propose(&Input::BackgroundTick, group, context);
+            let log = |context: &mut Context<'_>| log_alone(&Input::BackgroundTick, group, context);
+            self.background.propose(context, log);
         }
     }
 
@@ -93,8 +106,18 @@ impl Ticks {
     }
 }
 
+fn log_alone(tick: &Input, group: &mut Group, context: &mut Context<'_>) -> Option<LogIndex> {
+    let entry = stamp(vec![tick.clone()], Vec::new(), context);
+    group.propose(entry).then(|| group.last_index())
+}
+
 impl Kind {
-    fn propose(&mut self, tick: &Input, group: &mut Group, context: &mut Context<'_>) {
+    /// `log` gives the entry that it has put a tick in, if it could.
+    fn propose(
+        &mut self,
+        context: &mut Context<'_>,
+        mut log: impl FnMut(&mut Context<'_>) -> Option<LogIndex>,
+    ) {
         loop {
             match self.share.wait(context.now()) {
                 Some(Duration::ZERO) => {}
@@ -109,12 +132,12 @@ impl Kind {
                 return;
             }
             let time = context.world_time();
-            if !group.propose(stamp(vec![tick.clone()], Vec::new(), context)) {
+            let Some(entry) = log(context) else {
                 return;
-            }
+            };
             self.share.admit();
             self.logged_at = context.now();
-            self.logged.push_back((group.last_index(), time));
+            self.logged.push_back((entry, time));
         }
     }
 

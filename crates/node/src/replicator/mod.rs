@@ -509,9 +509,11 @@ impl Replicator {
     }
 
     fn review_stutter(&mut self, now: Moment) {
-        let Host { peers, stutter, .. } = &mut self.host;
+        let Host { process, peers, stutter, .. } = &mut self.host;
         let was_outpaced = stutter.is_outpaced();
         if let Some(due) = peers.deadline().filter(|&it| it <= now) {
+            // A ping that waits out a longer rest is late by design, and on average by half of it.
+            let due = due + crate::Pass::extension_on(&process.waiting_writes) / 2;
             stutter.observe(due, now, || peers.any_is_steady());
         }
         if stutter.is_outpaced() != was_outpaced {

@@ -5,16 +5,18 @@
 //!
 //! Such a row is served until a pass finds it, so every copy that is awake is audited every few seconds. Whether it
 //! is being read cannot be told from here: a local query, or a look at the directory, never reaches the replicator.
+//! But a pass over a small copy needs little of the promised time. So on a node that is batching, such a copy waits
+//! one interval more while it has no players. If one comes meanwhile, the pass is due at once.
 
 use std::time::Duration;
 
 use reprise_actor::{Pending, Progress, ToExecutor};
-use reprise_types::Moment;
 use reprise_types::probe::planted;
+use reprise_types::{Moment, WorldId};
 use reprise_world::Audit;
 
 use crate::host::context::Context;
-use crate::limits::{AUDIT_STEP_BYTES, PROMPTLY_AUDITED_BYTES};
+use crate::limits::{AUDIT_STEP_BYTES, PROMPTLY_AUDITED_BYTES, QUICKLY_AUDITED_BYTES};
 
 #[derive(Default)]
 pub(super) struct Auditor {
@@ -48,7 +50,7 @@ impl Auditor {
             self.resume_at = Some(context.now() + context.jitter(interval / 2));
             self.restart_interval(context);
         }
-        let due = [self.resume_at, self.next_played_pass(progress)];
+        let due = [self.resume_at, self.next_played_pass(progress, context)];
         if !is_urgent && !context.has_come(due.into_iter().flatten().min()?) {
             return None;
         }
@@ -91,13 +93,20 @@ impl Auditor {
     }
 
     /// When the next pass is due, if none is under way.
-    fn next_played_pass(&self, progress: &Progress) -> Option<Moment> {
+    fn next_played_pass(&self, progress: &Progress, context: &Context<'_>) -> Option<Moment> {
         if !matches!(self.step, Step::Idle) || planted("audit-played-worlds-seldom") {
             return None;
         }
         let bytes = progress.bytes + progress.receipt_bytes;
         let scale = bytes.max(PROMPTLY_AUDITED_BYTES) as f64 / PROMPTLY_AUDITED_BYTES as f64;
-        Some(self.began_at + self.played_interval.mul_f64(scale))
+        let mut processes = progress.processes.iter();
+        let has_players = processes.any(|&(node, _, players)| node == context.config().node && players > 0);
+        let may_wait = context.shard.activity.is_batching()
+            && context.world != WorldId::DIRECTORY
+            && bytes <= QUICKLY_AUDITED_BYTES
+            && !has_players;
+        let respite = context.tuning().played_audit_interval * u32::from(may_wait);
+        Some(self.began_at + self.played_interval.mul_f64(scale) + respite)
     }
 }
 

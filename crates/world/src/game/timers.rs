@@ -107,6 +107,20 @@ impl Game {
             .min()
     }
 
+    /// When the first of the ordinary timers that these changes have written is due.
+    pub(crate) fn first_due_among(&self, changes: &[Change]) -> Option<Timestamp> {
+        let schema = self.tables().schema();
+        let due = |change: &Change| {
+            let table = schema.tables.get(usize::from(change.table.0))?;
+            let TableKind::Timers { reducer, due, .. } = table.kind else {
+                return None;
+            };
+            let row = (change.after.as_deref()).filter(|_| schema.reducer(reducer).trigger == Trigger::Timer)?;
+            Some(read(table, row, table.indexes[usize::from(due.0)].columns[0]))
+        };
+        changes.iter().filter_map(due).min()
+    }
+
     /// Each comes with its index of due times.
     pub(super) fn tables_with_timers_due(
         &self,

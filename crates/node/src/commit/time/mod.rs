@@ -67,11 +67,11 @@ impl Ticker {
         self.ages.mark(progress)
     }
 
-    /// The tick that the primary should log, if one is due.
-    pub(crate) fn due(&self, progress: &Progress, context: &mut Context<'_>) -> Option<Input> {
+    /// The tick that the primary should log, if one has been due for as long as `slack`.
+    pub(crate) fn due(&self, progress: &Progress, slack: Duration, context: &mut Context<'_>) -> Option<Input> {
         let is_timer_due = progress
             .next_timer
-            .is_some_and(|due| has_come(due, context));
+            .is_some_and(|due| has_come(due + slack, context));
         if planted("expire-by-calendar") {
             let time = context.world_time();
             let is_due = is_timer_due || progress.next_expiry.is_some_and(|it| it <= time);

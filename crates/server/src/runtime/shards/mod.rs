@@ -82,6 +82,8 @@ pub(crate) struct Shards {
     listed: Mutex<BTreeMap<usize, Listing>>,
     watchdog: Arc<Watchdog>,
     cores: Cores,
+    /// How many the process may run on.
+    core_count: usize,
     /// It says whether the node is batching.
     node: Arc<WaitingWrites>,
     on_failure: Box<dyn Fn(anyhow::Error) + Send + Sync>,
@@ -91,12 +93,20 @@ pub(crate) struct Shards {
 struct Listing {
     /// The share of a core that it takes, with its arrivals.
     load: f64,
+    /// The share of its time that it is awake, which includes its waits for a core.
+    awake: f64,
     /// The parts that other shards have handed to it.
     arrivals: Vec<Member>,
     inbox: Arc<dyn Inbox>,
 }
 
 impl Shards {
+    /// Whether small worlds that left one of so many shards would find a core. The log, the jobs and the replays of
+    /// a node that batches take one more. Without it they would take the same cores, and wake a thread for each turn.
+    fn has_core_to_spare(&self, shards: usize) -> bool {
+        !self.node.is_batching() || shards + 1 < self.core_count
+    }
+
     /// Runs the parts, of which the replicator is the first, until one fails or panics.
     pub(crate) fn start(
         parts: Vec<Box<dyn Part>>,
@@ -112,6 +122,7 @@ impl Shards {
             listed: Mutex::default(),
             watchdog: Watchdog::start()?,
             cores,
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
             node,
             on_failure: Box::new(on_failure),
         });

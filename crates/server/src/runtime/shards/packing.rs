@@ -21,6 +21,14 @@ impl Bounds {
         Self { fill_to, split_at }
     }
 
+    /// Whether a part with this load should take its worlds' turns, or `None` if it should go on as it is.
+    pub(super) fn room_for_turns(self, load: f64, may_shed: bool) -> Option<bool> {
+        match !may_shed || load < self.fill_to {
+            true => Some(true),
+            false => (load >= self.split_at).then_some(false),
+        }
+    }
+
     /// Packs parts into few groups, the heaviest first. A part that is over the bound by itself is alone.
     pub(super) fn pack<T>(self, mut parts: Vec<T>, load: impl Fn(&T) -> f64) -> Vec<Vec<T>> {
         parts.sort_by(|a, b| load(b).total_cmp(&load(a)));
@@ -49,6 +57,13 @@ mod tests {
     fn the_parts_of_a_busy_world_are_each_alone_and_the_idle_ones_share_a_thread() {
         let groups = pack(false, &[30, 0, 60, 0, 20, 1]);
         assert_eq!(groups, [vec![60], vec![30], vec![20], vec![1, 0, 0]]);
+    }
+
+    #[test]
+    fn a_full_part_keeps_its_worlds_when_no_core_is_left_for_them() {
+        let room = |may_shed| [0.5, 0.7, 0.9].map(|it| Bounds::of_node(true).room_for_turns(it, may_shed));
+        assert_eq!(room(true), [Some(true), None, Some(false)]);
+        assert_eq!(room(false), [Some(true); 3]);
     }
 
     #[test]

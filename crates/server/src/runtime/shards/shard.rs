@@ -7,13 +7,13 @@ use std::time::Duration;
 use std::{io, mem, thread};
 
 use anyhow::anyhow;
-use reprise_node::Pass;
+use reprise_node::{Pass, Pressure};
 use reprise_types::Moment;
 
 use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
-use crate::limits::{LEAST_AWAKE_SHARE, SHARD_OVERRUN, SHARD_REVIEW};
+use crate::limits::{LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW};
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Stage};
 use crate::runtime::pool::Pool;
@@ -35,6 +35,8 @@ pub(super) struct Shard {
     /// While the node is batching, the next pass does not begin before this.
     rest_until: Moment,
     has_core: bool,
+    /// How long one turn may last in the present pass.
+    pub(super) overrun: Duration,
     reviewed_at: Moment,
     /// Its thread's own clock then, or when that thread took it up.
     had_run: Duration,
@@ -53,6 +55,8 @@ pub(super) struct Member {
     used: Duration,
     /// The share of a core that it has lately taken.
     load: f64,
+    /// The share of the time that it has lately had its thread for, running or not.
+    awake: f64,
 }
 
 /// Why a thread no longer runs a shard.
@@ -72,6 +76,7 @@ impl Member {
             looked_at: Moment(0),
             used: Duration::ZERO,
             load: 0.0,
+            awake: 0.0,
         })
     }
 
@@ -92,6 +97,13 @@ impl Member {
         Ok(())
     }
 
+    /// One part cannot be split, so a full one sheds its worlds, if they have somewhere to go.
+    fn review_room(&self, bounds: Bounds, may_shed: bool) {
+        if let Some(has_room) = bounds.room_for_turns(self.load, may_shed) {
+            self.handle.inbox.set_room_for_turns(has_room);
+        }
+    }
+
     /// Counts the time since `now` as its own, and moves `now` on.
     fn charge(&mut self, now: &mut Moment) {
         let began_at = mem::replace(now, clock::steady());
@@ -104,6 +116,7 @@ impl Shard {
         members.sort_by_key(|it| it.number);
         let listing = Listing {
             load: members.iter().map(|it| it.load).sum(),
+            awake: members.iter().map(|it| it.awake).sum(),
             arrivals: Vec::new(),
             inbox: members[0].handle.inbox.clone(),
         };
@@ -114,6 +127,7 @@ impl Shard {
             turns: VecDeque::new(),
             rest_until: Moment(0),
             has_core: false,
+            overrun: SHARD_OVERRUN,
             reviewed_at: clock::steady(),
             had_run: Duration::ZERO,
         })
@@ -177,6 +191,7 @@ impl Shard {
     fn pass(mut self: Box<Self>, stand: &Stand, began_at: Moment) -> Result<Box<Self>, End> {
         let pass = Pass::begin(began_at, &self.shards.node, self.has_core);
         let mut now = began_at;
+        self.overrun = pass.scale(SHARD_OVERRUN);
         for place in (0..self.members.len()).rev() {
             let member = &self.members[place];
             if member.has_news || member.number == REPLICATOR && member.has_work(now) {
@@ -274,9 +289,11 @@ impl Shard {
         }
         let (shards, first) = (self.shards.clone(), self.members[0].number);
         let bounds = Bounds::of_node(shards.node.is_batching());
-        self.measure(bounds, now);
+        self.measure(now);
 
         let mut listed = shards.listed.lock();
+        let may_shed = shards.has_core_to_spare(listed.len());
+        (self.members.iter()).for_each(|it| it.review_room(bounds, may_shed));
         let mut own = listed.remove(&first).expect("every shard is listed");
         // A summons that has come since the look above is answered too. If it stayed with a part that joined
         // another shard, no one would take it, and that shard could never sleep.
@@ -284,6 +301,9 @@ impl Shard {
         self.members.append(&mut own.arrivals);
         self.members.sort_by_key(|it| it.number);
         own.load = self.members.iter().map(|it| it.load).sum();
+        own.awake = self.members.iter().map(|it| it.awake).sum();
+        let fullest = (listed.values().map(|it| it.awake)).fold(own.awake, f64::max);
+        shards.node.set_pressure(Pressure::of_shard(fullest));
 
         // Parts only ever join an earlier shard, so its first part stays its first.
         let mut earlier = listed.range_mut(..first).map(|(_, it)| it);
@@ -304,7 +324,7 @@ impl Shard {
     }
 
     /// A period counts for as much as all before it, or for less if it was cut short.
-    fn measure(&mut self, bounds: Bounds, now: Moment) {
+    fn measure(&mut self, now: Moment) {
         let period = now.since(mem::replace(&mut self.reviewed_at, now));
         let had_run = mem::replace(&mut self.had_run, thread_time());
         let awake: Duration = self.members.iter().map(|it| it.used).sum();
@@ -313,16 +333,11 @@ impl Shard {
             .saturating_sub(had_run)
             .div_duration_f64(awake.max(Duration::from_micros(1)));
         for member in &mut self.members {
+            member.awake = (member.used + PRESSURE_MEMORY.mul_f64(member.awake))
+                .div_duration_f64(period + PRESSURE_MEMORY);
             let used = mem::take(&mut member.used).mul_f64(running.clamp(LEAST_AWAKE_SHARE, 1.0));
             member.load =
                 (used + SHARD_REVIEW.mul_f64(member.load)).div_duration_f64(period + SHARD_REVIEW);
-            // One part cannot be split, so a full one sheds its worlds.
-            if !(bounds.fill_to..bounds.split_at).contains(&member.load) {
-                member
-                    .handle
-                    .inbox
-                    .set_room_for_turns(member.load < bounds.fill_to);
-            }
         }
     }
 }

@@ -80,7 +80,8 @@ impl Watchdog {
 impl Stand {
     /// Takes a turn, and returns the shard unless another thread has it by then.
     pub(super) fn set_down(&self, shard: Box<Shard>, turn: impl FnOnce()) -> Option<Box<Shard>> {
-        *self.shard.lock() = Some((shard, clock::steady() + SHARD_OVERRUN));
+        let limit = clock::steady() + shard.overrun;
+        *self.shard.lock() = Some((shard, limit));
         self.watchdog.note_turn();
         turn();
         self.shard.lock().take().map(|(shard, _)| shard)
