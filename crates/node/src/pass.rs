@@ -39,7 +39,9 @@ impl Pass {
 
     /// How much longer than the shortest a node's passes are.
     pub fn extension_on(node: &WaitingWrites) -> Duration {
-        node.pressure().between(PASS_INTERVAL, LONGEST_PASS_INTERVAL) - PASS_INTERVAL
+        node.pressure()
+            .between(PASS_INTERVAL, LONGEST_PASS_INTERVAL)
+            - PASS_INTERVAL
     }
 
     /// What an allowance for the shortest pass comes to in this one, which has more to do.

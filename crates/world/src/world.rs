@@ -293,7 +293,10 @@ impl World {
     }
 
     /// The least time from now until one of the ordinary timers that these changes have written is due.
-    pub fn shortest_timer_delay(&self, changes: &[reprise_store::Change]) -> Option<std::time::Duration> {
+    pub fn shortest_timer_delay(
+        &self,
+        changes: &[reprise_store::Change],
+    ) -> Option<std::time::Duration> {
         Some(self.game.first_due_among(changes)?.since(self.time()))
     }
 

@@ -61,6 +61,8 @@ pub(super) struct Running {
     rested_at: Option<Moment>,
     effort: Effort,
     timer_slack: TimerSlack,
+    /// How many it has run. A position cannot say, since it leaps.
+    pub transactions: u64,
     checks: Checks,
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
@@ -139,6 +141,7 @@ impl Running {
             unannounced_limit: FIRST_UNANNOUNCED,
             rested_at: None,
             effort: Effort::default(),
+            transactions: 0,
             checks,
             wanted_snapshot: None,
             handover: Handover::default(),
@@ -293,6 +296,7 @@ impl Running {
         } else {
             to.0 - from.0
         };
+        self.transactions += positions;
         self.effort.replay_us += positions * REPLAY_US_PER_POSITION;
 
         if std::mem::take(&mut self.output.published) {
@@ -306,7 +310,9 @@ impl Running {
         } else {
             // A world that has a node to itself would pay for looking, and gain nothing.
             let delay = match self.process.waiting_writes.is_batching() {
-                true => self.world.shortest_timer_delay(&self.output.changes[changes..]),
+                true => self
+                    .world
+                    .shortest_timer_delay(&self.output.changes[changes..]),
                 false => Some(std::time::Duration::ZERO),
             };
             self.timer_slack.on_entry(self.world.time(), delay);

@@ -76,7 +76,9 @@ impl Company {
         // While a round waits, any attestation is of an earlier one.
         let verdict_due = self.round_due.map_or(self.verdict_due, |_| now);
         let due = checks.iter().map(|check| match check {
-            Check::Attest(_) => *(self.attestations_due).get_or_insert(verdict_due.max(now + least)),
+            Check::Attest(_) => {
+                *(self.attestations_due).get_or_insert(verdict_due.max(now + least))
+            }
             Check::Round => self.round_due.unwrap_or(now),
             _ => now,
         });

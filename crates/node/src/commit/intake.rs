@@ -25,7 +25,8 @@ use super::scheduling::{Ready, Scheduling};
 use crate::commit::scheduler::Grant;
 use crate::host::context::Context;
 use crate::limits::{
-    CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES, FULL_BATCH_INPUTS, MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
+    CALL_ENVELOPE_BYTES, FULL_BATCH_INPUTS, LARGE_INPUT_BYTES, MAX_ENTRY_BUDGETS_US,
+    MAX_WAITING_INPUTS,
 };
 use crate::peers::message::Message;
 use crate::peers::reports::Mark;
@@ -177,12 +178,16 @@ impl Intake {
             return false;
         }
         if self.company.is_sought(group, delivery.progress(), context) {
-            let do_checks_wait = self.checks.is_empty() || self.company.is_awaited_by(&self.checks, context);
+            let do_checks_wait =
+                self.checks.is_empty() || self.company.is_awaited_by(&self.checks, context);
             if do_checks_wait && !has_work {
                 return false;
             }
             // The scheduler's own queue has waited already, and must keep the thread fed.
-            let is_only_inputs = self.scheduling.as_ref().is_none_or(|it| it.scheduler.is_idle());
+            let is_only_inputs = self
+                .scheduling
+                .as_ref()
+                .is_none_or(|it| it.scheduler.is_idle());
             if do_checks_wait && is_only_inputs && !context.has_come(self.gap_ends_at(context)) {
                 reached("node: calls wait for each other on a node under pressure");
                 return false;

@@ -134,7 +134,8 @@ impl SystemInputs {
         }
         let has_last_run = progress.checks.checked >= self.round_at.max(Some(Position(0)));
         let changed_at = self.changed_at.take().unwrap_or(context.now());
-        let is_due = match is_wanted && has_last_run && company.is_sought(group, progress, context) {
+        let is_due = match is_wanted && has_last_run && company.is_sought(group, progress, context)
+        {
             true => self.is_round_ready_to_ride(changed_at, interval, company, context),
             false => is_wanted && self.rounds.fire(interval, context),
         };
@@ -176,10 +177,17 @@ impl SystemInputs {
         // A copy that is replaying passes many rounds, and only its latest matters.
         let is_new = owed.round != self.attested.0;
         // The last one may be among the entries that a standby replica has left for later, or wait for company.
-        let may_be_logged = context.shard.activity.is_batching() && context.world != WorldId::DIRECTORY && !progress.checks.is_disputed;
+        let may_be_logged = context.shard.activity.is_batching()
+            && context.world != WorldId::DIRECTORY
+            && !progress.checks.is_disputed;
         let retry = context.tuning().input_retry * if may_be_logged { 3 } else { 1 };
-        let wait = if is_new { context.tuning().peer_retry } else { retry };
-        let is_awaited = is_new && context.world == WorldId::DIRECTORY && progress.index >= group.commit();
+        let wait = if is_new {
+            context.tuning().peer_retry
+        } else {
+            retry
+        };
+        let is_awaited =
+            is_new && context.world == WorldId::DIRECTORY && progress.index >= group.commit();
         if !is_awaited && !context.has_come(self.attested.1 + wait) {
             return None;
         }
@@ -188,7 +196,13 @@ impl SystemInputs {
         Some(Check::Attest(owed.clone()))
     }
 
-    fn lead(&mut self, group: &mut Group, delivery: &Delivery, intake: &mut Intake, context: &mut Context<'_>) {
+    fn lead(
+        &mut self,
+        group: &mut Group,
+        delivery: &Delivery,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
         let progress = delivery.progress();
         if self.logged.0 != group.epoch() {
             self.logged = (group.epoch(), group.last_index());

@@ -509,7 +509,12 @@ impl Replicator {
     }
 
     fn review_stutter(&mut self, now: Moment) {
-        let Host { process, peers, stutter, .. } = &mut self.host;
+        let Host {
+            process,
+            peers,
+            stutter,
+            ..
+        } = &mut self.host;
         let was_outpaced = stutter.is_outpaced();
         if let Some(due) = peers.deadline().filter(|&it| it <= now) {
             // A ping that waits out a longer rest is late by design, and on average by half of it.

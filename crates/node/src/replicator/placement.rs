@@ -17,6 +17,7 @@ use reprise_wal::{DeletedRun, RecordBody, WorldLog};
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
 use crate::fleet::FleetEvent;
+use crate::limits::RUNS_PER_DELETION;
 use crate::peers::message::{Body, Closure, Message};
 use crate::replicator::Replicator;
 
@@ -32,6 +33,8 @@ pub(crate) struct Placement {
     told: ChangeTracker,
     /// The copies that are new, or of whose worlds the directory said nothing. They are told whether or not it has changed.
     pub(crate) untold: BTreeSet<WorldId>,
+    /// Where to go on reading the directory's runs of deleted worlds.
+    next_run: WorldId,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Option<BTreeSet<WorldId>>>>,
@@ -90,8 +93,10 @@ impl Replicator {
                 .extend(listed.iter().map(|it| &it.world).chain(self.copies.keys()));
         }
         if is_all_news || news.is_some() {
-            news.into_iter()
-                .for_each(|news| self.host.agreed_directory = news);
+            if let Some(news) = news {
+                self.release_batches(&news);
+                self.host.agreed_directory = news;
+            }
             // A node that restarts while the directory is down must get back all that it has acted on.
             self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
             let mut changed = self
@@ -111,6 +116,20 @@ impl Replicator {
         if is_fresh {
             self.adopt_leftovers(now, effects);
         }
+    }
+
+    /// The nodes that must act on what has just been agreed do not wait for their batch of the directory's log.
+    fn release_batches(&mut self, agreed: &DirectorySnapshot) {
+        if self.directory_copy().primary() != Some(self.host.process.config.node)
+            || !self.shard.directory_batches.is_in_use()
+        {
+            return;
+        }
+        let old = &self.host.agreed_directory;
+        let nodes = directory::concerned_nodes(old.tables(), agreed.tables());
+        let nodes = nodes.filter(|_| old.revision() == agreed.revision());
+        let is_concerned = |node| nodes.as_ref().is_none_or(|it| it.contains(&node));
+        self.shard.directory_batches.on_agreed(is_concerned);
     }
 
     /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to
@@ -212,8 +231,15 @@ impl Replicator {
             return;
         };
         // The directory's runs take in the worlds that were never here, which would keep this node's apart.
-        let runs = directory::deletion_runs(tables).map(|it| (it.first, it.last));
-        for (first, last) in runs.chain(gone.iter().map(|it| (it.0, it.0))) {
+        // There may be as many as there are worlds, so each deletion takes its turn at a few.
+        let onwards = directory::deletion_runs_from(tables, self.placement.next_run);
+        let runs = onwards.chain(directory::deletion_runs(tables));
+        let runs = Vec::from_iter(
+            runs.take(RUNS_PER_DELETION * gone.len())
+                .map(|it| (it.first, it.last)),
+        );
+        self.placement.next_run = runs.last().map_or(WorldId::DIRECTORY, |it| it.1);
+        for (first, last) in runs.into_iter().chain(gone.iter().map(|it| (it.0, it.0))) {
             let run = DeletedRun {
                 first,
                 last: WorldId(last.0 + u64::from(planted("overrun-a-deletion"))),
@@ -253,6 +279,12 @@ impl Replicator {
     /// For the simulator: the position at which its copy of a world sleeps, if it does.
     pub fn asleep_at(&self, world: WorldId) -> Option<Position> {
         self.copies.get(&world)?.asleep_at()
+    }
+
+    /// For the simulator: whether `/v1/ready` would find every copy caught up.
+    pub fn is_ready(&self, now: Moment) -> bool {
+        let process = &self.host.process;
+        process.metrics.check_ready(&process.config, now).is_ok()
     }
 
     fn tell_copies(&mut self, worlds: &BTreeSet<WorldId>) {

@@ -100,7 +100,8 @@ impl Auditor {
         let bytes = progress.bytes + progress.receipt_bytes;
         let scale = bytes.max(PROMPTLY_AUDITED_BYTES) as f64 / PROMPTLY_AUDITED_BYTES as f64;
         let mut processes = progress.processes.iter();
-        let has_players = processes.any(|&(node, _, players)| node == context.config().node && players > 0);
+        let has_players =
+            processes.any(|&(node, _, players)| node == context.config().node && players > 0);
         let may_wait = context.shard.activity.is_batching()
             && context.world != WorldId::DIRECTORY
             && bytes <= QUICKLY_AUDITED_BYTES

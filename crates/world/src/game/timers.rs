@@ -115,8 +115,13 @@ impl Game {
             let TableKind::Timers { reducer, due, .. } = table.kind else {
                 return None;
             };
-            let row = (change.after.as_deref()).filter(|_| schema.reducer(reducer).trigger == Trigger::Timer)?;
-            Some(read(table, row, table.indexes[usize::from(due.0)].columns[0]))
+            let row = (change.after.as_deref())
+                .filter(|_| schema.reducer(reducer).trigger == Trigger::Timer)?;
+            Some(read(
+                table,
+                row,
+                table.indexes[usize::from(due.0)].columns[0],
+            ))
         };
         changes.iter().filter_map(due).min()
     }

@@ -57,7 +57,43 @@ namespace Reprise
         public long? ResumeFrom;
     }
 
-    internal enum NodeMessage { Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept }
+    internal enum NodeMessage
+    {
+        Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept,
+        Speaks, Probed, CutOff, Standing,
+    }
+
+    /// <summary>What is in force on a connection, for everything that the node sends after it.</summary>
+    internal sealed class Speaks
+    {
+        public int Minor;
+        public int Encoding;
+        public int Compression;
+        public ulong Node;
+
+        public static Speaks Read(Reader reader) =>
+            new Speaks { Minor = reader.Int(), Encoding = reader.Int(), Compression = reader.Int(), Node = reader.Uint() };
+    }
+
+    /// <summary>What a client that already has a connection needs, to decide whether to move to this one.</summary>
+    internal sealed class Standing
+    {
+        public bool IsRefusing;
+        /// <summary>The nodes that this one has lost touch with.</summary>
+        public IReadOnlyList<ulong> Unreachable = new ulong[0];
+
+        public static Standing Read(Reader reader) =>
+            new Standing { IsRefusing = reader.Bool(), Unreachable = reader.List(it => it.Uint()) };
+    }
+
+    internal sealed class Probed
+    {
+        public long Number;
+        /// <summary>The node's calendar, in microseconds since 1970.</summary>
+        public long Time;
+
+        public static Probed Read(Reader reader) => new Probed { Number = reader.Long(), Time = reader.Long() };
+    }
 
     /// <summary>What a swap that is not resumed spares the client.</summary>
     internal sealed class Kept

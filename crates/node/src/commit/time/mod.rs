@@ -68,7 +68,12 @@ impl Ticker {
     }
 
     /// The tick that the primary should log, if one has been due for as long as `slack`.
-    pub(crate) fn due(&self, progress: &Progress, slack: Duration, context: &mut Context<'_>) -> Option<Input> {
+    pub(crate) fn due(
+        &self,
+        progress: &Progress,
+        slack: Duration,
+        context: &mut Context<'_>,
+    ) -> Option<Input> {
         let is_timer_due = progress
             .next_timer
             .is_some_and(|due| has_come(due + slack, context));

@@ -61,7 +61,8 @@ mod tests {
 
     #[test]
     fn a_full_part_keeps_its_worlds_when_no_core_is_left_for_them() {
-        let room = |may_shed| [0.5, 0.7, 0.9].map(|it| Bounds::of_node(true).room_for_turns(it, may_shed));
+        let room =
+            |may_shed| [0.5, 0.7, 0.9].map(|it| Bounds::of_node(true).room_for_turns(it, may_shed));
         assert_eq!(room(true), [Some(true), None, Some(false)]);
         assert_eq!(room(false), [Some(true); 3]);
     }

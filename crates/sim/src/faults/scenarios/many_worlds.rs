@@ -2,15 +2,17 @@
 //!
 //! Each review is made so costly that a hundred worlds weigh on a node as ten thousand do on a real one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_directory as directory;
-use reprise_node::FleetRequest;
+use reprise_node::{FleetRequest, RequestKind, Tuning};
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::Address;
+use crate::cluster::{Address, Ending};
+use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 const SLEEPERS: usize = 100;
@@ -19,6 +21,9 @@ const REVIEW_TIME: Duration = ms(3);
 const LONGEST_WAIT: Duration = ms(2000);
 /// The longest that the sleepers' work may take.
 const TIMEOUT: Duration = ms(20_000);
+const NEW_WORLDS: u32 = 30;
+/// Far longer than a creation takes in any seed.
+const BATCH_INTERVAL: Duration = ms(2000);
 
 impl Simulation {
     /// Play goes on, a slow directory is told of each world once, and every sleeper then bears a reboot.
@@ -66,6 +71,102 @@ impl Simulation {
         self.until_served(world)?;
         self.settings.review_time = Duration::ZERO;
         self.switch_on(dead)?;
+        self.finish()
+    }
+
+    /// A node is ready long before each copy has had its turn to wake, but not while any lacks its snapshot.
+    pub(super) fn node_restarts_beside_many_sleepers(&mut self) -> Checked {
+        let world = self.play_beside_sleepers()?;
+        let [_, restarted, stripped] = self.cast(world);
+        // A copy sleeps a moment before its log says so.
+        self.run_for(ms(1000))?;
+
+        self.inflict(Fault::Stop(Ending::Crash), restarted, self.now() + ms(10));
+        let unwoken = self.unwoken_once_ready(restarted)?;
+        require!(
+            Promise::Upkeep,
+            unwoken > 0,
+            "node {restarted} is ready only once it has woken every copy"
+        );
+
+        self.glance_until("every copy to have had its turn", |it| {
+            (it.checker.worlds()).all(|(world, _)| it.position_at(restarted, world).is_some())
+        })?;
+        self.run_for(ms(3000))?;
+        self.harm_regardless(Fault::LostSnapshots, stripped);
+        let unwoken = self.unwoken_once_ready(stripped)?;
+        require!(
+            Promise::Upkeep,
+            unwoken == 0,
+            "node {stripped} is ready, and has no snapshot of {unwoken} worlds"
+        );
+        self.finish()
+    }
+
+    /// How many copies have yet to load a state when a node that has just stopped is next ready.
+    fn unwoken_once_ready(&mut self, node: NodeId) -> Checked<usize> {
+        self.run_for(ms(1))?;
+        self.glance_until("the node to be ready", |it| {
+            let machine = &it.machines[node.0 as usize - 1];
+            let now = machine.clock.steady(it.now());
+            (machine.process.as_ref()).is_some_and(|it| it.replicator().is_ready(now))
+        })?;
+        let worlds = directory::placements(self.directory()).map(|it| it.world);
+        Ok(worlds
+            .filter(|&it| self.position_at(node, it).is_none())
+            .count())
+    }
+
+    /// A node that has no part in new worlds hears of them in a few batches, and those that do have one wait for none.
+    pub(super) fn new_worlds_spare_a_bystander(&mut self) -> Checked {
+        let (usual, tuning) = (Tuning::default(), &mut self.settings.tuning);
+        (tuning.message_bytes, tuning.uncommitted_bytes) =
+            (usual.message_bytes, usual.uncommitted_bytes);
+        (tuning.messages_in_flight, tuning.check_interval) =
+            (usual.messages_in_flight, BATCH_INTERVAL);
+        self.settings.has_quotas = false;
+        self.gather()?;
+        self.play()?;
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
+        let mut learners = self.settings.node_ids();
+        let bystander = learners.find(|it| !self.voters(WorldId::DIRECTORY).contains(it));
+        let bystander = bystander.expect("three of six nodes vote");
+        self.drain(bystander)?;
+        self.until_settled()?;
+
+        let (began, asked) = (self.now(), self.leading_voter(WorldId::DIRECTORY));
+        let mut heard = BTreeSet::new();
+        for name in (0..NEW_WORLDS).map(|it| format!("new-{it}")) {
+            let kind = RequestKind::Fleet(FleetRequest::CreateWorld);
+            self.ask_as_operator(asked, kind, name.clone());
+            let find = |it: &Self| directory::find(it.directory(), &name).map(|it| it.id);
+            self.until("the world to be listed", |it| find(it).is_some())?;
+            let world = find(self).expect("it is listed");
+            self.until("its copies to be made", |it| {
+                let copies = directory::copies_of(it.directory(), world);
+                copies
+                    .iter()
+                    .all(|copy| it.copy(copy.node, world).is_some())
+            })?;
+            heard.insert(self.position_at(bystander, WorldId::DIRECTORY));
+        }
+
+        let time = self.now().since(began);
+        require!(
+            Promise::Progress,
+            time < BATCH_INTERVAL * NEW_WORLDS / 4,
+            "{NEW_WORLDS} worlds have taken {time:?}, as if their nodes had waited for batches"
+        );
+        require!(
+            Promise::Upkeep,
+            heard.len() < NEW_WORLDS as usize * 2 / 3,
+            "node {bystander} has had news {} times, of {NEW_WORLDS} worlds that it has no part in",
+            heard.len()
+        );
+        let last = self.position_at(asked, WorldId::DIRECTORY);
+        self.until("the last batch", |it| {
+            it.position_at(bystander, WorldId::DIRECTORY) >= last
+        })?;
         self.finish()
     }
 
