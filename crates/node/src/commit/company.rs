@@ -97,3 +97,99 @@ impl Company {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_actor::Pressure;
+    use reprise_types::input::Attestation;
+    use reprise_types::{Digest, LogIndex, NodeId};
+
+    use super::*;
+    use crate::fixture::with_context;
+
+    fn at(millis: i64) -> Moment {
+        Moment(millis * 1000)
+    }
+
+    fn attestation() -> Check {
+        Check::Attest(Attestation {
+            node: NodeId(1),
+            round: LogIndex(1),
+            state: Digest(0),
+            receipts: Digest(0),
+            tables: Default::default(),
+        })
+    }
+
+    /// When checks that come at `now` are logged, if no call comes.
+    fn logged_at(
+        company: &mut Company,
+        checks: &[Check],
+        now: Moment,
+        context: &mut Context<'_>,
+    ) -> Moment {
+        (context.clocks.steady, context.alarm) = (now, None);
+        while company.is_awaited_by(checks, context) {
+            context.clocks.steady = context.alarm.take().expect("a wait sets an alarm");
+        }
+        company.on_batch(context.now());
+        context.now()
+    }
+
+    #[test]
+    fn a_round_and_its_attestations_share_one_allowance() {
+        with_context(|context| {
+            let company = &mut Company::default();
+            company.on_round(at(230), at(290));
+            assert_eq!(
+                logged_at(company, &[Check::Round], at(130), context),
+                at(230)
+            );
+            assert_eq!(
+                logged_at(company, &[attestation()], at(240), context),
+                at(290)
+            );
+
+            company.on_round(at(530), at(590));
+            company.on_batch(at(440));
+            assert_eq!(
+                logged_at(company, &[attestation()], at(450), context),
+                at(590)
+            );
+            assert_eq!(
+                logged_at(company, &[attestation()], at(600), context),
+                at(640)
+            );
+        });
+    }
+
+    #[test]
+    fn no_other_check_waits() {
+        with_context(|context| {
+            for check in [Check::Round, Check::Fence] {
+                let checks = [attestation(), check];
+                assert_eq!(
+                    logged_at(&mut Company::default(), &checks, at(5), context),
+                    at(5)
+                );
+            }
+        });
+    }
+
+    #[test]
+    fn calls_wait_for_each_other_only_under_pressure_and_never_after_a_quiet_gap() {
+        with_context(|context| {
+            let (mut company, node) = (
+                Company::default(),
+                context.host.process.waiting_writes.clone(),
+            );
+            node.set_batching(true);
+            company.on_batch(at(100));
+            let ends = [0, 50, 100].map(|percent| {
+                node.set_pressure(Pressure::from_percent(percent));
+                company.gap_ends_at(context)
+            });
+            assert_eq!(ends, [at(100), at(104), at(108)]);
+        });
+    }
+}

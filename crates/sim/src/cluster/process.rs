@@ -16,7 +16,7 @@ use super::writer::Writer;
 use crate::agenda::Fifo;
 use crate::fleet::Order;
 
-const PRESSURE_STEP_US: u64 = 700_000;
+const PRESSURE_STEP_US: i64 = 700_000;
 
 pub(crate) struct Process {
     replicator: Seat<Replicator>,

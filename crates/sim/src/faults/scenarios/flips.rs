@@ -72,7 +72,43 @@ impl Simulation {
         self.finish()
     }
 
-    /// The same in a directory that no one changes, though every node goes on reading it.
+    /// The same in a replica that has no players, on a node that is batching.
+    pub(super) fn flipped_in_a_standby_replica(&mut self) -> Checked {
+        self.settings.tuning.audit_interval = Tuning::default().audit_interval;
+        self.settings.tuning.batching_worlds = 0;
+        let world = self.play_one_module()?;
+        self.run_for(ms(15_000))?;
+        let [_, replica, _] = self.cast(world);
+        self.choose_stray(replica, world);
+        (self.flip_part(replica, world, Part::Module)).expect("it has a module");
+        self.until_caught(replica)?;
+        self.finish()
+    }
+
+    /// A call runs differently on a primary whose hash checks wait for company. It is caught within the interval and
+    /// the wait of an attestation, and the two commits that those take.
+    pub(super) fn misstep_while_checks_wait_for_company(&mut self) -> Checked {
+        self.settings.tuning.batching_worlds = 0;
+        let world = self.play_one_module()?;
+        self.run_for(ms(5000))?;
+        let [primary, ..] = self.cast(world);
+        self.mislead(primary, world);
+        self.until("the misstep", |it| it.is_tainted(primary))?;
+
+        let tuning = &self.settings.tuning;
+        let deadline = self.now() + tuning.check_interval + tuning.peer_retry + ms(100);
+        self.until("the verdict", |it| {
+            !it.is_tainted(primary) || it.now() >= deadline
+        })?;
+        require!(
+            Promise::SameHash,
+            !self.is_tainted(primary),
+            "a copy that has gone wrong is caught late"
+        );
+        self.finish()
+    }
+
+    /// A bit flips in a directory that no one changes, though every node goes on reading it.
     pub(super) fn flipped_in_a_quiet_directory(&mut self) -> Checked {
         self.settings.tuning.audit_interval = Tuning::default().audit_interval;
         self.gather()?;
