@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Prints where a launch night's time went, as tables in Markdown.
+
+Usage: table.py FOLDER
+
+FOLDER has each generator's `generator-N.times`, and what sample.py wrote on each machine,
+as `node-N.samples` or `generator-N.samples`.
+"""
+
+import json
+import math
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+Sample = dict[str, Any]
+Window = tuple[float, float]
+
+# Each phase that has an end of its own, with the milestones at which it begins and ends.
+PHASES = [
+    ("Making the worlds", "building", "built"),
+    ("Entering", "entering", "entered"),
+    ("The rollout", "rollout", "rolled_out"),
+    ("Checking", "end", "checked"),
+]
+# The parts of the night that end by the clock.
+PERIODS = [
+    ("Calm", "calm", "lull"),
+    ("A quarter of the pace", "lull", "rollout"),
+    ("A zone is lost", "zone_lost", "zone_returns"),
+    ("It has returned", "zone_returns", "end"),
+]
+SHOWN = 4
+
+
+def percentile(values: Iterable[float], percent: float) -> float:
+    ordered = sorted(values)
+    return ordered[math.ceil(len(ordered) * percent / 100) - 1] if ordered else math.nan
+
+
+def table(heading: list[str], rows: Iterable[list[str]]) -> None:
+    for row in [heading, ["---"] * len(heading), *rows]:
+        print(f"| {' | '.join(row)} |")
+    print()
+
+
+def read_times(file: Path) -> dict[str, float]:
+    return {name: float(time) for name, time in map(str.split, file.read_text().splitlines())}
+
+
+def use_in(samples: list[Sample], window: Window) -> dict[str, float] | None:
+    """What one machine used in a second. It is None if the machine was down for most of the window."""
+    within = [it for it in samples if window[0] <= it["time"] <= window[1]]
+    if len(within) < 2 or (seconds := within[-1]["time"] - within[0]["time"]) < (window[1] - window[0]) / 2:
+        return None
+    use = {
+        f"{kind} {name}": max(0, total - within[0][kind].get(name, 0)) / seconds
+        for kind in ("processors", "processes", "threads", "network")
+        for name, total in within[-1][kind].items()
+    }
+    use["round_trip_ms"] = percentile((it["round_trip_ms"] for it in within), 50)
+    scrapes = [it["metrics"] for it in within if "log_flush_seconds_sum" in it["metrics"]]
+    if scrapes:
+        use["players"] = percentile((it.get("world_players", 0) for it in scrapes), 50)
+        flushing, flushes = (scrapes[-1][it] - scrapes[0][it] for it in ("log_flush_seconds_sum", "log_flush_seconds_count"))
+        if flushes > 0:
+            use["flush_ms"] = 1000 * flushing / flushes
+    return use
+
+
+def show_phases(generators: dict[str, dict[str, float]]) -> dict[str, Window]:
+    """Returns each phase's window, up to when 90% of the generators had finished it."""
+    rows, windows = [], {}
+    for phase, first, last in PHASES:
+        began = min((it[first] for it in generators.values() if first in it), default=None)
+        if began is None:
+            continue
+        took = {name: times.get(last, math.inf) - began for name, times in generators.items()}
+        half, most, all_of_them = (percentile(took.values(), it) for it in (50, 90, 100))
+        slowest = ", ".join(sorted(took, key=took.__getitem__, reverse=True)[:SHOWN])
+        rows.append([phase, *(f"{it:.0f}" for it in (half, most, all_of_them, all_of_them - most)), slowest])
+        if math.isfinite(most):
+            windows[phase] = (began, began + most)
+    table(["Seconds until generators had finished", "Half", "90%", "The last", "The tail", "The last ones"], rows)
+    return windows
+
+
+def show_use(title: str, machines: dict[str, list[Sample]], windows: dict[str, Window]) -> None:
+    """Each cell is the median machine's figure, and then the highest."""
+    uses = [[use for it in machines.values() if (use := use_in(it, window))] for window in windows.values()]
+    rows = []
+    for key in sorted({key for each in uses for use in each for key in use}):
+        figures = [[it[key] for it in each if key in it] or [0.0] for each in uses]
+        if max(map(max, figures)) >= 0.1:
+            digits = 0 if key.startswith(("network", "players", "round_trip")) else 2
+            rows.append([key, *(f"{percentile(it, 50):,.{digits}f}; {max(it):,.{digits}f}" for it in figures)])
+    table([title, *windows], rows)
+
+
+def main(folder: Path) -> None:
+    generators = {it.stem.removeprefix("generator-"): read_times(it) for it in folder.glob("*.times")}
+    windows = show_phases(generators)
+    timetable = max(generators.values(), key=len)
+    windows |= {name: (timetable[first], timetable[last]) for name, first, last in PERIODS if first in timetable}
+    windows = dict(sorted(windows.items(), key=lambda it: it[1]))
+    windows.pop("Checking", None)
+    for kind, title in [("node", "A node"), ("generator", "A generator")]:
+        files = folder.glob(f"{kind}-*.samples")
+        machines = {it.stem: [json.loads(line) for line in it.read_text().splitlines()] for it in files}
+        show_use(f"{title}, in a second: median; most", machines, windows)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))
