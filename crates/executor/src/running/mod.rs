@@ -13,6 +13,7 @@ mod timer_slack;
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
@@ -308,14 +309,7 @@ impl Running {
             self.timer_slack = TimerSlack::new(self.world.time());
             self.replan(plan, effects)?;
         } else {
-            // A world that has a node to itself would pay for looking, and gain nothing.
-            let delay = match self.process.waiting_writes.is_batching() {
-                true => self
-                    .world
-                    .shortest_timer_delay(&self.output.changes[changes..]),
-                false => Some(std::time::Duration::ZERO),
-            };
-            self.timer_slack.on_entry(self.world.time(), delay);
+            self.note_timers(changes);
             let events = self.output.events[events..].iter().map(|event| Event {
                 table: event.table,
                 row: &event.row,
@@ -343,6 +337,17 @@ impl Running {
             self.offer_snapshot(effects);
         }
         Ok(())
+    }
+
+    /// Looks for timers among the changes from `first` on. Only a node that is batching gains by that.
+    fn note_timers(&mut self, first: usize) {
+        let delay = match self.process.waiting_writes.is_batching() {
+            true => self
+                .world
+                .shortest_timer_delay(&self.output.changes[first..]),
+            false => Some(Duration::ZERO),
+        };
+        self.timer_slack.on_entry(self.world.time(), delay);
     }
 
     fn settle_checks(&mut self, effects: &mut Vec<Effect>) {
