@@ -18,6 +18,8 @@ const RARE_PATHS: &[&str] = &[
     "node: a copy takes a short turn",
     "node: a large change is shared by its watchers",
     "node: an attestation waits for company",
+    "node: a round waits for company",
+    "node: calls wait for each other on a node under pressure",
     "disk: padding is written ahead of the log",
     "disk: a log that ends in padding is read",
     "node: a primary gathers a small world's players",

@@ -84,7 +84,10 @@ impl Company {
         });
         let waits = due.min().is_some_and(|it| !context.has_come(it));
         if waits {
-            reached("node: a hash check waits for company");
+            reached(match self.round_due {
+                Some(_) => "node: a round waits for company",
+                None => "node: an attestation waits for company",
+            });
         }
         waits
     }

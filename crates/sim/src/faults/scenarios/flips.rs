@@ -92,11 +92,15 @@ impl Simulation {
         let world = self.play_one_module()?;
         self.run_for(ms(5000))?;
         let [primary, ..] = self.cast(world);
-        self.mislead(primary, world);
-        self.until("the misstep", |it| it.is_tainted(primary))?;
+        // A call may do just the same with a bit flipped.
+        while !self.is_astray(primary, world) {
+            self.mislead(primary, world);
+            self.until("the misstep", |it| it.is_tainted(primary))?;
+            self.run_for(ms(2))?;
+        }
 
         let tuning = &self.settings.tuning;
-        let deadline = self.now() + tuning.check_interval + tuning.peer_retry + ms(100);
+        let deadline = self.now() + tuning.check_interval + tuning.peer_retry + ms(50);
         self.until("the verdict", |it| {
             !it.is_tainted(primary) || it.now() >= deadline
         })?;
