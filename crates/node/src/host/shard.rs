@@ -13,6 +13,7 @@ use crate::host::activity::Activity;
 use crate::host::clock::WorldClock;
 use crate::host::directory_batches::DirectoryBatches;
 use crate::host::directory_news::NewsQueue;
+use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
 use crate::state::snapshot_check::CheckTurns;
@@ -21,6 +22,7 @@ pub(crate) struct ShardState {
     pub writes: Writes,
     pub activity: Activity,
     pub news: NewsQueue,
+    pub rebuilds: RebuildQueue,
     pub directory_batches: DirectoryBatches,
     pub random: ChaCha12Rng,
     /// The first moment that no copy has booked to trim its log.
@@ -43,6 +45,7 @@ impl ShardState {
             writes: Writes::default(),
             activity: Activity::default(),
             news: NewsQueue::default(),
+            rebuilds: RebuildQueue::default(),
             directory_batches: DirectoryBatches::default(),
             random,
             next_trim_at: now,
@@ -75,6 +78,7 @@ impl ShardState {
     /// Drops what is kept here for a world whose copy has gone.
     pub(crate) fn forget(&mut self, world: WorldId) {
         self.jobs.remove(&world);
+        self.rebuilds.remove(world);
         self.world_clocks.remove(&world);
     }
 }
