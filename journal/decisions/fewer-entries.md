@@ -66,7 +66,20 @@ Further changes, each alone on top of those, at 1,000 players a core and full pr
 
 The last two rows are why a full shard now keeps its worlds.
 
-@@RESULTS@@
+## The whole
+
+One run each of 700 players a core for 8 s, with 0.3 GB, on eight reserved cores of a machine that was compiling on the others. They share physical cores, so the rows are only roughly alike. No run had a miss or a wrong answer.
+
+| | The machine's load | µs an action | Reply p50; p99, ms | Watchers' p99 |
+|---|---|---|---|---|
+| Before | About 75 | 660 | 31; 99 | 193 |
+| Fewer entries and passes | About 75 | 563 | 34; 89 | 221 |
+| And fewer audits, and no shedding, with one gateway | About 140 | 571 | 32; 60 | 117 |
+| The same with two gateways, as shipped | About 140 | 597 | 34; 65 | 88 |
+
+**The targets of 1,300 and 1,900 players a core are missed.** With fewer entries and passes alone, a quiet machine answered every call of 1,100 a core at 394 µs an action, where the build before did not finish. But the reply p99 was 73 ms, and the watchers' 128.
+With two more slices beside it, the same size collapsed. No search has been run on the shipped build. Shedding's gain has not been measured on a quiet machine, but for the two switches above.
+`busy-world`, `transfer` and `failover` have one world, so their nodes do not batch, and none of this applies to them. They were not run again.
 
 ## What was not built
 
