@@ -37,6 +37,8 @@ const LEAVING_NOTICE: Duration = Duration::from_secs(1);
 /// And a copy that is behind. By then its peers will have invited all who can take an invitation.
 const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 
+/// A copy that can still serve its players waits this long before the first must go, since a brief stall is over by then.
+const PASSING_TROUBLE: Duration = Duration::from_millis(500);
 /// How long a copy that has lost touch with its peers keeps its players' sockets.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
 
@@ -45,7 +47,7 @@ pub(crate) struct Service {
     status: Option<Status>,
     pub(super) comeback: Comeback,
     leaderless_since: Option<Moment>,
-    /// Whether all that cuts it off is that peers are out of reach, as they also are on a network that is only full.
+    /// Whether all that cuts it off is that peers are out of reach or its disk is late, as on a node that is only full.
     is_out_of_touch: bool,
     /// Since when that has kept it from serving.
     out_of_touch_since: Option<Moment>,
@@ -144,7 +146,6 @@ impl Service {
         }
 
         let is_only_stalled = self.is_only_stalled(group, context);
-        let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
         let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
         let is_current = !self.comeback.must_wait(is_current, delivery, context) && is_current;
@@ -152,16 +153,12 @@ impl Service {
             // It still runs what the others commit, so its players need not all leave at once.
             Some(_) if self.is_sound && is_only_stalled => (trouble, LEAVING_NOTICE),
             Some(_) => (trouble, Duration::ZERO),
-            None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
-            None if is_lagging && apply_lag.is_far_behind(delivery, context) => {
-                unfit("this copy is lagging", Duration::ZERO)
-            }
-            None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
-            None if is_current || sleep.is_resting() => (None, Duration::ZERO),
-            None => unfit("this copy is catching up", LAGGING_NOTICE),
+            None if is_fit && (is_current || sleep.is_resting()) => (None, Duration::ZERO),
+            None => unfitness(is_lagging, apply_lag, delivery, context),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
-        let may_hold = self.is_sound && !context.host.is_leaving && !is_lagging;
+        let may_pass = !context.host.is_leaving && !is_lagging;
+        self.is_out_of_touch &= !is_only_stalled;
         let holds_players = self.holds_players(refusal.is_some(), cut_off.is_some(), context);
         self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
         let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
@@ -171,7 +168,8 @@ impl Service {
             primary: group.primary(),
             refusal: refusal.map(as_error),
             notice,
-            holds_players: holds_players && may_hold,
+            grace: PASSING_TROUBLE * u32::from(may_pass),
+            holds_players: holds_players && self.is_sound && may_pass,
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
@@ -197,11 +195,12 @@ impl Service {
         context: &mut Context<'_>,
     ) -> bool {
         let old = self.status.as_ref();
-        let may_go_on = old.is_some_and(|it| it.refusal.is_none() || it.holds_players);
+        let may_go_on =
+            old.is_some_and(|it| it.refusal.is_none() || it.holds_players || !it.notice.is_zero());
         let since = match is_cut_off {
             true if self.is_out_of_touch => self.out_of_touch_since.or(Some(context.now())),
-            true => None,
-            false => self.out_of_touch_since,
+            true if !context.host.disk.is_stalled() => None,
+            _ => self.out_of_touch_since,
         };
         self.out_of_touch_since = since.filter(|_| is_unfit && may_go_on);
         (self.out_of_touch_since).is_some_and(|since| !context.has_come(since + LONGEST_HOLD))
@@ -328,6 +327,7 @@ impl Service {
         if context.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
             return Some(OUT_OF_ROOM.to_owned());
         } else if is_stalled {
+            self.is_out_of_touch = !context.host.disk.is_full();
             return Some("this node's disk is stalled or full".to_owned());
         }
         if group.is_primary()
@@ -401,6 +401,24 @@ impl Service {
             .tell_gateways(world, context.effects, news);
         self.status = Some(status);
     }
+}
+
+/// Why a copy that has no trouble still takes no clients, and the notice that its players get.
+fn unfitness(
+    is_lagging: bool,
+    apply_lag: &ApplyLag,
+    delivery: &Delivery,
+    context: &mut Context<'_>,
+) -> (Option<String>, Duration) {
+    let (reason, notice) = match is_lagging {
+        _ if context.host.is_leaving => ("this node is shutting down", LEAVING_NOTICE),
+        true if apply_lag.is_far_behind(delivery, context) => {
+            ("this copy is lagging", Duration::ZERO)
+        }
+        true => ("this copy is lagging", LAGGING_NOTICE),
+        false => ("this copy is catching up", LAGGING_NOTICE),
+    };
+    (Some(reason.to_owned()), notice)
 }
 
 fn as_error(reason: String) -> Error {
