@@ -22,8 +22,8 @@ pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
     ChangeLog, Cost, Digests, Event, EventDelivery, FeedChanges, FeedEvents, FeedId, Feeds,
-    History, Holdings, Hurry, Lease, LiveQuery, Loader, Memory, Passage, Past, Sample, Watcher,
-    WorkLimits, merge_delta, unstamped,
+    History, Holdings, Hurry, Lease, LiveQuery, Loader, Memory, Passage, Past, Sample,
+    SharedResumes, Watcher, WorkLimits, merge_delta, unstamped,
 };
 pub use once::Query;
 pub use plan::MissingIndex;

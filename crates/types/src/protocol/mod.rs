@@ -3,6 +3,7 @@
 //! Each binary frame holds one or more messages, end to end, in the [`wire`](crate::wire) format.
 //! The order of variants and fields is the protocol: add new variants last.
 
+pub mod compression;
 pub mod delta;
 mod rows_hash;
 pub mod sample;
@@ -94,6 +95,8 @@ pub enum ClientMessage {
         /// Repeated in the answer.
         number: u32,
     },
+    /// Takes up the [`Compression`] that `Speaks` has offered. It may follow the hello at once.
+    Compress,
 }
 
 impl ClientMessage {
@@ -237,37 +240,26 @@ pub struct Standing {
     pub unreachable: Vec<NodeId>,
 }
 
-/// What is in force on a connection, for everything that the node sends after it.
+/// What a node can do for a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Speaks {
     /// The lower of the client's minor version and the node's.
     pub minor: u32,
-    /// How values are written.
-    pub encoding: Encoding,
-    /// What is done to frames.
+    /// What it will do to frames if it is asked.
     pub compression: Compression,
     /// Which node this is, whatever URL it was reached by.
     pub node: NodeId,
 }
 
 impl Speaks {
-    /// For a client that asks for nothing but the newest minor version.
+    /// That of a node that offers nothing but the newest minor version.
     pub fn plain(node: NodeId) -> Self {
         Self {
             minor: NEWEST_MINOR,
-            encoding: Encoding::Plain,
             compression: Compression::None,
             node,
         }
     }
-}
-
-/// How the game's values are written on a connection.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Encoding {
-    /// Packed, as the world stores them.
-    #[default]
-    Plain,
 }
 
 /// How a node's frames are compressed.
@@ -276,9 +268,17 @@ pub enum Compression {
     /// They are not.
     #[default]
     None,
+    /// See [`compression`].
+    Slots,
 }
 
 impl ServerMessage {
+    /// The first bytes of some messages, for code that does not decode them.
+    const WELCOME: u8 = 0;
+    const UPDATE: u8 = 1;
+    const ROWS: u8 = 4;
+    const UPGRADED: u8 = 8;
+
     /// Asks a client to move to one of the nodes that serve its world, by naming that one first and
     /// then again among them all. A client that knows nothing of invitations sees only the list.
     pub fn invitation(to: String, mut nodes: Vec<String>) -> Self {
@@ -300,7 +300,7 @@ impl ServerMessage {
 
     /// Appends what comes before an update's delta, which takes `length` bytes.
     pub fn begin_update(out: &mut Vec<u8>, position: Position, length: usize) {
-        out.push(1);
+        out.push(Self::UPDATE);
         write_length(out, position.0);
         write_length(out, length as u64);
     }
