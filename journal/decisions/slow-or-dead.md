@@ -41,6 +41,15 @@ Clients of minor version 2 are closed as before, since nothing else would move t
 
 A gateway asks after 125 ms and repeats after 250, so on a healthy network a lost call waits no longer than it did.
 
+## Failover is no slower
+
+`failover --players 500 --gb 0.02 --repeats 1` on 8 cores, one run each, with the new clients in both. The old nodes' run was the noisier, so this shows no gain. **The machine had no nftables, so `cut`, `one_way` and `isolate` were not timed.**
+
+| Worst gap, in ms | Healthy p99 | Primary: kill | Pause | Stall | Replica: kill | Pause | Stall | `watcher_gap_ms` |
+|---|---|---|---|---|---|---|---|---|
+| Nodes of 87592ab2 | 36 | 158 | 278 | 228 | 167 | 288 | 68 | 852 |
+| With all of this | 11 | 80 | 238 | 183 | 114 | 271 | 68 | 847 |
+
 ## Disks
 
 A stall that ends by itself within 960 ms is a false alarm. From the second in a minute, each doubles the limit, up to 960 ms. A node whose writes are [spaced out](full-nodes.md) gets that spacing besides.
