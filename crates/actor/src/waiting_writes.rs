@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_metrics::Count;
 
-use crate::GatewayId;
+use crate::{GatewayId, Pressure};
 
 /// A count for each gateway, which only that gateway sets. The others may read it a moment late.
 pub struct WaitingWrites {
@@ -13,6 +13,8 @@ pub struct WaitingWrites {
     is_batching: Count,
     /// This too.
     write_spacing_us: Count,
+    /// In percent. Only the shell sets this.
+    pressure: Count,
 }
 
 impl WaitingWrites {
@@ -22,6 +24,7 @@ impl WaitingWrites {
             counts: (0..gateways).map(|_| Count::default()).collect(),
             is_batching: Count::default(),
             write_spacing_us: Count::default(),
+            pressure: Count::default(),
         }
     }
 
@@ -33,6 +36,16 @@ impl WaitingWrites {
     /// Replaces that.
     pub fn set_batching(&self, is_batching: bool) {
         self.is_batching.set(is_batching.into());
+    }
+
+    /// How short of processor time the node is. One that is not batching has too few worlds to gain by waiting.
+    pub fn pressure(&self) -> Pressure {
+        Pressure::from_percent(self.pressure.get() * self.is_batching.get())
+    }
+
+    /// Replaces that.
+    pub fn set_pressure(&self, pressure: Pressure) {
+        self.pressure.set(pressure.percent());
     }
 
     /// The least time between two writes of changes to one client, whatever rate its world has. It is zero unless

@@ -2,18 +2,20 @@
 //!
 //! Such a replica is on *standby*. It flushes and acknowledges each entry at once, as ever. But its primary
 //! sends it no message only to tell of a commit, and it runs what is committed only when an urgent entry comes.
-//! A hash check is one, and a world that is changing logs one in each `Tuning::check_interval`. So a standby
-//! replica is at most about that far behind, and a copy that has gone wrong is found as soon as ever.
+//! A round of hash checks is one, and a change is followed by one within `Tuning::check_interval`. So is an attestation
+//! that differs from the replica's own. So a standby replica is at most about that far behind, and a copy that has gone
+//! wrong is found as soon as ever.
 //! An outbox waits only for a hash check, which its primary starts at once, so it is not held up either.
 //!
 //! No answer depends on this. Whoever asks a copy for anything ends its standby, and would otherwise only wait.
 
 use std::time::Duration;
 
+use reprise_actor::Tuning;
 use reprise_replication::Group;
-use reprise_types::input::{Batch, Check};
+use reprise_types::input::{Attestation, Batch, Check};
 use reprise_types::probe::reached;
-use reprise_types::{LogIndex, Moment, NodeId, WorldId};
+use reprise_types::{Digest, LogIndex, Moment, NodeId, WorldId};
 use reprise_wal::Entry;
 
 use super::delivery::Delivery;
@@ -73,7 +75,7 @@ impl Standby {
         context: &mut Context<'_>,
     ) -> bool {
         let is_calm = is_serving && self.is_calm(delivery, context);
-        self.search(group, is_calm);
+        self.search(group, is_calm, Claim::own(delivery));
         let own = context.config().node;
         let has_players = |is_counted: &dyn Fn(NodeId) -> bool| {
             let mut processes = delivery.progress().processes.iter();
@@ -88,7 +90,7 @@ impl Standby {
             && (1..MAX_BATCH_ENTRIES).contains(&waiting)
             // Rounds may overlap, so one may be committed though the last urgent entry is not.
             && delivery.delivered() >= self.urgent;
-        let due = (self.replay_at).unwrap_or(context.now() + context.tuning().check_interval);
+        let due = (self.replay_at).unwrap_or(latest_replay(context.now(), context.tuning()));
         self.replay_at = (may_wait && !context.has_come(due)).then_some(due);
         if self.replay_at.is_some() {
             reached("node: a standby replica leaves entries for later");
@@ -115,13 +117,15 @@ impl Standby {
     }
 
     /// Entries that come while the world is not calm are all taken for urgent, unread.
-    fn search(&mut self, group: &Group, is_calm: bool) {
+    fn search(&mut self, group: &Group, is_calm: bool, own: Option<Claim>) {
+        // A primary runs every entry at once.
+        let is_routine = |it| group.is_primary() || Some(it) == own;
         let (log, last) = (group.log(), group.log().end().index);
         let after = std::mem::replace(&mut self.searched, last).clamp(log.base().index, last);
         let entries = log.between(after, last, usize::MAX).zip(after.0 + 1..);
         let found = match is_calm {
             true => entries
-                .filter(|it| is_urgent(it.0))
+                .filter(|it| is_urgent(it.0, is_routine))
                 .last()
                 .map(|it| LogIndex(it.1)),
             false => Some(last),
@@ -130,42 +134,37 @@ impl Standby {
     }
 }
 
-/// Has attestations wait a little for an entry that is needed anyway, while the node is batching.
-#[derive(Default)]
-pub(crate) struct Company {
-    awaited_until: Option<Moment>,
+/// What an attestation says, whoever has made it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Claim {
+    round: LogIndex,
+    state: Digest,
+    receipts: Digest,
 }
 
-impl Company {
-    /// Whether these checks, which no input is waiting beside, should not be logged yet.
-    pub(crate) fn is_awaited(
-        &mut self,
-        checks: &[Check],
-        group: &Group,
-        delivery: &Delivery,
-        context: &mut Context<'_>,
-    ) -> bool {
-        let progress = delivery.progress();
-        let may_wait = context.shard.activity.is_batching()
-            && group.is_primary()
-            && context.world != WorldId::DIRECTORY
-            && progress.outside.news() == 0
-            && !progress.checks.is_disputed
-            && checks.iter().all(is_routine);
-        let latest = context.now() + context.tuning().peer_retry;
-        let waits = may_wait && !context.has_come(*self.awaited_until.get_or_insert(latest));
-        if waits {
-            reached("node: an attestation waits for company");
+impl Claim {
+    /// This copy's for the latest round, if it has yet to run the entry that has it.
+    pub(crate) fn own(delivery: &Delivery) -> Option<Self> {
+        delivery.progress().checks.owed.as_ref().map(Self::of)
+    }
+
+    fn of(attestation: &Attestation) -> Self {
+        Self {
+            round: attestation.round,
+            state: attestation.state,
+            receipts: attestation.receipts,
         }
-        waits
     }
 }
 
-fn is_routine(check: &Check) -> bool {
-    matches!(check, Check::Attest(_))
+/// When what is committed `now` must be run. A round comes well before then, unless nothing has changed.
+pub(crate) fn latest_replay(now: Moment, tuning: &Tuning) -> Moment {
+    now + tuning.check_interval * 2
 }
 
-pub(crate) fn is_urgent(entry: &Entry) -> bool {
+/// Any check makes an entry urgent, but for the attestations whose claims `may_wait`.
+pub(crate) fn is_urgent(entry: &Entry, may_wait: impl Fn(Claim) -> bool) -> bool {
+    let is_routine = |check: &Check| matches!(check, Check::Attest(it) if may_wait(Claim::of(it)));
     !(1..=MAX_DEFERRED_BYTES).contains(&entry.data.len())
         || !Batch::peek_checks(&entry.data).iter().all(is_routine)
 }

@@ -16,6 +16,8 @@ use super::writer::Writer;
 use crate::agenda::Fifo;
 use crate::fleet::Order;
 
+const PRESSURE_STEP_US: i64 = 700_000;
+
 pub(crate) struct Process {
     replicator: Seat<Replicator>,
     gateways: Vec<Seat<Gateway>>,
@@ -292,6 +294,9 @@ impl Process {
     pub(super) fn count_in_pass(&mut self, address: Address, time: Moment) {
         if matches!(address, Address::Replicator | Address::Gateway(_)) {
             if time >= self.pass.next_at() {
+                // Simulated work takes no time, so the pressure just comes and goes.
+                let percent = [0, 50, 100, 100][(time.0 / PRESSURE_STEP_US % 4) as usize];
+                (self.waiting_writes).set_pressure(reprise_node::Pressure::from_percent(percent));
                 self.pass = Pass::begin(time, &self.waiting_writes, false);
             }
             let (next_at, schedule) = (self.pass.next_at(), self.schedule(address));
