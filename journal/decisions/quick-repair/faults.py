@@ -57,6 +57,7 @@ async def story(fleet: Fleet) -> None:
         await fleet.power_off(["n1"])
     if STORY == "second_zone":
         await fleet.power_on(fleet.zone("z0"))
+        await asyncio.sleep(0.5)  # Until the processes are in their networks, their usage cannot be read.
         await watch(fleet, "spreading, from the return", lambda it: len(zones(it)) < 3, 60)
         play.report("it has returned")
         worlds = list((await fleet.worlds()).values())

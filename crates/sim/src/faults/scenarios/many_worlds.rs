@@ -158,7 +158,10 @@ impl Simulation {
             let last = directory::find(self.directory(), &name)
                 .expect("it was made")
                 .id;
-            self.ask_as_operator(self.leading_voter(last), RequestKind::Status, name);
+            let primary = self.leading_voter(last);
+            if primary != wiped {
+                self.ask_as_operator(primary, RequestKind::Status, name);
+            }
             self.require_prompt_service(world)?;
         }
         self.settings.review_time = Duration::ZERO;
