@@ -97,6 +97,9 @@ pub(crate) const KNOCK_PROBES: u32 = 2;
 pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
 /// A link whose window is full says so at each upkeep, for as long as it has heard its peer this lately.
 pub(crate) const LINK_HEARING: Duration = Duration::from_millis(60);
+/// Only so many changes of copies' roles and service are logged one by one in each period. The rest are summed up.
+pub(crate) const LOGGED_CHANGES_PER_PERIOD: usize = 200;
+pub(crate) const LOG_PERIOD: Duration = Duration::from_secs(10);
 /// A handshake may go this long without a step, and take this long in all.
 pub(crate) const HANDSHAKE_STEP_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const PEER_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -249,6 +252,9 @@ pub(crate) const GATEWAY_LOTS: usize = 12;
 pub(crate) const WORLD_HOMES: usize = 4096;
 /// How often a shard considers whether to split, or to join another.
 pub(crate) const SHARD_REVIEW: Duration = Duration::from_millis(100);
+/// About how far back a shard's load counts towards its node's pressure. Longer passes lower that load, so it must
+/// change slowly, or it would swing.
+pub(crate) const PRESSURE_MEMORY: Duration = Duration::from_millis(500);
 /// The share of a core that a shard is filled to, and at which it splits, while its node is batching...
 pub(crate) const BATCHING_SHARD_LOAD: (f64, f64) = (0.6, 0.8);
 /// ...and while it is not.

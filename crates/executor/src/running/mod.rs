@@ -8,10 +8,12 @@ mod handover;
 mod revisions;
 mod serving;
 mod snapshots;
+mod timer_slack;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
@@ -30,6 +32,7 @@ use reprise_world::{Frozen, GuestBytes, Output, World};
 
 use self::catalog_versions::is_step_of_upgrade;
 use self::handover::Handover;
+use self::timer_slack::TimerSlack;
 use super::candidates::Candidates;
 use super::checks::{Checks, HashQuorum};
 use super::timings::{Summing, apply_timed};
@@ -58,6 +61,7 @@ pub(super) struct Running {
     /// When the last turn ended. Entries that were handed over before that have found it behind.
     rested_at: Option<Moment>,
     effort: Effort,
+    timer_slack: TimerSlack,
     /// How many it has run. A position cannot say, since it leaps.
     pub transactions: u64,
     checks: Checks,
@@ -115,6 +119,7 @@ impl Running {
         let meter = process.metrics.meter(id);
         Self {
             logs_since: world.position(),
+            timer_slack: TimerSlack::new(world.time()),
             world: *world,
             applied: Label {
                 world: id,
@@ -301,8 +306,10 @@ impl Running {
                 .plan
                 .take()
                 .filter(|_| is_step_of_upgrade(&batch));
+            self.timer_slack = TimerSlack::new(self.world.time());
             self.replan(plan, effects)?;
         } else {
+            self.note_timers(changes);
             let events = self.output.events[events..].iter().map(|event| Event {
                 table: event.table,
                 row: &event.row,
@@ -330,6 +337,17 @@ impl Running {
             self.offer_snapshot(effects);
         }
         Ok(())
+    }
+
+    /// Looks for timers among the changes from `first` on. Only a node that is batching gains by that.
+    fn note_timers(&mut self, first: usize) {
+        let delay = match self.process.waiting_writes.is_batching() {
+            true => self
+                .world
+                .shortest_timer_delay(&self.output.changes[first..]),
+            false => Some(Duration::ZERO),
+        };
+        self.timer_slack.on_entry(self.world.time(), delay);
     }
 
     fn settle_checks(&mut self, effects: &mut Vec<Effect>) {

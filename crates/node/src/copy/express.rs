@@ -8,7 +8,7 @@ use reprise_wal::RecordBody;
 
 use super::WorldCopy;
 use super::phase::Phase;
-use crate::commit::standby::is_urgent;
+use crate::commit::standby::{Claim, is_urgent};
 use crate::host::context::Context;
 
 /// A group's row, and as much of its copy's [standby](crate::commit::standby) as says when it needs a turn.
@@ -16,6 +16,8 @@ pub(crate) struct CopyRow {
     row: Row,
     /// How many more entries may come before each commit needs a turn.
     room: u64,
+    /// An attestation that says anything else is urgent.
+    own: Option<Claim>,
     /// When what has been committed without a turn must be run.
     replay_at: Option<Moment>,
 }
@@ -36,6 +38,7 @@ impl CopyRow {
         write: impl FnMut(RecordBody) -> u64,
     ) -> Result<Outcome, Item> {
         let entries = item.entries();
+        let is_urgent = |entry| is_urgent(entry, |it| Some(it) == self.own);
         self.room = match self.room > 0 && !entries.iter().any(is_urgent) {
             true => self.room.saturating_sub(entries.len() as u64),
             false => 0,
@@ -73,6 +76,7 @@ impl WorldCopy {
         Some(CopyRow {
             row: self.group.row()?,
             room: self.standby.room(&self.group, &self.delivery),
+            own: Claim::own(&self.delivery),
             replay_at: None,
         })
     }
