@@ -20,6 +20,8 @@ internal sealed class Players : Client
     private static void Main(string[] arguments)
     {
         stopped = Task.Factory.StartNew(Console.In.ReadToEnd, TaskCreationOptions.LongRunning);
+        // If the benchmark has been interrupted, no call will ever settle.
+        stopped.ContinueWith(_ => Task.Delay(TimeSpan.FromMinutes(1))).Unwrap().ContinueWith(_ => Environment.Exit(1));
         var numbers = arguments.Skip(2).Select(int.Parse).ToArray();
         var players = Enumerable.Range(numbers[0], numbers[1] - numbers[0])
             .Select(account => Play(new Options(arguments[1], arguments[0]), (uint)account, (uint)numbers[2], numbers[3])).ToList();

@@ -53,7 +53,11 @@ async function play(account: number): Promise<void> {
   client.close();
 }
 
-process.stdin.resume().on("end", () => (isPlaying = false));
+process.stdin.resume().on("end", () => {
+  isPlaying = false;
+  // If the benchmark has been interrupted, no call will ever settle.
+  void sleep(60_000).then(() => process.exit(1));
+});
 const players = Array.from({ length: end - first }, (_, place) => play(first + place));
 void Promise.all(players).then(() =>
   process.stdout.write(JSON.stringify(notes), () => process.exit()),
