@@ -20,7 +20,7 @@ pub(crate) const MAX_BACKOFF_WHILE_PRESENT: Duration = Duration::from_secs(1);
 pub(crate) const SHUNNED: Duration = Duration::from_secs(1);
 /// After this many failures in one search, even an untried node waits for the back-off.
 pub(crate) const PROMPT_TRIES: u32 = 3;
-/// How long the nodes that serve the world may all be out of reach before another is asked where it is.
+/// How long the nodes that serve the world may mostly be out of reach before another is asked where it is.
 pub(crate) const STRANGER_WAIT: Duration = Duration::from_secs(5);
 /// How often in a row a load balancer may fail before nodes that have never been reached are tried.
 pub(crate) const FRONT_DOOR_TRIES: u32 = 4;

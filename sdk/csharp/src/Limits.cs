@@ -43,7 +43,7 @@ namespace Reprise
         public const double Shunned = 1000;
         /// <summary>After this many failures in one search, even an untried node waits for the back-off.</summary>
         public const int PromptTries = 3;
-        /// <summary>How long the nodes that serve the world may all be out of reach before another is asked where it is.</summary>
+        /// <summary>How long the nodes that serve the world may mostly be out of reach before another is asked where it is.</summary>
         public const double StrangerWait = 5000;
         /// <summary>How often in a row a load balancer may fail before nodes that have never been reached are tried.</summary>
         public const int FrontDoorTries = 4;

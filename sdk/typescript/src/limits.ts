@@ -29,7 +29,7 @@ export const MAX_BACKOFF_WHILE_PRESENT_MS = 1000;
 export const SHUNNED_MS = 1000;
 /** After this many failures in one search, even an untried node waits for the back-off. */
 export const PROMPT_TRIES = 3;
-/** How long the nodes that serve the world may all be out of reach before another is asked where it is. */
+/** How long the nodes that serve the world may mostly be out of reach before another is asked where it is. */
 export const STRANGER_WAIT_MS = 5000;
 /** How often in a row a load balancer may fail before nodes that have never been reached are tried. */
 export const FRONT_DOOR_TRIES = 4;

@@ -4,7 +4,7 @@
 //! attempt adds to it. But the first few that have not been tried yet are tried at once.
 //!
 //! A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
-//! none of them has said a word for a while, since the world may have moved.
+//! most of them have been out of reach for a while, since the world may have moved.
 
 use std::time::Duration;
 
@@ -42,7 +42,7 @@ struct Search {
     /// Which of the untried nodes need not wait for that.
     exempt: Exempt,
     failures: u32,
-    /// When a stranger was last tried, or any node answered.
+    /// When a stranger was last tried, or a node answered while most of the world's were in reach.
     informed_at: Moment,
     asks_stranger: bool,
 }
@@ -79,6 +79,8 @@ struct Node {
     failed_at: Option<Moment>,
     /// Whether it has failed in this search.
     is_tried: bool,
+    /// Whether it last did so without a word.
+    is_unreached: bool,
     /// It has asked to be left alone until then.
     rests_until: Option<Moment>,
     /// Of all the nodes, the one whose turn comes first is tried.
@@ -155,7 +157,7 @@ impl Nodes {
             asks_stranger: false,
         });
         for node in &mut self.known {
-            (node.is_tried, node.lot) = (false, self.random.random());
+            (node.is_tried, node.is_unreached, node.lot) = (false, false, self.random.random());
             node.turn = node.turn.filter(|&turn| now < turn + FAILURE_REMEMBERED);
         }
     }
@@ -244,16 +246,18 @@ impl Nodes {
         if exempt == Exempt::All && self.search.as_ref().is_some_and(|it| it.exempt != exempt) {
             self.known.iter_mut().for_each(|it| it.is_tried = false);
         }
+        let has_answered = matches!(failure, Failure::Refused(_));
         if let Some(node) = self.find(url) {
-            node.failures = node.failures.saturating_add(1);
+            (node.failures, node.is_unreached) = (node.failures.saturating_add(1), !has_answered);
             (node.failed_at, node.is_tried) = (Some(now), true);
             (node.rests_until, node.turn) = (Some(now + asked), Some(now + asked + shunned));
         }
 
+        let is_informed = is_stranger || has_answered && self.are_most_in_reach();
         let Some(search) = &mut self.search else {
             return;
         };
-        if is_stranger || matches!(failure, Failure::Refused(_)) {
+        if is_informed {
             search.informed_at = now;
         }
         search.failures = search.failures.saturating_add(1);
@@ -272,6 +276,12 @@ impl Nodes {
     pub(super) fn have_all_failed(&self, since: Moment) -> bool {
         let is_recent = |at| since < at + FAILURE_REMEMBERED;
         (self.known.iter()).all(|node| node.failed_at.is_some_and(is_recent))
+    }
+
+    /// A minority of the world's nodes may not have heard that it has moved, and so refuse for ever.
+    fn are_most_in_reach(&self) -> bool {
+        let serving = || (self.known.iter()).filter(|it| self.serving.contains(&it.url));
+        2 * serving().filter(|it| it.is_unreached).count() < serving().count()
     }
 
     fn is_stranger(&self, node: &Node) -> bool {

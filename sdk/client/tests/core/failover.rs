@@ -460,6 +460,27 @@ fn a_client_whose_worlds_nodes_are_all_silent_now_and_then_asks_another_where_th
     assert!(stage.dialled.len() <= 30, "{:?}", stage.dialled);
 }
 
+/// As when the world's other nodes have been retired, and this one was cut off before it heard.
+#[test]
+fn one_node_that_keeps_refusing_does_not_keep_a_client_from_asking_where_the_world_is() {
+    let mut stage = redirected();
+    stage.welcome(10);
+    let (lost_at, refusal) = (stage.now, ErrorCode::Unavailable.because("cut off"));
+
+    while strangers_tried(&stage) == 1 {
+        assert!(stage.now < lost_at + Duration::from_secs(10));
+        let link = stage.link.unwrap();
+        if stage.url_of(link) == "a" {
+            stage.open();
+            stage.hear(ServerMessage::Closing(refusal.clone()));
+        } else {
+            stage.core.handle_closed(link);
+            stage.poll();
+        }
+        time_until(&mut stage, |it| it.link.is_some());
+    }
+}
+
 #[test]
 fn a_newcomer_whom_no_node_tells_anything_does_not_race_through_the_list() {
     let mut stage = Stage::dialling(Config::new((0..100).map(|it| format!("stranger {it}"))));

@@ -4,7 +4,7 @@
 // each attempt adds to it. But the first few that have not been tried yet are tried at once.
 //
 // A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
-// none of them has said a word for a while, since the world may have moved.
+// most of them have been out of reach for a while, since the world may have moved.
 
 using System;
 using System.Collections.Generic;
@@ -25,6 +25,8 @@ namespace Reprise
         public double FailedAt = double.NegativeInfinity;
         /// <summary>Whether it has failed in this search.</summary>
         public bool IsTried;
+        /// <summary>Whether it last did so without a word.</summary>
+        public bool IsUnreached;
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
         public bool HasWelcomed;
@@ -81,7 +83,7 @@ namespace Reprise
         private double backoffUntil;
         private Exempt exempt;
         private int failures;
-        /// <summary>When a stranger was last tried, or any node answered.</summary>
+        /// <summary>When a stranger was last tried, or a node answered while most of the world's were in reach.</summary>
         private double informedAt;
         private bool asksStranger;
 
@@ -148,7 +150,7 @@ namespace Reprise
             exempt = Exempt.FirstFew;
             foreach (var node in known)
             {
-                node.IsTried = false;
+                node.IsTried = node.IsUnreached = false;
                 node.Lot = random();
                 if (now >= node.Turn + Limits.FailureRemembered) node.Turn = double.NegativeInfinity;
             }
@@ -175,10 +177,11 @@ namespace Reprise
             node.Failures++;
             node.FailedAt = now;
             node.IsTried = true;
+            node.IsUnreached = failure != Failure.Refused;
             node.RestsUntil = now + asked;
             node.Turn = node.RestsUntil + (failure == Failure.Refused ? 0 : Limits.Shunned);
 
-            if (failure == Failure.Refused || IsStranger(node)) informedAt = now;
+            if (IsStranger(node) || failure == Failure.Refused && AreMostInReach) informedAt = now;
             failures++;
             asksStranger = now >= informedAt + Limits.StrangerWait;
             if (failure == Failure.Silent) return;
@@ -189,6 +192,10 @@ namespace Reprise
 
         /// <summary>Whether every node has failed since then, or shortly before.</summary>
         public bool HaveAllFailed(double since) => known.All(node => since < node.FailedAt + Limits.FailureRemembered);
+
+        /// <summary>A minority of the world's nodes may not have heard that it has moved, and so refuse for ever.</summary>
+        private bool AreMostInReach =>
+            2 * known.Count(node => node.IsUnreached && serving.Contains(node.Url)) < known.Count(node => serving.Contains(node.Url));
 
         private bool IsStranger(Node node) => serving.Count > 0 && !serving.Contains(node.Url) && !node.IsProxy;
 

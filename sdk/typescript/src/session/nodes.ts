@@ -4,7 +4,7 @@
 // each attempt adds to it. But the first few that have not been tried yet are tried at once.
 //
 // A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
-// none of them has said a word for a while, since the world may have moved.
+// most of them have been out of reach for a while, since the world may have moved.
 
 import type { RepriseError } from "../errors.js";
 import {
@@ -35,7 +35,7 @@ interface Search {
    */
   exempt: "none" | "firstFew" | "all";
   failures: number;
-  /** When a stranger was last tried, or any node answered. */
+  /** When a stranger was last tried, or a node answered while most of the world's were in reach. */
   informedAt: number;
   asksStranger: boolean;
 }
@@ -51,6 +51,8 @@ export class Node {
   failedAt = -Infinity;
   /** Whether it has failed in this search. */
   isTried = false;
+  /** Whether it last did so without a word. */
+  isUnreached = false;
   /** Since it last welcomed the client. */
   failures = 0;
   hasWelcomed = false;
@@ -121,7 +123,7 @@ export class Nodes {
   beginSearch(now: number): void {
     if (this.#search) return;
     for (const node of this.#known) {
-      [node.isTried, node.lot] = [false, this.#random()];
+      [node.isTried, node.isUnreached, node.lot] = [false, false, this.#random()];
       if (now >= node.turn + FAILURE_REMEMBERED_MS) node.turn = -Infinity;
     }
     this.#search = {
@@ -198,11 +200,12 @@ export class Nodes {
       for (const other of this.#known) other.isTried = false;
     }
     node.failures++;
+    node.isUnreached = !refusal;
     [node.failedAt, node.isTried, node.restsUntil] = [now, true, now + asked];
     node.turn = node.restsUntil + (refusal ? 0 : SHUNNED_MS);
 
     if (!this.#search) return;
-    if (refusal || this.#isStranger(node)) this.#search.informedAt = now;
+    if (this.#isStranger(node) || (refusal && this.#areMostInReach)) this.#search.informedAt = now;
     this.#search.failures++;
     this.#search.asksStranger = now >= this.#search.informedAt + STRANGER_WAIT_MS;
     if (failure === "silent") return;
@@ -213,6 +216,12 @@ export class Nodes {
   /** Whether every node has failed since then, or shortly before. */
   haveAllFailed(since: number): boolean {
     return this.#known.every((node) => since < node.failedAt + FAILURE_REMEMBERED_MS);
+  }
+
+  /** A minority of the world's nodes may not have heard that it has moved, and so refuse for ever. */
+  get #areMostInReach(): boolean {
+    const serving = this.#known.filter((node) => this.#serving.includes(node.url));
+    return 2 * serving.filter((node) => node.isUnreached).length < serving.length;
   }
 
   #isStranger(node: Node): boolean {
