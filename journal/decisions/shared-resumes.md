@@ -30,8 +30,11 @@ All but the indexes is done again for each player, though neighbours share 45 of
 A round is sorted by position, and its jobs share a table of answers. A query that no change could matter to opens no feed. A query with a subquery, a limit or totals
 is shared only at the very same position.
 
-**The gain has not been timed.** A story shows that a shared answer reads no row. By the table, a view whose feeds are all shared keeps only its own four queries
-and its part of the indexes, which is under 0.2 ms. One that resumes alone saves at most the 130 µs of opening feeds.
+## What it gains
+
+The same trial then took **0.45 ms** for each of 929 views, of which 0.08 was building indexes. That is one run against one, on a busy machine, and the clients' rules for moving changed in between.
+So the aim of 0.2 is missed. A view whose feeds are all shared should cost less than that, so few can have been. We suspect that rounds stay small when only 450 players move at once, and did not count them.
+Keeping answers from one round for the next is the design to try.
 
 ## What is left
 
