@@ -9,6 +9,7 @@ use reprise_types::probe::reached;
 use reprise_types::{NodeId, WorldId};
 
 use super::Replicator;
+use crate::commit::standby::latest_replay;
 use crate::copy::express::Turn;
 use crate::peers::frame::Frame;
 use crate::peers::message::Message;
@@ -76,7 +77,7 @@ impl Replicator {
             self.host.peers.send_item(peer, world, item, effects);
         }
         if outcome.has_commit {
-            let latest = now.steady + self.host.process.config.tuning.check_interval;
+            let latest = latest_replay(now.steady, &self.host.process.config.tuning);
             let row = self.copies.row(world).expect("it has just been used");
             match row.turn_for_commit(latest) {
                 Turn::Now => self.wake(world, true),
