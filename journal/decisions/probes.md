@@ -83,3 +83,13 @@ So the first rows under up to 32 values are now read for each value and merged. 
 
 - That the vetoes could be left out of every *example* of a filter. Covers and joins are chosen by the same examples, and three tests of secrecy failed. Only the allowance leaves them out.
 - That with no reading left, a list would cost a comparison. The first version took 170 µs for friends' top ten, nearly all in cache misses: it tested 50 values before it looked at the bound, and walked them all again to count its memory.
+
+## A second reading
+
+Merged ranges had been compared only with a fresh load, which merges too. `stories::merged` now compares loads, updates and resumes with a plain model, under nulls, ties, both directions and lists that change. No view was wrong.
+
+- **Merging could make a cheap query too costly.** With `channel IN (1, 2) AND kind = 1`, it read the whole of a channel that has no such line, where the order of all lines gave the answer in six rows.
+  It is now a trial, for twice the rows that are wanted and 64 more for each value, and the old way follows if that fails. The benchmark was not run again.
+- **A flip in the rows that a total adds up could vanish.** If the feed moved before the audit, it added a wrong difference and then dropped the flipped copy. A move now checks it first.
+
+**Left:** a long list under many busy values reads its limit for each value. A view that has waited for a job opens its feeds again in one step, and not in slices.

@@ -20,7 +20,7 @@ A live query may end with `EVERY 500 MS`. It is planned as a one-off query, so i
 **A result is a list.** A one-off query may give the same row twice, and its order is often its point. So a sample is sent as pieces: a row, or a run of the rows that the client had.
 A watcher who lacks the last sample is sent only rows, which replace whatever it has. That one rule serves a newcomer, a resumed view and a reader who was too slow for a sample, so nothing is kept for any of them.
 
-**Each run is charged to one watcher's allowance for reading,** in turn. One who has spent it is skipped. So a costly query comes less often, and no one is closed for it.
+**Each run is charged to one watcher's allowance for reading,** in turn. One who has spent it is passed over, and the run is skipped if all are. So a costly query comes less often, and no one is closed for it.
 A result that the rows no longer allow, such as one of over 4,096 rows, ends as a sum that does not fit does.
 
 ## Options
@@ -47,3 +47,22 @@ The simulator found that in its twentieth seed. The result's description now end
 - A result's position rises on one connection. After a move to a node that is behind, it can go back by that node's lag.
 - Each gateway runs its own series, so a node with four runs a shared query four times.
 - The first sample after a load sends all the rows again, since the load's hashes are not kept.
+
+## A second reading
+
+It traced a sample through upgrades, changed rules, lanes, slow readers, resumes and the three clients. No hidden row or wrong sample was found: each run is planned under the present rules, and an upgrade that touches any of its tables drops the view.
+Four faults were found by reading, and each now has a test.
+
+| Fault | The rule now |
+|---|---|
+| A result that grew too large closed its watchers, who then *resumed*, and were closed again by the next sample. None was told which query to leave out until its client gave up resuming, which by its timers takes 30 s or more | A resume runs the query, once for a round, and gives way to a load if that fails |
+| A run was skipped if the watcher whose turn it was had no allowance. One guest in debt, with the query under 1,024 ids, could so hold up a shared leaderboard for 1,024 gaps | The first watcher who can pay does |
+| A reload kept rows whose hash matched, but that hash leaves out their order | A sample is never kept by its hash |
+| `SELECT *` over a join could have more than the 256 columns that the Rust client takes | It is refused |
+
+The first has a price: a view whose sample reads more than a resume may is loaded by its hashes after a failover. Remembering failures in the view actor would be free, but a client may come back to another node.
+
+**Left:**
+
+- Rounds are first come, first served, and a series that is skipped still has its place in one. So each player with 1,024 personal queries at 50 ms can delay others' samples by a round, which is 10 ms at least.
+- An administrator's sample has an administrator's budget, and the other samples of its gateway wait for it.

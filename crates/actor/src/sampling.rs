@@ -20,8 +20,8 @@ pub struct SampleRound {
 pub struct SampleRequest {
     /// It has a rate.
     pub query: LiveQuery,
-    /// The watcher whose turn it is to pay for the reading.
-    pub payer: Principal,
+    /// Its watchers, from the one whose turn it is to pay for the reading. The first who can does.
+    pub payers: Vec<Principal>,
     /// The last sample, if some watcher has that.
     pub last: Option<(Position, Digests)>,
     /// Whether some other has not.
@@ -40,7 +40,7 @@ pub struct Samples {
 
 /// What came of one request.
 pub enum SampleOutcome {
-    /// None of its tables has changed, or its payer has been reading too much.
+    /// None of its tables has changed, or all of its watchers have been reading too much.
     Skipped,
     /// It was run.
     Taken {

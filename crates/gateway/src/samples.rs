@@ -8,6 +8,7 @@ use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Weak};
 
 use reprise_actor::{SampleOutcome, SampleRequest, SampleRound, Samples, Ticket, ToViews};
+use reprise_limits::Principal;
 use reprise_query::{Digests, LiveQuery};
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
@@ -55,6 +56,7 @@ struct SampleWatcher {
     subscription: Weak<()>,
     ticket: Ticket,
     query: QueryId,
+    principal: Principal,
     /// Where it was given its first rows. A round that was out then has older ones.
     since: Position,
     has_last: bool,
@@ -69,7 +71,7 @@ impl Sampling {
     pub(super) fn add(
         &mut self,
         world: WorldId,
-        (ticket, id): (Ticket, QueryId),
+        (ticket, id, principal): (Ticket, QueryId, Principal),
         query: LiveQuery,
         since: Position,
         now: Moment,
@@ -93,6 +95,7 @@ impl Sampling {
             subscription: Arc::downgrade(&subscription),
             ticket,
             query: id,
+            principal,
             since,
             has_last: false,
         });
@@ -177,10 +180,13 @@ impl Gateway {
                 continue;
             };
             series.turns += 1;
-            let payer = &series.watchers[series.turns % series.watchers.len()];
+            let mut payers = Vec::from_iter(series.watchers.iter().map(|it| it.principal));
+            payers.dedup();
+            let turn = series.turns % payers.len();
+            payers.rotate_left(turn);
             requests.push(SampleRequest {
                 query: series.query.clone(),
-                payer: self.connections[payer.ticket.slot()].player().principal,
+                payers,
                 last: series.last.clone(),
                 wants_whole: series.watchers.iter().any(|it| !it.has_last),
             });

@@ -416,7 +416,8 @@ impl Gateway {
         }
         let slot = ticket.slot() as u32;
         let delivery = self.connections[ticket.slot()].event_delivery();
-        let view = &mut self.connections[ticket.slot()].player().view;
+        let player = self.connections[ticket.slot()].player();
+        let (principal, view) = (player.principal, &mut player.view);
         let watchers = &mut self.routes.get(world).lanes.get(lane).watchers;
 
         view.is_resumed |= resumed;
@@ -434,7 +435,7 @@ impl Gateway {
         for ((query, &(feed, _)), mut planned) in queries.clone().zip(&feeds).zip(added) {
             tables.push(planned.source.announce(query, read_at, &mut rows));
             if let Source::Sampled(live, subscription) = &mut planned.source {
-                let (watcher, live) = ((ticket, query), live.clone());
+                let (watcher, live) = ((ticket, query, principal), live.clone());
                 *subscription = Some(self.sampling.add(world, watcher, live, position, self.now));
             }
             view.queries.insert(query, (feed, planned));

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Advance, Awaited, CatalogVersion, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Job, LaneId, Now, Pending, Process, Purpose, ReplicatorEvent, State, StateGeneration, Ticket,
-    ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    Job, LaneId, Now, Pending, Process, Purpose, ReplicatorEvent, SampleOutcome, SampleRequest,
+    SampleRound, State, StateGeneration, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews,
+    Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_executor::Executor;
@@ -250,6 +251,34 @@ fn a_crowd_of_large_views_wait_their_turn_for_jobs() {
     assert!(heard.iter().all(|it| *it == Heard::Watching));
 }
 
+#[test]
+fn a_watcher_who_has_read_too_much_keeps_no_sample_from_the_others() {
+    let mut rig = Rig::with_tuned_mischief(Tuning {
+        reader_rows_per_s: 1,
+        ..reading_inline(1000)
+    });
+    let (sql, [debtor, other]) = ("SELECT * FROM note EVERY 1 S", [1, 2].map(Identity::guest));
+    rig.viewer = debtor;
+    assert_eq!(rig.watch(sql, None), [Heard::Watching]);
+    let (catalog_version, catalog) = rig.catalog.clone().unwrap();
+    let request = |payers: &[Identity]| SampleRequest {
+        query: catalog.live(sql, debtor).unwrap(),
+        payers: payers.iter().map(|&it| it.into()).collect(),
+        last: None,
+        wants_whole: true,
+    };
+
+    let round = ToViews::Sample(SampleRound {
+        gateway: GatewayId(0),
+        number: 1,
+        catalog_version,
+        requests: vec![request(&[debtor]), request(&[debtor, other])],
+    });
+    rig.inbox.push_back(ViewEvent::Local(round));
+
+    assert_eq!(rig.catch_up(), [Heard::Samples(vec![false, true])]);
+}
+
 fn note(length: usize) -> Action {
     Action::Invoke(Invocation {
         reducer: "write".into(),
@@ -279,6 +308,8 @@ enum Heard {
     WakeAt(Moment),
     Throttled,
     Spoilt(usize),
+    /// Whether each was taken.
+    Samples(Vec<bool>),
     ChangesAndReply(Position),
     Reply(Position),
     Rows(Position),
@@ -549,6 +580,10 @@ impl Rig {
             ToGateway::Done(_, Done::Watching(Ok(it))) if it.resumed => Heard::Resumed,
             ToGateway::Done(_, Done::Watching(Ok(it))) if it.has_every_event => {
                 Heard::KeptWithEvents(it.kept)
+            }
+            ToGateway::Sampled(it) => {
+                let is_taken = |it: &_| matches!(it, SampleOutcome::Taken { .. });
+                Heard::Samples(it.outcomes.iter().map(is_taken).collect())
             }
             ToGateway::LeftLane(_) => Heard::LeftLane,
             ToGateway::WakeViewsAt(at) => Heard::WakeAt(at),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reprise_store::{IndexPredicate, Tables};
 use reprise_types::input::Ancestor;
+use reprise_types::limits::MAX_COLUMNS;
 use reprise_types::upgrade::{Declarations, RetiredNames, Version};
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Visibility,
@@ -348,6 +349,10 @@ impl Catalog {
             return Err(bad_query("a live query has no EXPLAIN; run it once"));
         }
         let query = Query::new(select, Scope::new(self, viewer))?;
+        if query.columns().len() > MAX_COLUMNS {
+            let problem = format!("a live query has at most {MAX_COLUMNS} columns; list some");
+            return Err(bad_query(problem));
+        }
         let ids = (0..self.schema.tables.len() as u16).map(TableId);
         let tables = Vec::from_iter(ids.filter(|&it| query.reads(it)));
         let is_public = |&it: &TableId| self.schema.table(it).visibility == Visibility::Public;

@@ -74,8 +74,11 @@ pub(crate) const THIN_STRIP_FACTOR: u64 = 2 * ENTRIES_PER_ROW_CHARGE as u64;
 pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
 /// An index that gives only the start of an order is looked for with up to this many of its columns.
 pub(crate) const MAX_PARTIAL_ORDER_KEYS: usize = 2;
-/// The first rows under a list of up to this many values are read for each value, if an index has those in order.
+/// The first rows under a list of up to this many values are read for each value, if an index has those in order...
 pub(crate) const MAX_MERGED_RANGES: usize = 32;
+/// ...unless for each that takes more than this many times the rows that are wanted, and this many more.
+pub(crate) const MERGED_READ_FACTOR: usize = 2;
+pub(crate) const LEAST_MERGED_READ_ROWS: usize = 64;
 /// A narrower index's entries that are counted at first, and its rows that are sorted at first...
 pub(crate) const FIRST_COUNTED_ENTRIES: usize = 256;
 pub(crate) const FIRST_SORTED_ROWS: usize = 32;

@@ -1,7 +1,7 @@
 //! Running the queries that have `EVERY`, for a gateway that says that they are due.
 //!
 //! One job runs a whole round over one frozen view of the mirror, so neither the world's thread nor this one does any of it.
-//! Each run is charged to a watcher's allowance for reading. One who has spent that is sampled less often, and never closed.
+//! Each run is charged to a watcher's allowance for reading. If all have spent that it comes less often, and no one is closed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -78,12 +78,12 @@ impl Sampler {
     /// Adds what it has cost to `rows`.
     fn take(&self, request: &SampleRequest, rows: &mut usize) -> SampleOutcome {
         let tuning = &self.place.process.config.tuning;
-        let Some(permit) = (self.read_limiter).permit_quietly(request.payer, tuning, self.now)
-        else {
+        let permit = |&it| Some((it, self.read_limiter.permit_quietly(it, tuning, self.now)?));
+        let Some((payer, permit)) = request.payers.iter().find_map(permit) else {
             return SampleOutcome::Skipped;
         };
         reached("views: a query is sampled");
-        let (viewer, read) = (request.payer.identity(), (&self.tables, self.secret));
+        let (viewer, read) = (payer.identity(), (&self.tables, self.secret));
         let sample = permit.spend(permit.whole_budget(&self.tables), |left| {
             let before = left.clone();
             let sample = self.catalog.sample(&request.query, viewer, read, left);

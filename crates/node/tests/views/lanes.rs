@@ -283,6 +283,20 @@ fn a_view_that_cannot_be_resumed_is_sent_its_events_and_only_the_rows_that_diffe
 }
 
 #[test]
+fn no_sample_is_kept_by_its_hash_since_that_leaves_out_its_order() {
+    let mut rig = Rig::with_mischief();
+    (1..3).for_each(|length| drop(rig.write(length)));
+    rig.watch("SELECT * FROM note ORDER BY id DESC EVERY 1 S", None);
+    let hashes = vec![hash(&rig.view[0].1)];
+    rig.release_view();
+
+    rig.held = Some(HeldRows { seed: 9, hashes });
+    rig.watch("SELECT * FROM note ORDER BY id EVERY 1 S", None);
+
+    assert_eq!(delta::operations(&rig.view[0].1).count(), 2);
+}
+
+#[test]
 fn a_client_without_hashes_resumes_on_a_node_where_no_one_has_watched_its_table() {
     let mut rig = Rig::with_mischief();
     let from = rig.executor.world().unwrap().position();

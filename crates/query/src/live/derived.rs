@@ -98,6 +98,16 @@ impl Binding {
     }
 }
 
+#[cfg(test)]
+impl Binding {
+    /// Spoils the rows that it adds up.
+    pub(super) fn flip_bit(&mut self) {
+        if let Some(End::Totals(_, rows)) = &mut self.end {
+            rows.guarded = rows.guarded.with(9);
+        }
+    }
+}
+
 impl Derived {
     pub(super) fn new(hasher: FixedState) -> Self {
         Self {
@@ -135,19 +145,21 @@ impl Derived {
             Some(End::Plain(plain)) => {
                 (open.find(*plain)).is_some_and(|it| it.followers.contains(&id))
             }
-            Some(End::Totals(probe, rows)) => {
-                let probe = self.probes.get(*probe);
-                match probe.key.gives {
-                    Gives::Ranks { .. } => Ladder::place_of(rows).is_some_and(|(key, rung)| {
-                        key == probe.key && probe.kept.ladder.has(id, rung)
-                    }),
-                    _ => **rows == probe.key.rows,
-                }
-            }
+            Some(End::Totals(probe, rows)) => self.adds_up(id, *probe, rows),
             Some(End::List(_)) => true,
             None => open.find(id).is_none_or(|it| it.is_given_up),
         };
         check(is_known, "binding");
+    }
+
+    /// Whether a probe adds up just these rows for a feed.
+    fn adds_up(&self, id: FeedId, probe: ProbeId, rows: &Selection) -> bool {
+        let probe = self.probes.get(probe);
+        match probe.key.gives {
+            Gives::Ranks { .. } => Ladder::place_of(rows)
+                .is_some_and(|(key, rung)| key == probe.key && probe.kept.ladder.has(id, rung)),
+            _ => *rows == probe.key.rows,
+        }
     }
 
     /// Leaves a feed with only the plain one that it has, if any.

@@ -110,12 +110,16 @@ impl Past {
         budget: &mut Budget,
     ) -> Option<Vec<Missed>> {
         let chosen = places.iter().map(|&place| &queries[place]);
-        let plain = Vec::from_iter(chosen.clone().filter(|it| it.is_plain()));
+        let is_plain = |it: &&LiveQuery| it.is_plain() && it.sampling().is_none();
+        let plain = Vec::from_iter(chosen.clone().filter(is_plain));
         let mut plain = self.resume_plain(tables, &plain, budget)?.into_iter();
         let mut replay = Replay::new(self, tables);
         let resume = |(query, &place): (&LiveQuery, _)| {
             let operations = match loaders.get(place) {
-                _ if query.is_plain() => return plain.next(),
+                _ if is_plain(&query) => return plain.next(),
+                _ if query.sampling().is_some() => {
+                    return self.resume_sampled(tables, query, budget);
+                }
                 Some(loader) if query.totals().is_some() => Loader::load(loader, tables, budget),
                 _ => self.resume_derived(tables, query, &mut replay, budget),
             };
@@ -127,6 +131,20 @@ impl Past {
         let missed = chosen.clone().zip(places).map(resume).collect();
         chosen.for_each(LiveQuery::check_seal);
         missed
+    }
+
+    /// It keeps its rows until its next sample. But if that would fail, the view must be loaded, since only
+    /// that tells a client which query to do without.
+    fn resume_sampled(
+        &self,
+        tables: &Tables,
+        query: &LiveQuery,
+        budget: &mut Budget,
+    ) -> Option<Missed> {
+        query.load(tables, budget).ok().map(|_| Missed {
+            operations: Bytes::new(),
+            starts: self.from..Time::NOW,
+        })
     }
 
     fn resume_derived(

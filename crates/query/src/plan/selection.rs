@@ -5,7 +5,10 @@ use reprise_types::{Error, Schema, TableId};
 
 use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Source, Top, ValueSet};
 use crate::Budget;
-use crate::limits::{MAX_MERGED_RANGES, MAX_PARTIAL_ORDER_KEYS, THIN_STRIP_FACTOR};
+use crate::limits::{
+    LEAST_MERGED_READ_ROWS, MAX_MERGED_RANGES, MAX_PARTIAL_ORDER_KEYS, MERGED_READ_FACTOR,
+    THIN_STRIP_FACTOR,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Selection {
@@ -191,12 +194,7 @@ impl Selection {
         tables: &'a Tables,
         budget: &mut Budget,
     ) -> Result<Vec<RowRef<'a>>, Error> {
-        if let Some(parts) = self.ordered_parts(tables.schema(), top) {
-            let mut rows = Vec::new();
-            for part in parts {
-                rows.append(&mut part.read_first(count, top, tables, budget)?);
-            }
-            top.keep_first(count, &mut rows);
+        if let Some(rows) = self.try_merging(count, top, tables, budget) {
             return Ok(rows);
         }
         let (access, keys) = self.access_in_order(tables.schema(), top);
@@ -221,6 +219,27 @@ impl Selection {
         }))?;
         top.keep_first(count, &mut rows);
         Ok(rows)
+    }
+
+    /// It gives up early, since one value may have a long history of rows that fail the other conditions.
+    fn try_merging<'a>(
+        &self,
+        count: usize,
+        top: &Top,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Option<Vec<RowRef<'a>>> {
+        let parts = self.ordered_parts(tables.schema(), top);
+        let parts = parts.filter(|it| it.len() * count <= budget.rows)?;
+        let trial = parts.len() * (MERGED_READ_FACTOR * count + LEAST_MERGED_READ_ROWS);
+        budget.capped(trial, |budget| {
+            let mut rows = Vec::new();
+            for part in parts {
+                rows.append(&mut part.read_first(count, top, tables, budget).ok()?);
+            }
+            top.keep_first(count, &mut rows);
+            Some(rows)
+        })
     }
 
     /// A selection for each value of its one short list, if an index gives the rows of each in order. The last lines of

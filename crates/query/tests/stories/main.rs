@@ -11,6 +11,7 @@ mod fog;
 mod game;
 mod guessing;
 mod many_to_one;
+mod merged;
 mod needed_indexes;
 mod probes;
 mod prying;

@@ -1,11 +1,11 @@
 //! Queries that are live at a stated rate.
 
-use reprise_query::{Budget, Digests, LiveQuery, Sample};
+use reprise_query::{Budget, Digests, History, LiveQuery, Sample};
 use reprise_types::protocol::sample::assemble;
-use reprise_types::{Error, Identity};
+use reprise_types::{Error, Identity, Position, Schema, Type, Visibility};
 use serde_json::json;
 
-use crate::game::{ANN, BOB, Game};
+use crate::game::{ANN, BOB, Game, table};
 
 const BY_CHUNK: &str = "SELECT chunk, COUNT(*) FROM location GROUP BY chunk ORDER BY chunk";
 
@@ -112,4 +112,37 @@ fn a_result_that_grows_too_large_fails_as_a_sum_that_does_not_fit_would() {
             .load(game.store.tables(), &mut { Budget::UNLIMITED })
             .is_err()
     );
+}
+
+/// Its watchers were closed for that. Only a load can tell them which query to do without.
+#[test]
+fn a_view_is_not_resumed_while_a_sample_in_it_would_fail() {
+    let (mut game, mut history) = (Game::with_crowd(4095), History::new(1 << 20));
+    let view = [game.live(ANN, "SELECT * FROM avatar EVERY 1 S")];
+    let mut resume_with = |id: u64| {
+        game.put("avatar", json!([id, ""]));
+        history.record(Position(id), Position(id + 1), &game.commit(), []);
+        let past = history.since(Position(id)).unwrap();
+        past.resume(game.store.tables(), &view, &mut { Budget::UNLIMITED })
+    };
+
+    assert!(resume_with(4095).is_some_and(|it| it[0].is_empty()));
+    assert!(resume_with(4096).is_none());
+}
+
+#[test]
+fn a_result_has_no_more_columns_than_a_client_takes() {
+    let wide = |name: &str| {
+        let names = Vec::from_iter((0..129).map(|it| format!("{name}{it}")));
+        let columns = Vec::from_iter(names.iter().map(|it| (&it[..], Type::U8)));
+        table(name, Visibility::Public, &columns, &[&[0]])
+    };
+    let (tables, reducers) = (vec![wide("a"), wide("b")], Vec::new());
+    let game = Game::with_schema(Schema { tables, reducers });
+    let join = "SELECT * FROM a JOIN b ON b0 = a1";
+    assert!(game.catalog.query(join, ANN).is_ok());
+
+    let refusal = game.catalog.live(&format!("{join} EVERY 1 S"), ANN);
+
+    assert!(refusal.is_err_and(|it| it.message.contains("256 columns")));
 }

@@ -157,7 +157,9 @@ impl Load {
         let mut kept = Vec::new();
         if let Some(HeldRows { seed, hashes }) = &self.held {
             for (place, (rows, &hash)) in rows.iter_mut().zip(hashes).enumerate() {
-                if hash_of(rows, *seed) == hash || planted("trust-any-view-hash") {
+                // A hash says nothing of the order of a sample's rows.
+                let is_ordered = self.queries[place].sample_gap().is_some();
+                if !is_ordered && (hash_of(rows, *seed) == hash || planted("trust-any-view-hash")) {
                     *rows = Bytes::new();
                     kept.push(place);
                 }

@@ -181,6 +181,24 @@ fn a_flip_in_what_a_probe_keeps_is_caught() {
     }
 }
 
+/// The move would add up a wrong difference, and then drop all that could show that.
+#[test]
+fn a_flip_in_the_rows_that_are_added_up_is_caught_when_they_move() {
+    let moves: fn(&mut Feeds) = |feeds| {
+        let mut store = Store::new(catalog(Visibility::Public).schema().clone());
+        let mut changes = Vec::new();
+        store.insert(TABLE, &[1, 5, 5]).unwrap();
+        store.commit(&mut changes);
+        feeds.advance(store.tables(), &changes, []);
+        audit(feeds);
+    };
+    let sql = "SELECT SUM(y) FROM spot WHERE x > (SELECT x FROM spot WHERE id = 1)";
+    let mut feeds = watching(sql, Visibility::Public);
+    feeds.derived.bound.get_mut(&FEED).unwrap().flip_bit();
+
+    assert_caught_by(feeds, moves);
+}
+
 /// A join has a copy of its far table's cover, by which it passes over that table's rows.
 #[test]
 fn a_flip_in_what_a_join_takes_for_visible_is_caught() {

@@ -19,6 +19,7 @@ use crate::limits::{
     ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, OPENING_WORK, REBINDING_CHARGE,
     REBINDING_CHARGE_PER_VALUE, REBINDING_NS,
 };
+use crate::live::audit::check;
 use crate::live::probes::{Gives, Key, Ladder, Place, ProbeId, Probes};
 use crate::live::query::OUTPUT;
 use crate::live::replay::Replay;
@@ -370,7 +371,10 @@ impl Feeds {
             return Ok(());
         };
 
-        if let Some(End::Totals(_, old)) = &self.derived.binding(id).end {
+        if let Some(End::Totals(probe, old)) =
+            self.derived.bound.get(&id).and_then(|it| it.end.as_ref())
+        {
+            check(self.derived.adds_up(id, *probe, old), "binding");
             let growth = form.add_up_difference([old, &rows], tables, budget)?;
             self.change_totals(id, |_, tallies| *tallies = tallies.plus(&growth));
         }
