@@ -62,3 +62,23 @@ A kill just after a squeeze was not measured.
 ## What stands in the way
 
 With four changes a second, TCP mends a loss by its timer and not by the next packet, and that is the reply's p99. Only redundancy would lower it. A client could learn of a new address from its system, and move at once.
+
+## A second reading
+
+**Found and mended.** Any refusal put off the asking of a stranger. So if a world moved away from two nodes that were then retired, and its third was cut off before it heard, that one refused for ever and the client asked no other.
+A move needs a majority, and those who knew of it would say so. A refusal now counts only while most of the world's nodes are in reach, which leaves the loss of one zone as it was.
+`one_node_that_keeps_refusing_does_not_keep_a_client_from_asking_where_the_world_is` failed without that, and is replayed in all three clients.
+
+**Tried, and held.**
+
+- 18 players on this TypeScript client and 6 on f116f0ee's, with three calls in flight each, while nodes were paused and killed. The cluster was of f116f0ee, and then had one, two and three new nodes. In 79,000 calls and 740 connections each call ran once and in order, no view was behind a reply, and no event was missed or repeated. The other two clients did not meet an old node.
+- The storms with their rare paths, with the fix above, and seeds 820,000 to 820,399 without it.
+- A socket with no hello is closed after five seconds, whatever it sends. Of 2,000 at once, the last had gone after eight. They count towards the limits on connections, as before.
+- By reading: only the link that has the hello is sent calls or feeds the view. Each socket has its own slots for decompression, 249 of 48 bytes, and a frame may come to 2 MiB.
+
+**Left.**
+
+- During a fault, `Standing` tells someone with no token that a named world exists, and the numbers of its lost nodes. The page on security now says so.
+- An older node gives no proof, so each move from one counts as a false alarm. With a fault every four seconds, a player came to wait 1.6 s before leaving, where the older client took 0.2 to 0.7.
+- A server that makes matches by one private URL is now given that URL back, in place of the nodes' own. It cannot be told from a proxy's.
+- `squeeze`, once, at a load of 250: 99.5% of calls were answered within a second at 80%, and **2% at 60%**, with none wrong. The calm need came out at 6,605 packets a second, where [it had been](full-nodes.md) about 8,500. So the second cap was 47% of that, which may be the whole cause. It wants a quiet machine.
